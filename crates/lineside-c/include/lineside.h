@@ -369,6 +369,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_PATH_UP 18
 
 /**
+ * The publisher, a member of a feed, is no longer live. Another keeps the feed current.
+ */
+#define LINESIDE_SPARE_LOST 19
+
+/**
+ * A member of that name is live again.
+ */
+#define LINESIDE_SPARE_BACK 20
+
+/**
+ * The publisher's message `seq` of `topic` differs from another member's, which came first and was delivered.
+ */
+#define LINESIDE_DISAGREEMENT 21
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -413,6 +428,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * The path is more than 10 ms slower than the other.
  */
 #define LINESIDE_CAUSE_LAG 8
+
+/**
+ * No member of the feed has published these numbers.
+ */
+#define LINESIDE_CAUSE_NO_MEMBER 9
 
 /**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
@@ -463,6 +483,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * `publisher`, which the watch may need, speaks another wire format, so none of its keys can be had.
  */
 #define LINESIDE_UNREADABLE 10
+
+/**
+ * `publisher`, a member of one of the watch's feeds, is no longer live. Another is.
+ */
+#define LINESIDE_MEMBER_LOST 11
+
+/**
+ * A member of that name is live again.
+ */
+#define LINESIDE_MEMBER_BACK 12
+
+/**
+ * After change `seq`, the member `publisher` had other keys on `topic` than another member.
+ */
+#define LINESIDE_MEMBER_DIFFERS 13
 
 #ifdef __cplusplus
 extern "C" {
@@ -540,6 +575,82 @@ enum lineside_status lineside_map_changes(const struct lineside_map *map,
  * Leaves the bus and releases the map. NULL is allowed.
  */
 void lineside_map_close(struct lineside_map *map);
+
+/**
+ * Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
+ * `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
+ * member of the feed `name`, and must use the calls that end in _numbered.
+ */
+enum lineside_status lineside_publisher_open_as(const struct lineside_config *config,
+                                                const char *name,
+                                                const char *member,
+                                                uint64_t alive_within_ns,
+                                                struct lineside_publisher **publisher);
+
+/**
+ * Says that the program is running, and has published all that its source has given it. Call it from the thread that
+ * reads the source.
+ */
+enum lineside_status lineside_alive(const struct lineside_publisher *publisher);
+
+/**
+ * Makes its topics stale at once, until it next publishes or calls lineside_alive().
+ */
+enum lineside_status lineside_source_gone(const struct lineside_publisher *publisher);
+
+/**
+ * lineside_publish() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_publish_numbered(const struct lineside_publisher *publisher,
+                                               uint32_t topic_id,
+                                               uint64_t number,
+                                               const void *payload,
+                                               size_t payload_size);
+
+/**
+ * lineside_try_publish() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_try_publish_numbered(const struct lineside_publisher *publisher,
+                                                   uint32_t topic_id,
+                                                   uint64_t number,
+                                                   const void *payload,
+                                                   size_t payload_size);
+
+/**
+ * lineside_put() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_put_numbered(const struct lineside_publisher *publisher,
+                                           uint32_t topic_id,
+                                           uint64_t number,
+                                           const char *key,
+                                           const void *value,
+                                           size_t value_size);
+
+/**
+ * lineside_try_put() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_try_put_numbered(const struct lineside_publisher *publisher,
+                                               uint32_t topic_id,
+                                               uint64_t number,
+                                               const char *key,
+                                               const void *value,
+                                               size_t value_size);
+
+/**
+ * lineside_delete() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_delete_numbered(const struct lineside_publisher *publisher,
+                                              uint32_t topic_id,
+                                              uint64_t number,
+                                              const char *key);
+
+/**
+ * lineside_try_delete() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_try_delete_numbered(const struct lineside_publisher *publisher,
+                                                  uint32_t topic_id,
+                                                  uint64_t number,
+                                                  const char *key);
 
 /**
  * Reads a TOML file and then the LINESIDE_* variables. If `path` is NULL, the file is the one named by
@@ -853,6 +964,9 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_BLACKOUT
 #undef LINESIDE_PATH_DOWN
 #undef LINESIDE_PATH_UP
+#undef LINESIDE_SPARE_LOST
+#undef LINESIDE_SPARE_BACK
+#undef LINESIDE_DISAGREEMENT
 #endif
 
 /**
