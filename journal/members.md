@@ -31,3 +31,21 @@ On the fake clock, with two or three members and three desks (`scenes/members`, 
 
 The last is a new search, with no deletes and a weaker judge than the one that found 13 in 4,000, which was not kept. It does not show that a pledge alone cures that.
 A pledge only keeps the older value from being called live after its time. Members cure it, since their numbers order them.
+
+## On real processes
+
+`cargo bench -p lineside --bench members`, run once, in the test profile, on six cores of a busy machine. Two members each send 450,000 messages of 240 bytes a second.
+Each fault lasts 1 s, and the next begins 2 s after its end. **It failed.**
+
+| Fault | Worst delay of a message, first member | Then the second |
+|---|---|---|
+| None | 5 ms | 13 ms |
+| Killed and restarted | 4 ms | 10 ms |
+| Hangs and wakes | 16 ms | 1.0 s, `Behind` |
+| Stalls and wakes | 128 ms | 1.0 s, `Behind` |
+| Cut off | 0.6 s, `Behind` | 3.0 s, `Behind` |
+| Closed and restarted | 3.7 s, `Behind` | 4.3 s, `Behind`, and a loss notice |
+
+All goes wrong from the first time that the survivor is a member which has had a backlog. The guess, which was not traced, is that it is still sending that, or the desk still fetching it, when the other fails.
+A desk fetches a member's backlog although the other has brought every number in it. Skipping that is the first thing to try.
+The last row also failed the check of order, which does not allow for a loss that is named. At the start, the desk got `Overtaken` for first numbers.
