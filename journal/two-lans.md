@@ -27,6 +27,6 @@ None of the rivals below was built, so they have reasons and no numbers.
 
 Simulated at full size, on the new recovery at 869c0075: see [availability](../docs/availability.md#what-it-costs). The run lasted 2.5 s, and every publisher was at the cheapest price as it ended. It was not repeated with one LAN.
 
-**A full desk on real processes was not measured.** On six cores, with the old recovery, one LAN and no loss, the desk took 0.45 of a core and p99.9 was already 140 ms. With two LANs it took 0.80, and messages were 2 s late:
+**A full desk on real processes failed.** A quarter of its load passed. On six cores, with the old recovery, one LAN and no loss, the desk took 0.45 of a core and p99.9 was already 140 ms. With two LANs it took 0.80, and messages were 2 s late:
 each of two publishers had a full thread, since a send on a veth also pays for the bridge. Eight publishers filled all six cores, and four did too on the new recovery. Those runs had false lag or loss alarms, and with eight publishers and faults the desk lost 7,268 messages.
 Two of the six cores were also found full during a light scene, so other work may have shared them. It needs more cores.
