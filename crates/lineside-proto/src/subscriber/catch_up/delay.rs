@@ -13,6 +13,9 @@ const DRIFT: i64 = 2000;
 const LEVEL_PACKETS: u8 = 3;
 const LEVEL_FOR: Duration = Duration::from_millis(8);
 
+/// No cut empties a queue in one step that has been losing this much.
+const SWAMPED: f64 = 0.4;
+
 /// A smaller rise and fall may be a short queue that is full.
 const LEAST_SWING: Duration = Duration::from_millis(32);
 
@@ -141,7 +144,8 @@ impl Delay {
         self.low_at += elapsed.saturating_sub(STEP * 2);
         self.delay =
             Duration::from_nanos(std::mem::replace(&mut self.least, i64::MAX).saturating_sub(self.base) as u64);
-        self.has_widened |= self.delay < EMPTY_QUEUE && before > (elapsed * 2).min(USUAL_AFTER);
+        let was_swamped = before > STANDING_QUEUE && controller.loss() > SWAMPED;
+        self.has_widened |= self.delay < EMPTY_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
         let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
         self.usual = self.usual.max(detour).min(self.delay);

@@ -139,7 +139,9 @@ impl Feed {
             return None;
         }
         let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.backoff.delay) * 4).min(STEP * 2);
-        let patience = answer_time + self.lanes.longest_backoff().unwrap_or_default();
+        // Where any packet may be held up, a second try is better than a wait for the first.
+        let patience =
+            answer_time + self.lanes.longest_backoff().filter(|_| !self.backoff.reorders).unwrap_or_default();
         let was_fetching = self.catch_up.is_fetching();
         let mut lacking = self.catch_up.poll(
             now,

@@ -10,8 +10,11 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::live::{Symptoms, Workbench};
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, CURED_WITHIN, STANDING_QUEUE, STARVED_SPEED};
+use crate::tuning::{CAUTIOUS_BACKOFF, CURED_WITHIN, LONGEST_OUTAGE, STANDING_QUEUE, STARVED_SPEED};
 use crate::wire::{Body, LaneHeader, List, Reader, Record};
+
+/// The fast path's copies for so many desks could swamp the publisher's own link.
+const LARGE_AUDIENCE: u16 = 40;
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
@@ -39,7 +42,7 @@ impl Feed {
         if self.has_queue() {
             self.calm.note_queue(now);
         }
-        if controller.has_heavy_loss() {
+        if controller.has_heavy_loss() || (self.is_cheapest && controller.is_in_policed_crowd(now)) {
             self.calm.note_trouble(now, &mut desk.rng);
         }
         // Catch-up gives way to a queue, so one that outlasts it is the lanes' own.
@@ -49,12 +52,14 @@ impl Feed {
         }
         let needed = self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) * 2.0;
         let is_starved = self.catch_up.is_fetching() && controller.is_congested(now) && controller.speed() < needed;
+        // Quick lanes would leave a crowd that keeps meeting a policer no room at all.
+        let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);
         let symptoms = Symptoms {
             is_cheapest: self.is_cheapest,
             is_congested: self.calm.is_congested(now),
-            is_starved,
+            is_starved: is_starved || is_policed,
             loss: controller.loss(),
-            has_backlog: self.catch_up.has_large_debt,
+            has_backlog: self.catch_up.has_large_debt || is_policed,
             is_lossy: controller.is_lossy_by_nature(),
             is_hopeless: controller.is_hopeless(now),
             was_mistaken: self.grew_longer_at.is_some_and(|at| now - at < CURED_WITHIN) && !self.calm.is_congested(now),
@@ -120,6 +125,7 @@ impl Feed {
             }
         }
         let was_away = lane.newest_sent_at() < self.catch_up.returned_at;
+        let was_long_away = was_away && header.sent_at > lane.newest_sent_at() + LONGEST_OUTAGE * 2;
         // An outage leaves a gap in every lane, and is still one event.
         let is_fresh = missed_elsewhere > 0 || lane.newest_sent_at() >= self.last_gap_at;
         let spans_silence = lane.newest_sent_at() < self.silent_until;
@@ -131,6 +137,10 @@ impl Feed {
             Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
             _ => lane.hear_probe(now, header, bench),
         };
+        // Many may be back from the same cut, and a copy for each by the fast path would go at no speed of theirs.
+        if was_long_away && missed > Some(2) && self.catch_up.audience >= LARGE_AUDIENCE {
+            lane.give_up();
+        }
         let was_overtaken = bench.counters.packets_mended > mended && matches!(body, Body::Data(_));
         if was_overtaken {
             controller.count_overtaken();

@@ -24,7 +24,7 @@ const KEPT: [f64; 2] = [0.125, 0.9];
 const RECURS_WITHIN: Duration = ms(5000);
 
 /// Lost hellos begin a ration if they are less likely than the first, and widen one if less likely than the second.
-const UNLIKELY: [f64; 2] = [0.003, 0.08];
+const UNLIKELY: [f64; 2] = [0.0005, 0.08];
 const LEAST_LOSS: f64 = 0.01;
 
 /// A shorter wait may be the publisher's, or jitter.
