@@ -84,7 +84,6 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
         ranking(&listeners, |it| it.naks_per_second),
         ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
         ranking(&listeners, network_troubles),
-        ranking(&listeners, |it| it.report.verdict.needs_cheapest().into()),
     ];
     let mut is_taken = vec![false; listeners.len()];
     let in_turn = (0..rankings[0].len()).flat_map(|rank| rankings.iter().map(move |ranking| ranking[rank]));
@@ -95,7 +94,8 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
 /// A bit for each, the gravest highest.
 fn network_troubles(ListenerState { report, needs, .. }: &ListenerState) -> u32 {
     let grave = [report.gets_only_short, report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups];
-    let troubles = grave.into_iter().chain([report.was_forgotten, needs.lacks_multicast]);
+    let troubles =
+        grave.into_iter().chain([report.was_forgotten, needs.lacks_multicast, report.verdict.needs_cheapest()]);
     troubles.fold(0, |bits, has_it| bits << 1 | u32::from(has_it))
 }
 
