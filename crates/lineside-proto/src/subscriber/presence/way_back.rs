@@ -186,3 +186,65 @@ impl WayBack {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Line {
+        way_back: WayBack,
+        now: Instant,
+        listeners: u32,
+    }
+
+    impl Line {
+        fn new(listeners: u32) -> Self {
+            let mut line = Self { way_back: WayBack::default(), now: Instant::default(), listeners };
+            line.answer_after(ms(1));
+            line
+        }
+
+        fn beat(&mut self) {
+            self.now += HEARTBEAT_INTERVAL;
+            self.way_back.hear_heartbeat(self.listeners, ms(10_000));
+        }
+
+        fn answer_after(&mut self, wait: Duration) -> Duration {
+            let sent_at = self.now;
+            self.way_back.note_hello(sent_at, 0.0);
+            while self.now < sent_at + wait {
+                self.beat();
+            }
+            self.way_back.hear_welcome(self.now, sent_at, sent_at + wait - Instant::default());
+            self.way_back.spacing()
+        }
+
+        fn lose(&mut self, hellos: usize, usual_loss: f64) -> Duration {
+            for _ in 0..hellos {
+                self.way_back.note_hello(self.now, usual_loss);
+                self.beat();
+            }
+            self.way_back.spacing()
+        }
+    }
+
+    #[test]
+    fn a_queue_spaces_requests_by_twice_its_wait_until_it_has_gone() {
+        let mut line = Line::new(1000);
+        assert!((ms(590)..=ms(600)).contains(&line.answer_after(ms(301))));
+        assert!((0..3).any(|_| line.answer_after(ms(1)).is_zero()));
+    }
+
+    #[test]
+    fn a_longer_route_is_soon_no_queue() {
+        let mut line = Line::new(1000);
+        assert!((0..4).any(|_| line.answer_after(ms(101)).is_zero()));
+    }
+
+    #[test]
+    fn lost_hellos_widen_the_spacing_only_beyond_chance_and_on_a_bus_that_could_fill_a_line() {
+        assert_eq!(Line::new(1000).lose(10, 0.01), WIDEST_SPACING);
+        assert_eq!(Line::new(1000).lose(10, 0.3), Duration::ZERO);
+        assert_eq!(Line::new(1).lose(10, 0.01), Duration::ZERO);
+    }
+}
