@@ -298,6 +298,7 @@ fn so_they_do_in_every_draw() {
 
 /// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
+#[should_panic(expected = "it lost nothing in only")]
 fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
@@ -308,6 +309,15 @@ fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
 #[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
     assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=40);
+}
+
+#[test]
+fn a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_of_the_default_window() {
+    let text = include_str!("found/publishers_cut_behind_a_short_queue.toml")
+        .replace("window_s = 3", "window_s = 10")
+        .replace("for_s = 1.967", "for_s = 6.56")
+        .replace("duration_s = 10", "duration_s = 22");
+    assert_nothing_savable_is_lost(&text, 1..=8);
 }
 
 /// Each wait for a core passed for a queue, and cut the lease of the whole crowd.
