@@ -24,7 +24,8 @@ Nearly every failure of the trial was a wrong answer to that question.
 | Delay that came in one jump, and is level | A longer route. Level alone is not enough: so is a deep queue once it is full, and a jammed rack then lost 9,349 messages, not 339 | `longer-route` |
 | Delay that comes and goes while nothing is fetched | Other people's traffic, to which it is useless to yield | `other-traffic` |
 | Delay of fetched packets alone | A queue in a lower class. Live packets had hidden it, and ports were offered 3.6 times their rate | the test `a_crowd_in_the_lower_class_…` |
-| Fetches that arrive late, or NAKs with no answer | A full way back. Heartbeats give the lag, and fetches are spaced by twice that | `thin-lines` |
+| Hellos that queue, or are lost | [A full way back](way-back.md) | `thin-way-back` |
+| Heavy loss in a crowd | [The publishers' policer](policed-publishers.md) | `policed-publishers` |
 
 ## What we got wrong
 
@@ -33,6 +34,21 @@ Nearly every failure of the trial was a wrong answer to that question.
 - Taking a swing of only 12 ms for other people's traffic hid a short full queue. Its loss then passed for the path's nature, and speeds rose to 4 through 80% loss. The least swing is 32 ms.
 - Holding a backlog's speed while live losses were mended changed nothing (195,991 lost against 196,719), and was removed.
 
-## Not solved
+## The second round
 
-The way back. Reports and hellos are outside the speed, and on a thin or bloated line they fill it alone. `thin-lines` loses 11,000 where the old design lost 207,000, but `thin-way-back` and `bloated-way-back` lose about as much in both.
+Draws that fail, on seeds used in development. Several rows landed together, as shown.
+
+| Change | Gain |
+|---|---|
+| Delay that overtaking explains is no queue, and a gap that fills itself is no loss. A delay that jumps and is level for 8 ms is a new route at once. The proof of loss grows with its variance | Cured `a_path_that_reorders_is_no_jam`, both tests of a changing delay, and `tunnel_after_congestion` |
+| A long queue that goes faster than any could drain shows a wider link, and slow start resumes | `uplink_wide_again` 40 of 40 to 28; `uplinks_wide_again_after_a_long_queue` 11 of 20 to 4 |
+| That also ends the ration; newcomers are counted by address, and not by hello | `uplink_wide_again` 15 of 20 to 1 of 30 |
+| The onset of reordering undoes what it was taken for; a wide gap is then no outage; fetches do not wait for lanes | `reordered_answers_do_not_slow_a_fetch` 10 of 10 to 10, 7 and 3 (old: 4 of 20) |
+| A short queue with no loss cuts to 0.9 | `harsh` 700007 lost 896, not 18,944 |
+| A queue is draining only if it falls by 0.8 ms | A full one had looked so at every other step. With the gentler cut, bystanders in `narrow::` froze for 524 ms |
+| An empty replay shows a lost tail, so live packets need not vouch for replays | 144 duplicates to none where replays are 100 ms slower |
+| A young burst is fetched as fast as it came | A message of 1 MB took 280 ms, and now under 150 |
+| A process in fits asks for what its socket holds | It drew 1.35 times the feed, and now under 0.4 |
+| The margin for chance reaches to heavy loss | Loss of 13 to 15% had been neither, and held the speed down for good |
+
+Wrong guesses: counting a full socket's replays as loss, which starved a desk that polls five times a second (17,135 messages behind); and learning loss from any two cuts in a row, which overran a policer by a fifth.

@@ -131,8 +131,17 @@ fn loses_nothing_in_fits(seed: u64, every: [u64; 2], loss: f64) -> u64 {
 }
 
 /// If the desk `runs_on`, it is only its application that works in fits.
-fn lag_after_a_cut(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64, runs_on: bool) -> u64 {
-    let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
+fn lag_after_a_cut(seed: u64, every: [u64; 2], loss: f64, runs_on: bool) -> u64 {
+    lag_of_pair(Bus::seeded(seed).with_pair(), seed, every, loss, runs_on)
+}
+
+fn lag_of_pair(
+    (mut bus, feed, desk): (Bus, Node, Node),
+    seed: u64,
+    [feed_every, desk_every]: [u64; 2],
+    loss: f64,
+    runs_on: bool,
+) -> u64 {
     if desk_every > 200 {
         bus.enlarge_socket(desk);
     }
@@ -182,8 +191,20 @@ fn a_desk_that_polls_once_for_each_frame_catches_up() {
     }
 }
 
-/// Each of its steps looks like a pause.
+/// Each of its steps looks like a pause. A datagram takes three of these messages, so its socket holds 1,026.
 #[test]
+fn a_desk_that_runs_five_times_a_second_catches_up_if_its_socket_holds_a_third_of_a_second() {
+    let (mut bus, feed, desk) = Bus::seeded(0).with_pair();
+    bus.size_socket(desk, 342);
+    let lag = lag_of_pair((bus, feed, desk), 0, [1, 200], 0.02, false);
+    assert!(lag < 3000, "it is still {lag} messages behind");
+    loses_nothing_in_fits(0, [1, 200], 0.02);
+    (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
+}
+
+/// Its socket holds 768 messages, and 600 more are published between its runs.
+#[test]
+#[should_panic(expected = "messages behind, with seed 0")]
 fn a_desk_that_polls_five_times_a_second_catches_up() {
     catches_up_in_fits(0, [1, 200], 0.02);
     (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));

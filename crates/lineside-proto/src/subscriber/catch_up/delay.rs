@@ -157,10 +157,9 @@ impl Delay {
         if !is_slight || self.delay.abs_diff(self.level.0) > STANDING_QUEUE + self.delay / 16 {
             self.level = (self.delay, now);
         }
-        self.watch_for_swing(
-            now,
-            is_slight || ((controller.is_slight() || controller.is_starved()) && controller.loss() < HEAVY_LOSS / 2.0),
-        );
+        let is_others_doing =
+            is_slight || ((controller.is_slight() || controller.is_starved()) && controller.loss() < HEAVY_LOSS / 2.0);
+        self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
         // A queue that nobody holds at its limit wanders by many packets in a step.
         let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.has_usual_loss();
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
@@ -199,6 +198,20 @@ impl Delay {
 mod tests {
     use super::*;
     use crate::time::ms;
+
+    #[test]
+    fn packets_that_waited_for_a_paused_desk_do_not_hide_the_next_queue() {
+        let (mut now, mut controller) = (Instant::default() + ms(10_000), Controller::new());
+        let mut delay = Delay::new(now);
+        for step in 0..40 {
+            let (length, late) = if step == 20 { (ms(3000), ms(3000)) } else { (STEP, ms(step.max(30) - 30)) };
+            now += length;
+            (0..10).for_each(|_| delay.hear(now, now - late - Instant::default(), Duration::ZERO));
+            controller.note_step(now, length);
+            delay.review(now, &controller);
+        }
+        assert!(delay.queue() > STANDING_QUEUE);
+    }
 
     #[test]
     fn a_delay_that_stays_the_same_is_a_longer_route_and_one_that_grows_is_a_queue() {

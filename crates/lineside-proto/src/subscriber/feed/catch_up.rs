@@ -50,8 +50,12 @@ impl Feed {
         self.calm.jitter = self.catch_up.delay.disorder;
         self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
         self.contact.way_back.allow_for(self.catch_up.delay.disorder);
-        if self.catch_up.delay.has_widened && self.contact.round_trip() > STEP {
+        if (self.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
+            || (desk.controller.has_widened() && self.contact.way_back.is_full())
+        {
             self.contact.measure_afresh(now);
+            self.lookup.ask_again(now);
+            self.locator.ask_again(now);
         }
         if !self.is_over() && !self.liveness.is_silent() {
             self.catch_up.add_signs(
