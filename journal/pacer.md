@@ -33,7 +33,13 @@ Each cell is the longest freeze of a desk with no fault, in ms.
 The third column also lifts the limit of 25 MB/s for the whole run. A first tick cannot be told from a new load, so the chosen start reckons the mean as if 100 ms of silence had come first.
 A cheapest start gains almost nothing over that, and delays every calm bus.
 
+## Rises, fits and quiet starts
+
+- **A load that has gone on evenly for 32 ms is believed at once.** A tenfold rise had kept messages 250 ms in the pacer while the mean followed. It must be 1.4 times the mean, or noise hurries backlogs into slow ports.
+- **A stop does not slow a burst that it only interrupted.** That had been spread over the whole stop, however long.
+- **Fits do not prolong the cheapest price,** at which they send less than is published. A publisher stayed 3 s behind for good. Ending that restraint after twice the stop, as the old design did, lost 8,592 messages behind a narrow link.
+- **The backlog of a quiet start goes at 2.5 times the feed at most,** as in the old design. Forty publishers that doubled their rates together overran routers that were still building trees.
+
 ## What it costs
 
-- `surge` is better with no pacer at all, since a real step in load waits for the mean to follow.
 - At the cheapest price the backlog of a stop is cleared at 1.4 times the feed however much room there is. After a stop of 7 s, `narrow` 700016 takes 17 s on a link that is a third full. The old design took 8.

@@ -31,7 +31,7 @@ A publisher's own link carries more than twice what it did.
 The trial was unsafe wherever repair itself could fill a link. Each of these mends that in one place:
 
 - **Behind a full link everybody backs off,** for up to 50 ms, by NORM's curve, and one wide symbol answers them all. The trial had the publisher gather requests, which did nothing for the way back.
-- **Repair is paced at 0.3 of the lane** while such desks ask. After an overflow, saved-up repair had taken 0.5 to 0.8 of the link that had just overflowed.
+- **Repair is paced at 0.45 of the lane** while such desks ask, and at 0.3 at the cheapest price. With 0.3 throughout, the neighbour of a desk that caught up froze for 306 ms. After an overflow, saved-up repair had taken 0.5 to 0.8 of the link that had just overflowed.
 - **A packet is resent by unicast only a few times.** Behind a policer every desk thought that its path was clear, and drew 27,000 resends a second. `policed-site` lost 285,096 messages in the old design, and loses none.
 - **A lane's share is 0.4 while quick, and 0.12 at the cheapest price.** 5% loss among thousands needs more than a fifth. But with a fifth, repair alone kept a link with 1.3 times the room overflowing, and healthy desks lost messages.
 - **Lanes mend outages of 150 ms, not 400,** and are asked for 300 ms at most. Desks had gone on asking for two seconds for what they had already fetched.
@@ -41,6 +41,40 @@ The trial was unsafe wherever repair itself could fill a link. Each of these men
 
 We counted only the first gap of each burst as loss, so that one outage would not pass for congestion. That hid two thirds of a policer's loss.
 
+## Who is wary after an outage
+
+Scouts alone draw about eight NAKs for a shared loss, so after an outage requests are spread as in NORM. Each cell is the mean NAKs for a shared loss, in one of the `strained` tests.
+
+| | Short outages | Outages under ticks, two draws | Desks that wait for a core |
+|---|---|---|---|
+| Each desk is wary for 2 s after a run of its own | 11.2 | 9.7, 6.4 | 34 |
+| Each desk, after two multicast repairs running | 9.7 | 6.2, 6.4 | 23 |
+| That, and wary from the start | 5.7 | 5.3, 5.9 | 23 |
+| The publisher says so in each packet, and a stall is no queue | 10.6 | 6.9, 6.2 | 10 or less |
+| **That, from the start, with scouts that ask again while the rest wait** | **5 or less** | **5 or less** | **10 or less** |
+
+We guessed that a wider spread would do. While desks decided for themselves it made short outages worse, since one that was not wary asked ahead of the scouts that were.
+The first outage of a spell still draws 10 to 15. A publisher begins wary for a second: with 0.4 s, two of these draws had their first outage just after it, and gave 6.6 and 7.0.
+Repeats that were not spread failed two of the tests.
+The margin is nil: spreads of 0.8, 1.0 and 1.6 ms for each power of e gave 5.1 to 6.0 in some draw, and 1.2 was chosen on these same draws.
+
+## Thousands of desks at 5% loss
+
+A few of 2,000 desks always turn cautious by chance. Any one of them held its lane's repairs to 0.3 of the lane, so parity hardly started, and they waited longest themselves.
+
+| Added in turn | `lossy-thousands`: longest freeze, ms (old: 104) |
+|---|---|
+| Before | 476 |
+| Heavy loss must be beyond chance, among other changes | 427 |
+| While NAKs are over their limit and clear desks ask too, the cautious do not slow repair | 191 at the start, and then 74 |
+
+On one lane (`lossy-lane`) the worst desk is one whose requests were rationed because it lost a few hellos by chance. A lost hello now counts for nothing while most NAKs are answered at the first try.
+That is no sure cure: two nearly equal builds gave 108 and 626 ms.
+
 ## What it costs
 
-A loss that all share draws 6 to 15 NAKs, where it drew 2 to 4. `lossy-thousands` has half the old p99.9, but freezes for 269 ms, against 104.
+At 5% loss a publisher is always wary, so a loss takes about 15 ms to mend and not 1.
+
+One test that passed with the old design is an expected failure:
+
+- **30% loss at 200 desks, with a window of 0.7 s,** loses 1% of the messages, with notices. A crowd gives way first, in case it is behind a policer. With the default window, 21.5 s of that loss costs nothing.

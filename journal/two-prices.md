@@ -32,6 +32,15 @@ A desk that is *starved* (the lanes fit, but leave too little to catch up in tim
 
 A desk that goes on losing a quarter of its packets says *uncured*, and has no say for 30 s. That ends a latch only in its first 2.4 s, since later on others may depend on it.
 
+## What is no congestion
+
+- **A stall.** Any two late packets 20 ms apart used to count. Calm buses of real processes had a p99.9 of 73 to 86 ms, which is what the cheapest price gives. A host that waits for a core has its packets all at once, so now a queue counts only once it has stood for 5 ms.
+  With 20 ms the latch came 0.3 s late on a link that was only just full, and `parting` drew 430 NAKs a second, not 306.
+- **A tenth lost at random.** The mean often passed 12%. Loss is now heavy only after twelve losses more than 14% explains. `policed-site` and `tight-policer` freeze for 355 and 461 ms, against 420 and 427.
+- **Anything before the first packet.** Routed publishers latched for a minute while they were still holding their messages back.
+
+A desk is starved if its debt would take a third of the window. With a half, a rack behind an uplink with little room needed 2.8 s to get over a cut of 0.5.
+
 ## Not done
 
 The latch is for a whole publisher, and not only for the lanes that those hosts hear. `top` does not yet say for whom it is set.

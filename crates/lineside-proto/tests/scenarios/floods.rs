@@ -8,11 +8,10 @@ use lineside_proto::{Position, Purpose, StreamId};
 use crate::harness::siege::{Siege, TICK, stranger};
 use crate::harness::{Bus, Datagram, ms};
 
-/// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, besides what was saved up, and all
-/// desks on full paths for three tenths, give or take the tenth of a second at either end.
-/// The lower bounds show that it was these limits that held the flood back.
+/// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for two fifths, besides
+/// what was saved up. The lower bounds show that it was these limits that held the flood back.
 const REPAIRS_FOR_ONE: RangeInclusive<usize> = 2500 / 10..=2500 / 10 + 320;
-const REPAIRS_FOR_ALL: RangeInclusive<usize> = 2250 * 3 / 10..=3000 * 3 / 10;
+const REPAIRS_FOR_ALL: RangeInclusive<usize> = 1000..=2500 / 3 + 512;
 
 #[test]
 fn a_nak_flood_neither_exceeds_the_repair_budget_nor_delays_live_data() {

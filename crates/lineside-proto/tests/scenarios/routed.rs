@@ -155,7 +155,7 @@ fn nor_do_forty_that_are_too_busy_for_one_lane() {
 
 /// Lanes opened by the clock, before their trees stood, and their messages then kept the routers from building any.
 #[test]
-fn nor_do_they_if_the_routers_are_slower_than_their_turns() {
+fn busy_publishers_that_start_together_behind_slow_routers_lose_nothing() {
     let mut bus = Bus::new();
     bus.net.router = Some(Router::slower_by(ms(1)));
     forty_start_together(bus, ms(50), false);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use super::pacer::SLOWEST;
 use crate::Instant;
 use crate::time::ms;
+
+/// In bytes a second. So few overflow nothing.
+pub(super) const SLOWEST: f64 = 100_000.0;
 
 const SLICE: Duration = ms(8);
 

@@ -19,6 +19,9 @@ const LARGE_AUDIENCE: u16 = 40;
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
 
+/// A desk is starved if it cannot pay its debt in one part in so many of the window.
+const PAID_IN_PART_OF_WINDOW: f64 = 3.0;
+
 impl Feed {
     /// Otherwise what is known of its rates and its path may be out of date.
     pub fn is_being_heard(&self, now: Instant) -> bool {
@@ -36,7 +39,7 @@ impl Feed {
     /// Says whether its verdict on the lanes' price is news.
     pub(super) fn review_price(&mut self, now: Instant, desk: &mut Desk) -> bool {
         let controller = &desk.controller;
-        if self.is_being_heard(now) && (self.has_queue() || controller.has_heavy_loss()) {
+        if self.is_being_heard(now) && (self.has_queue() || controller.has_proven_heavy_loss()) {
             self.calm.note_full(now);
         }
         if self.has_queue() {
@@ -50,7 +53,7 @@ impl Feed {
         if !is_slight {
             self.calm.end_spell();
         }
-        let needed = self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) * 2.0;
+        let needed = self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) * PAID_IN_PART_OF_WINDOW;
         let is_starved = self.catch_up.is_fetching() && controller.is_congested(now) && controller.speed() < needed;
         // Quick lanes would leave a crowd that keeps meeting a policer no room at all.
         let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);

@@ -161,10 +161,11 @@ impl Feed {
             is_seldom: self.contact.reports_seldom(),
             name: Rare(desk.name),
         };
+        // A lost hello is only chance while NAKs get through.
+        let loss = if self.lanes.are_answered(now) { 1.0 } else { desk.controller.loss() };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =
-            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, desk.controller.loss()))
-                .start(self.epoch, buffer);
+            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, loss)).start(self.epoch, buffer);
         _ = self.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
         writer.finish()
     }
