@@ -10,11 +10,8 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::live::{Symptoms, Workbench};
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, CURED_WITHIN, LONGEST_OUTAGE, STANDING_QUEUE, STARVED_SPEED};
+use crate::tuning::{CAUTIOUS_BACKOFF, CURED_WITHIN, LARGE_AUDIENCE, LONGEST_OUTAGE, STANDING_QUEUE, STARVED_SPEED};
 use crate::wire::{Body, LaneHeader, List, Reader, Record};
-
-/// The fast path's copies for so many desks could swamp the publisher's own link.
-const LARGE_AUDIENCE: u16 = 40;
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
@@ -165,7 +162,12 @@ impl Feed {
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
-            if controller.is_lossy_by_nature() && !self.calm.has_had_queue(now, self.is_cheapest) {
+            if self.catch_up.must_spare_others(controller) {
+                self.backoff.caution = CAUTIOUS_BACKOFF;
+            } else if controller.is_lossy_by_nature()
+                && !controller.is_in_policed_crowd(now)
+                && !self.calm.has_had_queue(now, self.is_cheapest)
+            {
                 self.backoff.caution = Duration::ZERO;
             } else if !self.backoff.is_clear() {
                 self.backoff.delay += self.contact.way_back.queue();
