@@ -27,6 +27,9 @@ const RECURS_WITHIN: Duration = ms(5000);
 const UNLIKELY: [f64; 2] = [0.0005, 0.08];
 const LEAST_LOSS: f64 = 0.01;
 
+/// The first hellos are repeated before a distant publisher could have answered, so for this long none counts as lost.
+const UNKNOWN_TRIP: Duration = ms(100);
+
 /// A shorter wait may be the publisher's, or jitter.
 const SHORTEST_QUEUE: Duration = ms(15);
 
@@ -121,7 +124,8 @@ impl WayBack {
     pub fn note_hello(&mut self, now: Instant, loss: f64) {
         let first = Probe { began_at: now, spacing_before: self.spacing, heartbeats: 0, chance: 1.0 };
         let loss = if self.queue > SHORTEST_QUEUE { 0.0 } else { loss };
-        let again = |it: Probe| match now - it.began_at > self.disorder * 2 {
+        let in_flight = if self.base.is_some() { self.disorder * 2 } else { UNKNOWN_TRIP.max(self.disorder * 2) };
+        let again = |it: Probe| match now - it.began_at > in_flight {
             true => Probe { chance: it.chance * loss.clamp(LEAST_LOSS, 0.5) * 2.0, ..it },
             false => it,
         };
