@@ -67,6 +67,9 @@ impl Feed {
                 self.catch_up.hear_heartbeat(now, beat);
                 self.contact.pace_reports(beat.is_cheapest, beat.audience, self.catch_up.whole_rate);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
+                if beat.stopped_for.0.is_some() {
+                    self.contact.way_back.note_stop();
+                }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
                 self.catch_up.spacing = self.contact.way_back.spacing();
             }

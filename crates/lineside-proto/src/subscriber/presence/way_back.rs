@@ -148,6 +148,11 @@ impl WayBack {
         }
     }
 
+    /// The publisher was not running, so the hellos that it has yet to answer say nothing of the path.
+    pub fn note_stop(&mut self) {
+        self.spacing = self.probe.take().map_or(self.spacing, |it| it.spacing_before);
+    }
+
     /// The next prompt answer ends the ration.
     pub fn forgive(&mut self) {
         (self.probe, self.kept) = (None, 0.0);
