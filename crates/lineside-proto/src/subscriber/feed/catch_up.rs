@@ -43,6 +43,7 @@ impl Feed {
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
         self.reckon_debt();
         self.catch_up.depth = self.calm.depth();
+        self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
             self.calm.start_afresh(now);
             self.grew_longer_at = Some(now);
