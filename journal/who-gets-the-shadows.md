@@ -41,3 +41,24 @@ the window's edge. Each cause was found by printing every fetch at the publisher
 
 `workloads/scaled` has a twentieth of the peak's load and links, all 40 publishers, and 52 desks. A simulated second takes about 20 s of a core. Packets are smaller than at full size, so quick lanes are dearer,
 and 52 desks say nothing of a thousand's requests.
+
+At a8c795f9, and `shared-outages` at 3aa5074e. No desk without a fault lost anything, nothing savable was lost, and every backlog was paid. Large worlds and `five-percent` were not run.
+
+| | Current after, s (par) | Isolation | Longest freeze with no fault, ms |
+|---|---|---|---|
+| `bad-day` | 0.79 (0.93), 1.03 (1.89), 0.10 (0.30), 1.16 (1.05) | Kept | 49 |
+| `core-outage` | 2.19 (1.15) | Kept | 20 |
+| `half-away` | 1.35 (0.75) | Kept | 97 |
+| `congested-port` | 1.79 (1.85), 3.27 (0.30), 2.97 (0.47) | **Broken** at 47 desks: the sick ports and uplink latch the cheapest price | 209 |
+| `cheap-network` | | | 159, at the cheapest price |
+| `shared-outages` | | | 62 |
+
+## What was traded
+
+A desk that never leaves its lanes has less of a tight link for its debt than one that did.
+
+| | Old | New |
+|---|---|---|
+| A site behind a queue of three packets, cut off for two thirds of a 3 s window | Loses nothing in at least 11 draws of 16 | In about 3. With the default window, in all 16 |
+| `few-shadows`: a hold of 5 MB and a window of 3 s | Loses nothing | Its fullest desks stay at the window's edge. With the default hold and window they lose nothing |
+| `full-ports` with the default hold and window, and a cut of 5 s | Loses nothing, with 0.45 s to spare | **The desks that were cut off lose 36,500.** A desk-wide vote for the cheapest price did not cure the short version |
