@@ -103,7 +103,7 @@ fn one_host_that_poses_as_many_desks_does_not_decide_the_price_of_all() {
         });
         prices.max().unwrap()
     });
-    assert!(war <= peace, "the posers have set the price: {war:?} against {peace:?}");
+    assert_eq!([peace, war], [false; 2], "the posers have set the price");
 }
 
 #[test]

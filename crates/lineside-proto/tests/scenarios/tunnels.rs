@@ -12,8 +12,7 @@ const JUMBO: usize = 9000 - 28;
 const SMALLEST_TUNNEL: usize = 1280 - 28;
 
 /// A busy feed of short messages, with large ones among them.
-fn busy_bus(seed: u64, max_datagram: usize, desks: usize) -> (Bus, Node, Vec<Node>) {
-    let mut bus = Bus::seeded(seed);
+fn busy_bus(mut bus: Bus, max_datagram: usize, desks: usize) -> (Bus, Node, Vec<Node>) {
     bus.settings.max_datagram = max_datagram;
     let (feed, desks) = (bus.start_publisher("feed"), (0..desks).map(|_| bus.start_subscriber(">")).collect());
     bus.declare(feed, "a", &["a"]);
@@ -39,7 +38,7 @@ fn assert_all_served(bus: &mut Bus, feed: Node, desks: &[Node]) {
 #[test]
 fn a_desk_that_long_packets_do_not_reach_loses_nothing_and_delays_no_other() {
     for max_datagram in [ETHERNET, JUMBO] {
-        let (mut bus, feed, desks) = busy_bus(0, max_datagram, 3);
+        let (mut bus, feed, desks) = busy_bus(Bus::new(), max_datagram, 3);
         let desk = desks[0];
         bus.net.lose(move |it| (it.to == desk || it.from == desk) && it.bytes.len() > SMALLEST_TUNNEL);
         bus.net.lose_at_random(0.01);
@@ -52,11 +51,24 @@ fn a_desk_that_long_packets_do_not_reach_loses_nothing_and_delays_no_other() {
 }
 
 #[test]
+fn desks_behind_a_tunnel_lose_nothing_though_the_feed_exceeds_the_unicast_budget() {
+    for (behind_it, all) in [(1, 3), (2, 9)] {
+        let mut bus = Bus::new();
+        bus.settings.unicast_budget = 1 << 20;
+        let (mut bus, feed, desks) = busy_bus(bus, ETHERNET, all);
+        let narrow = desks[..behind_it].to_vec();
+        bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > SMALLEST_TUNNEL);
+        bus.run(ms(3000));
+        assert_all_served(&mut bus, feed, &desks);
+    }
+}
+
+#[test]
 fn a_tunnel_before_several_desks_or_a_hundred_loses_nothing() {
     for (max_datagram, behind_it, all) in
         [(ETHERNET, 2, 9), (ETHERNET, 9, 9), (JUMBO, 2, 9), (JUMBO, 9, 9), (ETHERNET, 100, 100)]
     {
-        let (mut bus, feed, desks) = busy_bus(0, max_datagram, all);
+        let (mut bus, feed, desks) = busy_bus(Bus::new(), max_datagram, all);
         let narrow = desks[..behind_it].to_vec();
         bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > SMALLEST_TUNNEL);
         bus.run(ms(4000));
