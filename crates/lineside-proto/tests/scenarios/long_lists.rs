@@ -109,3 +109,74 @@ fn many_topics_that_speak_in_turn_stay_on_their_lanes() {
     speak(&mut bus, 10_000..20_000);
     assert_eq!(moves.borrow().len(), 0);
 }
+
+/// The desk hears of the message from a digest, just before the publisher has been silent for a window.
+#[test]
+fn a_message_that_only_a_digest_has_listed_does_not_expire_early() {
+    let (mut bus, feed, desk) = bus_of(1000, "t.7");
+    bus.net.lose(move |it| it.to == desk && !matches!(it.body(), Body::Digest(_) | Body::Welcome(_)));
+    bus.run(ms(9000));
+    bus.publish(feed, "t.7", 1);
+    bus.run(ms(2000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "t.7"), [Told::GoneFrom(feed, 1), Told::Got(feed, 1..=1)]);
+}
+
+#[test]
+fn a_message_that_a_heartbeat_lists_before_any_digest_is_named_when_it_leaves_the_window() {
+    let (mut bus, feed, desk) = bus_of(60_000, ">");
+    bus.net.lose(move |it| it.from == desk || !matches!(it.body(), Body::Heartbeat(_) | Body::Digest(_)));
+    // Every page of the list has one of them.
+    let topics = Vec::from_iter((0..60_000).step_by(100).map(|n| format!("t.{n}")));
+    topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
+    bus.run(ms(11_000));
+    for topic in &topics {
+        assert_eq!(bus.account(desk, feed, topic), [Told::Expired(feed, 1..=1)], "{topic}");
+    }
+}
+
+/// After the cut only digests tell of the stream, and its page of the list is over a window old.
+#[test]
+fn a_rewind_on_a_stream_that_was_listed_long_ago_does_not_expire_early() {
+    let (mut bus, feed, desk) = bus_of(60_000, "t.0");
+    bus.net.cut(desk);
+    bus.run(ms(9000));
+    bus.net.heal();
+    bus.net.lose(|it| matches!(it.body(), Body::Lookup(_) | Body::Fetch(_) | Body::Nak(_)));
+    bus.net.lose(
+        |it| matches!(it.body(), Body::Heartbeat(beat) if (9600..=10_000).contains(&(beat.first_stream.0 % 30_000))),
+    );
+    bus.run(ms(1000));
+    let topics = ["t.10000", "t.40000"];
+    topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
+    bus.run(ms(500));
+    topics.iter().for_each(|topic| _ = bus.subscribe(desk, topic, ms(1000)));
+    bus.run(ms(200));
+    bus.net.cut(desk);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(2000));
+    topics.iter().for_each(|topic| bus.assert_got_all(desk, feed, topic));
+}
+
+#[test]
+fn a_resting_streams_last_message_is_delivered_after_a_close_and_named_after_a_restart() {
+    for closes in [true, false] {
+        let (mut bus, feed, desk) = bus_of(60_000, "t.31234");
+        bus.net.cut(desk);
+        bus.publish(feed, "t.31234", 1);
+        bus.run(ms(350));
+        assert!(bus.screen(desk).is_behind("t.31234"));
+        bus.net.heal();
+        if closes {
+            bus.close(feed);
+        } else {
+            bus.crash(feed);
+        }
+        bus.start_publisher("feed");
+        bus.run(ms(3000));
+        let end = if closes { Told::Got(feed, 1..=1) } else { Told::GoneFrom(feed, 1) };
+        assert_eq!(bus.account(desk, feed, "t.31234"), [end]);
+    }
+}

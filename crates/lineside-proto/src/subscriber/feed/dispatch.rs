@@ -56,7 +56,7 @@ impl Feed {
                 self.catch_up.hear_replay(now, &replay, &mut desk.controller);
                 self.receive(now, replay.records, desk);
             }
-            Body::Digest(digest) => self.handle_digest(now, &digest),
+            Body::Digest(digest) => self.handle_digest(now, &digest, desk),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
                 if let Some(asked_at) = self.locator.asked_at(&located) {

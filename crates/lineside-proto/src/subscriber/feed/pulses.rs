@@ -87,7 +87,12 @@ impl Feed {
         }
     }
 
-    pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>) {
+    /// All that is known of a silent publisher expires together, so a digest must add nothing younger to that.
+    pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>, desk: &Desk) {
+        if self.liveness.is_silent() {
+            return;
+        }
+        self.liveness.note_records(now, desk.came_at);
         if self.streams.hear_digest(digest) {
             self.lookup.ask_for_list(now);
         }

@@ -8,6 +8,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, Standing};
 use crate::subscriber::streams::Waiting;
+use crate::tuning::STANDING_QUEUE;
 
 impl Feed {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
@@ -61,6 +62,11 @@ impl Feed {
         }
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);
+        }
+        // Only heartbeats say what has expired, so lanes that crowd them out of a queue give way until the next comes.
+        let is_full = self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss();
+        if is_silent && is_full && self.is_being_heard(now) {
+            self.lanes.leave_all(&mut desk.groups);
         }
         let is_fetching = self.catch_up.is_fetching() && self.streams.have_holes();
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();

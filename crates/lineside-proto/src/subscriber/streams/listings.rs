@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use crate::StreamId;
 
+/// A default window of heartbeats, for twenty streams.
+const LEAST_LACKS: usize = 4096;
+
 #[derive(Debug, Default)]
 pub struct Listings {
     newest: Vec<u64>,
     /// Where each run begins, ascending from 0, and an uptime. Its streams' `newest` count all that was published before.
     runs: Vec<(usize, Duration)>,
-    /// Messages that were lacking when a digest listed them, with its time. They may expire before a heartbeat says so.
+    /// Messages that were lacking when they were first listed, with that time. They may expire before another page comes.
     lacked: VecDeque<(Duration, StreamId, u64)>,
 }
 
@@ -33,9 +36,9 @@ impl Listings {
         std::mem::replace(known, newest.max(*known)) < newest
     }
 
-    /// It keeps as many as there are streams. Any others wait for their turn in the heartbeats.
+    /// It keeps at least as many as there are streams. Any others wait for their turn in the heartbeats.
     pub fn note_lack(&mut self, published_by: Duration, stream: StreamId, newest: u64) {
-        if self.lacked.len() < self.newest.len() {
+        if self.lacked.len() < self.newest.len().max(LEAST_LACKS) {
             self.lacked.push_back((published_by, stream, newest));
         }
     }
