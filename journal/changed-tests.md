@@ -233,3 +233,53 @@ By reading only, at af216db2.
 
 The forked child in `api.c` now ends by `exec`. Valgrind called the memory of its parent's threads a leak, which no child can free. `--exit-on-first-error` makes any other error in the child fail the test all the same.
 Only its author has checked this.
+
+## The new recovery
+
+Read as far as 2cad3cff, by someone who wrote none of it.
+
+| Test | What changed | Checked |
+|---|---|---|
+| Eleven expected failures, and several passing tests | Unmarked or renamed. `routed_publishers_…_in_most_draws` is gone | As strict: the bodies are the same, and draws 2 to 12 lie within 1 to 12. `desks_behind_a_small_mtu_…_in_any_draw` passes because its tunnel now drops nothing, as does every tunnel of 1,280 or more in the simulator, the lab and the audit |
+| Six tests of tunnels in `unicast.rs` | Replaced by `the_smallest_tunnel_…` and `tunnels.rs` | Stricter at the default size. At 1,472 they are as strict in loss, and in the second of delay. They no longer want a lag under 100 ms, a `Unicast` notice, or an end to fetching, as the changelog says. **The small `unicast_budget` had been dropped without cause.** Restored, and it passes |
+| `a_tunnel_whose_delay_swings_…` | Expected to fail at 1,472 | **A regression,** and a listed one. The mark is allowed, since that size is no longer the default |
+| `a_full_queue_is_not_taken_…`, `heavy_loss_is_not_taken_…`, `one_desk_behind_a_tunnel_that_reorders_…` | Gone | Sound: they asserted only that no packet was split |
+| `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_…`, half of `a_path_with_a_small_mtu` | Gone | **Not as strict.** They tested what an operator is told. A desk now forgets a small MTU once the message has expired, and reports one falsely if only its fetches are dropped |
+| The lab's `tunnel`, the alert `DeskBehindSmallMtu`, sizes in the command's tests and `sockets.rs` | No warning is wanted of a tunnel that costs nothing | As strict, with `a_tunnel_too_narrow_for_a_raised_max_datagram_…` |
+| The model's fault "small MTU" | It drops over 1,252 bytes, not 1,250 | Sound: the promise is an MTU of 1,280, and its worlds still send 1,472 |
+| `a_flushed_burst_takes_its_parity_…`, `differing_losses_in_one_block_…` | Gone with blocks | Sound. Nothing now shows that one symbol is enough for thirty different losses |
+| `what_parity_…_recovers_…`, `an_age_is_right_…`, `the_report_is_the_same_whether_…`, `a_kernel_fits_fewer_packets_…` | A queue or more load, so that parity or an overflow still occurs | As strict. The first two keep their old worlds too |
+| The tests of block time | They are of the price | **The price had 4 s to fall, where blocks had 3.** Restored, and it passes. The test of posers would have passed if both runs were cheapest, and now wants neither |
+| `one_desk_does_not_decide_the_backoff_…`, `a_small_hole_does_not_wait_…`, `a_repeated_fetch_…` | New fields, and an echo 1 ms later | As strict |
+| `messages_that_wait_behind_a_large_one_…` | It reads `records_unheld`, not `fell_behind` | As strict: that counts the drops themselves |
+| `a_full_window_refuses_…` | It waits up to 100 ms for the pacer | As strict: a window begins at first sending |
+| `forged_memory.rs` | It sets a hold of 128 MiB | As strict: it had that before. The default hold is not tried |
+| Unit tests of `holdoff`, `members`, `protection`, `votes`, `lease`, and the cutting of blocks | Gone with their code | Sound. `price`, `crowd` and `controller` test what took their places |
+| Eight unit tests of `sweep`, `draft`, `merge` and `mapping` | **Deleted, though their code remains** | Restored, on the new interfaces. The first of `sweep` now uses small debts. `lanes_part_for_a_desk_…` needed rates, and lost its middle step: lanes now part for a content desk too, if it is unsure of its width |
+| `topics_that_are_quiet_cost_a_desk_no_time`, `a_long_dead_publishers_streams_are_not_reviewed` | Expected failures that now count only streams that are awake | **Weaker.** Neither would see a new pass over all streams, such as `members::survey` makes. The second's cost is still a known issue, with no test |
+| `a_heartbeat_of_many_pages_…`, the ring's size, wire bytes, the dissector, the fuzzer | They follow the format | As strict |
+| The audit's counters that must move | No parity, split packets or `fell_behind` | **Weaker:** a real audit need no longer decode parity |
+| `a_desk_that_polls_five_times_a_second_catches_up` | Expected to fail, unchanged | **A regression.** It is the price of shorter datagrams, and is not shown to be impossible. That desk's process keeps stopping, so the mark is allowed |
+| `a_site_behind_a_short_queue_often_…`, `desks_with_small_holds_and_few_shadows_…` | Expected to fail, unchanged | **Regressions.** The marks are allowed for as long as their twins with the default window and hold pass |
+| `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
+| `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
+| `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. With the times scaled it is untested |
+| `a_tunnel_that_also_loses_and_reorders_always_…` | Expected to fail, unchanged. Its twin excuses `FalseAlarm` in a draw that froze for over 250 ms | **A regression in delay.** The twin does not ask whether the alarm and the freeze are of the same topic and time. If the alarms are true, the judge should say so |
+
+### Long lists of streams
+
+Only a few tests had over 256 streams. So all scenarios and scenes were run once with every publisher made to act so: digests after each beat, and a list only on request or every 16 s.
+No gap was skipped, and no stream rested with work to do. That and reading found three faults, each now mended, with a test in `long_lists.rs`:
+
+- A digest told of a message while heartbeats were missing, and the silence then expired it, after 1.4 s.
+- After a long cut, a rewind took a digest's message to be as old as the stream's last page. A short silence then expired it.
+- A hole that a page listed before any digest had no date. A desk that could not ask had its notice only at the next page.
+
+Some tests failed only in that run. It exaggerates, and none was traced or repeated with a true long list:
+
+- Forty routed publishers that start together fell far behind. Digests alone did that in the one case tried, probably by doubling the packets for the rendezvous point.
+- A desk that its switch forgot, with a small `unicast_budget`, stayed behind or lost messages, with notices.
+- A desk whose clock had stood still for 5 s gave a message of that age an age of 0.
+- With no heartbeats, one notice was later than `so_they_are_however_they_are_looked_for` allows.
+- A crowd's catch-up cost 17% more than one copy, where 10% is allowed, and shared snapshots were slower.
+- `a_count_never_falls_…` fell in one draw. Extra packets change its dice, so that is probably the [known fault](shared-topics.md). It did not fall in 660 further draws with short lists.
