@@ -34,6 +34,32 @@ The kinds of those violations were not kept. The first collapse had 10,013, all 
 
 Rarer fetches at first let copies start again behind a full link, since those stopped for only 300 ms after each. They now stop for the fetch's whole term.
 
+### Against f6e956b, on the same cores
+
+The runs above had debug assertions on. These are optimised builds, one run a figure. Other work loaded the machine, and shared the cores of the last row.
+
+| Lost (violations) | Cores | f6e956b | Before the mends below | After |
+|---|---|---|---|---|
+| `ssm-together` | 6 | 0 | 0 | |
+| `light-beside` | 6 | | 0 | |
+| `sparse-together` | 3 | 30,217 (313) | 351 | |
+| `sparse-busy` | 6 | 0, 0, 0 | **977,** 0, 0, 0 | 0, 0, **8,643 (657)** |
+| Its latest message, where none was lost | 6 | 3.5 to 3.6 s | 5.9 to 7.7 s | 4.7 to 5.8 s |
+| `sparse-busy` | 2 | 134,093 (92,415) | 95,552 (65,840) | 101,660 (62,954) |
+| `sparse-busy`, alternately | 6, shared | 100,346 (16,019), 42,278 (1,500) | | 30,635 (16,223), 16,366 (8,610) |
+
+Every violation was `Late`, but for 553 `Unsettled` at f6e956b. On two cores a desk's trace showed packets waiting 1 to 2 s on their way.
+Heartbeats say what has expired, so that is [the late notice behind a deep queue](bugs/late-notice-behind-a-deep-queue.md).
+
+In the run that lost 8,643, queues reached 250 ms. The paused desks yielded to them, at speeds of 0.1 to 0.7, until the window's edge came.
+So the new recovery loses less where routers are far too slow, but can lose where they are only just fast enough, and f6e956b was not seen to.
+
+The traces showed two faults, both mended:
+
+- **A starved desk passed for one that runs in fits,** and so went back to a speed of 1.5 with a second of queue ahead of it. It now does that only with no queue. The run on two cores shows no gain from it.
+- **Up to 17 of 40 feeds stopped coming by multicast** in the middle of a run, and were fetched from then on. A move awaited its trees only if the pace had just grown, and a tied vote, as when three far desks pause, let it go ahead.
+  With both changed, the traced desk fetched 0 or 1 feeds for good in the two runs that lost nothing. The two changes were not measured apart, and no simulated test covers them.
+
 ## A hold under 1 MiB
 
 Such a hold borrowed room for six round trips of the live feed. It forgot what was being fetched, so it dropped most of what it had asked for, and the speed ran up to 32.
