@@ -157,8 +157,7 @@ impl Delay {
         if !is_slight || self.delay.abs_diff(self.level.0) > STANDING_QUEUE + self.delay / 16 {
             self.level = (self.delay, now);
         }
-        let is_others_doing =
-            is_slight || ((controller.is_slight() || controller.is_starved()) && controller.loss() < HEAVY_LOSS / 2.0);
+        let is_others_doing = is_slight || (controller.is_slight() && controller.loss() < HEAVY_LOSS / 2.0);
         self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
         // A queue that nobody holds at its limit wanders by many packets in a step.
         let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.has_usual_loss();
@@ -183,9 +182,7 @@ impl Delay {
         let (from, low, high) = &mut self.swing;
         if !is_slight {
             self.swing = (now + USUAL_AFTER / 2 + self.delay, Duration::MAX, Duration::ZERO);
-        } else if *high > low.saturating_add(LEAST_SWING)
-            && self.delay + ((*high - *low) / 2).min(LEAST_SWING * 2) < *high
-        {
+        } else if *high > low.saturating_add(LEAST_SWING) && self.delay + (*high - *low) * 2 / 5 < *high {
             self.foreign = self.foreign.max(*high + *high / 4);
             (*low, *high) = (self.delay, self.delay);
         } else if now >= *from {
