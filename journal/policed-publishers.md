@@ -25,9 +25,16 @@ The third row was worse because a crowd at its floor looked even more like a los
 In `policed-publishers` nothing was lost by then, but a second slow start froze bystanders for 3.6 s. Remembering the policer for 8 s, fetching and not NAKing after a cut, and keeping lanes cheapest meanwhile
 made that 0.6 to 3.1 s in six draws, with nothing lost.
 
+## Mixed with other troubles
+
+With ticks, a longer route, short outages or 5% loss, no desk without a fault loses. With six ports that lose 40% (`policed-hopeless`) such desks lost 394,741. The six knew that their loss was natural,
+and so took unicast repair at over ten times the feed. While lanes are cheapest for a large and healthier audience they now only fetch, and the rest lose nothing.
+With a thin way back as well (`policed-both-ways`) they still lose 6,000 to 17,000, against old's 61,902. Holding rationed desks' speeds back made no clear difference, and was removed.
+
 ## What we got wrong
 
 - **That one share of repair suits the cheapest price.** 0.12 cannot mend 3% loss at forty listeners of a thin lane, and fetching scattered holes costs most of a feed.
+- **Raising that share for any number of askers.** A few desks on a link with 1.3 times the room raised it into a collapse. It takes 32 now.
 - **Keeping a speed while only small holes remain.** It raised what a policed crowd lost, and was removed.
 - **Comparing two measures of loss.** Old's `owed_lost` was first set beside our savable losses.
 
