@@ -256,6 +256,16 @@ fn a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhil
     assert_misses_nothing(freeze(|_, feed| feed));
 }
 
+/// A digest shows the hole before the desk has had any cause for a hello. The harness checks each age.
+#[test]
+fn a_desk_whose_clock_stood_still_gives_true_ages_to_what_it_fetches_from_a_long_list() {
+    let before = |bus: &mut Bus, feed| {
+        (0..5000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+        bus.run(ms(500));
+    };
+    assert_misses_nothing(freeze_after(before, |_, feed| feed));
+}
+
 #[test]
 fn nor_of_a_publisher_that_began_meanwhile() {
     assert_misses_nothing(freeze(|bus, _| bus.start_publisher("another")));

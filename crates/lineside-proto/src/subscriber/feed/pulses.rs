@@ -37,6 +37,9 @@ impl Feed {
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
         self.check_clock(now);
+        if self.survey.clock.notice_stop(now, beat.uptime, self.contact.round_trip()) {
+            self.contact.report_soon(now);
+        }
         if self.standing == Standing::Current && !self.liveness.is_silent() {
             self.notices.has_told_of_unnamed = false;
         }
