@@ -1,8 +1,8 @@
-# Random loss slows catch-up, which costs small holds messages and a lossy tunnel time
+# Random loss slows catch-up, which costs small holds messages
 
 Status: open
 
-Both tests below passed at f6e956b. All figures are simulated.
+The tests below passed at f6e956b. All figures are simulated.
 
 **The trade.** A desk has one speed. Loss cuts it even with no queue, because a policer gives no other sign, and that keeps a crowd behind a policer from collapsing.
 Random loss of 5 to 10% looks the same until some hundreds of packets have shown it to be usual.
@@ -26,10 +26,14 @@ Keeping such a desk off the shadows did not cure it: 11 draws of 40 still lost. 
 The world of `distant_desks_that_can_hold_four_round_trips_lose_nothing` passes on its own seed, but loses the same way in 6 draws of 24.
 With the default hold it lost in none of 12, nor in 3 that were scaled.
 
-## A tunnel that loses and reorders
+## Mended: a tunnel that loses and reorders
 
-`a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second` is expected to fail. With 5% lost and 5% overtaken, chance can put a thin feed over `HEAVY_LOSS`.
-The desk's copies then stop, and its fetches start slowly. One such draw was 2.0 s late. Taking no overtaken packet for a sign of a queue brought 17 failures in 801 draws down to 3.
+With 5% lost and 5% overtaken, chance put a thin feed over `HEAVY_LOSS`. The desk's copies then stopped, and its fetches started slowly.
+Draws of `a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second` that failed, with other work landing between the rows:
 
-The judge calls these `FalseAlarm`, but the alarms are true. It counts a message as late only after four round trips at their longest, which is 3.1 s here, and `Behind` is due after 250 ms.
-`a_tunnel_that_also_loses_and_reorders_costs_only_time` shows that the same 1,800 draws lose nothing, and that each with such an alarm had a message over 250 ms late.
+| | Before | After |
+|---|---|---|
+| An overtaken packet is no sign of a queue | 17 of 801 | 3 of 801 |
+| Loss is believed four times as fast only from the step after its proof | 36 of 1,800, one of which lost messages | 0 of 1,800, and 0 of 1,000 new ones |
+
+The step that completes a proof is chosen for its losses, and by itself took the mean from 5% to 14%. After the second change `tight-policer`, `policed-site` and `policed-thin-publishers` lost nothing, in one draw each.

@@ -224,19 +224,7 @@ fn a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one
     try_draws(&scenario(9_900_139_009));
 }
 
-/// On this path the judge calls a message late only after three seconds, and so takes a shorter `Behind` for a false alarm.
 #[test]
-fn a_tunnel_that_also_loses_and_reorders_costs_only_time() {
-    let text = include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml");
-    (200..2000).into_par_iter().flat_map_iter(|seed| draws(text, seed..=seed, None)).for_each(|(seed, report)| {
-        let was_behind = report.freeze_ms.is_some_and(|freeze_ms| freeze_ms > 250.0);
-        let true_alarms = report.examples.iter().filter(|it| was_behind && it.breach == Breach::FalseAlarm).count();
-        assert!(loses_nothing(&report) && true_alarms == report.examples.len(), "--seed {seed}: {report}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "was behind until")]
 fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
