@@ -264,7 +264,6 @@ Read as far as 2cad3cff, by someone who wrote none of it.
 | `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
 | `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
 | `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. With the times scaled it is untested |
-| `a_tunnel_that_also_loses_and_reorders_always_…` | Expected to fail, unchanged. Its twin excuses `FalseAlarm` in a draw that froze for over 250 ms | **A regression in delay.** The twin does not ask whether the alarm and the freeze are of the same topic and time. If the alarms are true, the judge should say so |
 
 ### Long lists of streams
 

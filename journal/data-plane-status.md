@@ -30,7 +30,6 @@ These are gathered from partial runs at several commits, and not from one run of
 | Test | What is known |
 |---|---|
 | `draws`: `so_they_do_in_every_draw` | About one draw in a hundred loses 1 to 30 messages, mostly of a publisher without multicast |
-| `draws`: `a_tunnel_that_also_loses_and_reorders_costs_only_time` | Not traced |
 | `bystanders`: `nor_does_one_that_needs_over_a_third_of_its_window`, `a_short_backlog_does_not_wait_for_a_hopeless_one_…` | The first needs a speed of 0.35, and gets about 0.33 |
 | `bystanders`: `a_deep_queue_and_small_holds_never_cost_a_bystander_anything` | It failed before the rule for swings was tightened again, and no run has finished since |
 | `crowds`: `a_jam_on_one_rack_…` | The cheapest price waits longer than the 50 ms that counts as current |

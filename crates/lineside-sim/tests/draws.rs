@@ -229,10 +229,8 @@ fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
 
-/// About one draw in a thousand, and any change to the bytes on the wire moves it. It stops at the first.
 #[test]
-#[should_panic(expected = " 0 lost, freeze")]
-fn so_it_does_with_the_smallest_hold() {
+fn a_lossy_tunnel_costs_under_a_second_with_the_smallest_hold() {
     let text = include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml");
     let seeds = Vec::from_iter(1..=8000).into_par_iter().by_exponential_blocks().panic_fuse();
     seeds.for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), freezes_under_a_second));
