@@ -399,6 +399,23 @@ fn a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_ho
 }
 
 #[test]
+fn a_desk_that_hears_only_the_standby_group_stays_current_with_a_long_list() {
+    let neighbour = |bus: &mut Bus| {
+        let host = std::mem::replace(&mut bus.net.host, 1);
+        let feed = bus.start_publisher("long");
+        (0..5000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+        bus.keep_publishing(feed, "t.2500", 400, ms(2));
+        bus.net.host = host;
+        paused_desk(bus)
+    };
+    for ttl in [1, 3] {
+        let (mut bus, _, desk) = forgotten_beside(neighbour, ttl);
+        bus.run(ms(3000));
+        assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0, "with a ttl of {ttl}");
+    }
+}
+
+#[test]
 fn so_does_one_that_starts_beside_a_paused_desk_that_is_forgotten() {
     for ttl in [1, 3] {
         let (mut bus, feed, _) = forgotten_beside(paused_desk, ttl);
