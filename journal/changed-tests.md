@@ -262,23 +262,24 @@ Read as far as 2cad3cff, by someone who wrote none of it.
 | `a_desk_that_polls_five_times_a_second_catches_up` | Expected to fail, unchanged | **A regression.** It is the price of shorter datagrams, and is not shown to be impossible. That desk's process keeps stopping, so the mark is allowed |
 | `a_site_behind_a_short_queue_often_…`, `desks_with_small_holds_and_few_shadows_…` | Expected to fail, unchanged | **Regressions.** The marks are allowed for as long as their twins with the default window and hold pass |
 | `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
+| `a_desk_that_starts_behind_deep_queues_…` | A new test, expected to fail | **A broken promise:** a silent gap, not traced. Its author saw it on the old recovery too |
 | `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
-| `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. With the times scaled it is untested |
+| `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. Its author reports one scaled run with no loss. The checker's did not finish |
 
 ### Long lists of streams
 
 Only a few tests had over 256 streams. So all scenarios and scenes were run once with every publisher made to act so: digests after each beat, and a list only on request or every 16 s.
-No gap was skipped, and no stream rested with work to do. That and reading found three faults, each now mended, with a test in `long_lists.rs`:
+No gap was skipped, and no stream rested with work to do. That and reading found five faults, each now mended, with a test that failed before:
 
 - A digest told of a message while heartbeats were missing, and the silence then expired it, after 1.4 s.
 - After a long cut, a rewind took a digest's message to be as old as the stream's last page. A short silence then expired it.
 - A hole that a page listed before any digest had no date. A desk that could not ask had its notice only at the next page.
+- A desk whose clock had stood still for 5 s fetched a message of that age before its next hello, and gave it an age of 0.
+- The standby group had no digests. A desk that its switch forgot stayed behind on most of 5,000 topics, and never found its lanes silent.
 
-Some tests failed only in that run. It exaggerates, and none was traced or repeated with a true long list:
+That run exaggerates. These failures in it are open:
 
-- Forty routed publishers that start together fell far behind. Digests alone did that in the one case tried, probably by doubling the packets for the rendezvous point.
-- A desk that its switch forgot, with a small `unicast_budget`, stayed behind or lost messages, with notices.
-- A desk whose clock had stood still for 5 s gave a message of that age an age of 0.
+- Forty routed publishers that start together fall far behind. They do so with 300 idle streams each too, on the old recovery as on the new.
 - With no heartbeats, one notice was later than `so_they_are_however_they_are_looked_for` allows.
-- A crowd's catch-up cost 17% more than one copy, where 10% is allowed, and shared snapshots were slower.
+- A crowd's catch-up cost 17% more than one copy, where 10% is allowed, and shared snapshots were slower. The crowd's test passes with 5,000 true streams.
 - `a_count_never_falls_…` fell in one draw. Extra packets change its dice, so that is probably the [known fault](shared-topics.md). It did not fall in 660 further draws with short lists.
