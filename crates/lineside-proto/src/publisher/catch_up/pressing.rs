@@ -32,7 +32,9 @@ pub(super) fn about_to_expire(now: Instant, holes: &[Want], debt_bytes: f64, win
         let front = holes.iter().max_by_key(|it| it.until.seq - it.from.seq).map_or(now, at);
         let is_late =
             move |it: &Want| front - at(it) > LANE_MEMORY && now - at(it) > window.length - window.length / LAST_PART;
-        holes.iter().copied().take_while(is_late)
+        // A long hole is a backlog of its own, and no miss.
+        let is_short = move |it: &Want| at(&Want { from: it.until, ..*it }) - at(it) < window.length / LAST_PART;
+        holes.iter().copied().take_while(is_late).filter(is_short)
     }));
     if bytes_in(&missed, window) < debt_bytes * MOST_MISSED { missed } else { Vec::new() }
 }
