@@ -188,7 +188,11 @@ impl Feed {
         }
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
         let most = self.catch_up.most_holes().max(lacking.len());
-        _ = catch_up::wants(&lacking, self.streams.all()).take(most).all(|want| writer.try_put(&want));
+        if catch_up::wants(&lacking, self.streams.all()).take(most).take_while(|want| writer.try_put(want)).count()
+            < lacking.len()
+        {
+            self.catch_up.go_on_soon(now, &desk.controller);
+        }
         self.catch_up.last_bytes = writer.finish();
         Some(self.catch_up.last_bytes)
     }
