@@ -40,7 +40,8 @@ bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; 
 
 test-python: tools $(PYTHON_BIN)/.ready
 	$(call install-wheel,--profile dev)
-	$(PYTHON_BIN)/ruff check --no-cache bindings
+	$(PYTHON_BIN)/ruff check --no-cache bindings bench outside crates
+	$(PYTHON_BIN)/ruff format --no-cache --check bench outside crates
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
 	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests

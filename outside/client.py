@@ -1,7 +1,16 @@
 """client.py ROLE RECORD PLAN: client.c's `pub` and `sub`, through the Python package.
 A subscriber is interrupted by an exception 2,000 times a second, as by Ctrl-C, and must lose nothing by it."""
 
-import collections, mmap, os, random, signal, struct, sys, threading, time
+import collections
+import mmap
+import os
+import random
+import signal
+import struct
+import sys
+import threading
+import time
+
 import lineside
 
 HEAD, REC, MASK = struct.Struct("8Q"), struct.Struct("QQQQIHBB"), 2**64 - 1

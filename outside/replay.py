@@ -1,7 +1,9 @@
 """replay.py FROM UNTIL AT LEAST: records every UDP frame that this host sends, and fails if there are under LEAST.
 From AT it sends them all again at the same pace. Times are as in the records."""
 
-import socket, sys, time
+import socket
+import sys
+import time
 
 
 def now():
