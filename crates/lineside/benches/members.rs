@@ -24,6 +24,7 @@ struct Seen {
     worst_message_us: u64,
     oldest_value_us: u64,
     spares_lost: u64,
+    spares_back: u64,
     wrong: BTreeSet<String>,
 }
 
@@ -44,10 +45,15 @@ fn be_member(name: &str, rate: u64) {
     publisher.mark_complete();
     while !input.is_finished() {
         sleep(MS / 4);
+        let (woke_at, mut has_backlog) = (now_us(), due() - next > rate / 2);
         while next < due() && !IS_HUNG.load(Relaxed) {
             let topic = topics[(next % TOPICS) as usize];
             publisher.numbered(next / TOPICS).publish(topic, &[next as u8; 240]).unwrap();
             next += 1;
+            if has_backlog && due() - next < rate / 100 {
+                has_backlog = false;
+                println!("  {name} published its backlog in {} ms", (now_us() - woke_at) / 1000);
+            }
             if next / (rate / 1000) > millis {
                 millis += 1;
                 publisher.numbered(millis).put(clock, "ms", &millis.to_le_bytes()).unwrap();
@@ -75,6 +81,7 @@ fn be_desk((mut subscriber, map): (Subscriber, LiveMap), rate: u64, seen: &Mutex
                         seen.worst_message_us.max(now.saturating_sub(index / (rate / 10_000) * 100));
                 }
                 Event::SpareLost(_) => seen.spares_lost += 1,
+                Event::SpareBack(_) => seen.spares_back += 1,
                 Event::Loss(it) => _ = seen.wrong.insert(format!("loss {:?}", it.cause)),
                 Event::Behind(_) => _ = seen.wrong.insert("behind".into()),
                 Event::Disagreement(_) => _ = seen.wrong.insert("disagreement".into()),

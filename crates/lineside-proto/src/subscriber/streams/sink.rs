@@ -73,6 +73,12 @@ impl Outlet<'_> {
         self.inbox.push(self.slot, QueuedEvent::Loss { stream, topic, first, last, cause });
     }
 
+    /// For a member of a feed: the first of its messages, up to this one, whose number may not have had its turn.
+    pub fn first_needed(&mut self, record: &Record<'_>) -> Option<u64> {
+        let slot = self.slot;
+        self.merge_of(record.topic)?.0.first_needed(slot, record)
+    }
+
     #[inline]
     fn merge_of(&mut self, topic: TopicId) -> Option<(&mut Merger, &Directory, Output<'_>)> {
         let merger = self.merger.as_deref_mut().filter(|_| self.directory.kind(topic) == TopicKind::Plain)?;

@@ -372,6 +372,11 @@ impl Stream {
         }
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
+        if record.position.seq > self.next.seq
+            && let Some(seq) = outlet.first_needed(record)
+        {
+            self.settle_before(seq, Cause::Expired, outlet);
+        }
         if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
                 self.deliver_held(outlet);

@@ -254,3 +254,64 @@ fn numbers_from_between_two_subscriptions_are_not_called_lost() {
     assert_ends_current(&mut world);
     assert_eq!(world.take_notices(), [""; 0]);
 }
+
+#[test]
+fn a_members_backlog_is_not_fetched_once_another_has_brought_its_numbers() {
+    let mut world = World::new(1, 2);
+    let node = world.node(0);
+    (world.every_ms, world.bus.nodes[node].is_cut) = (1, true);
+    world.run(1000);
+    let received = |world: &mut World| world.bus.desk(world.desk).subscriber.counters().records_received;
+    let before = received(&mut world);
+    world.bus.heal(node);
+    world.run(500);
+    let fetched = (received(&mut world) - before).saturating_sub(2 * 500);
+    assert!(fetched < 50, "{fetched} of 1,000 were fetched");
+    assert_eq!(world.take_notices(), ["spare back feed/0", "spare lost feed/0", "spare of watch lost feed/0"]);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_member_that_wakes_is_no_spare_while_it_publishes_old_numbers() {
+    let mut world = World::new(1, 2);
+    world.members[0].is_hung = true;
+    world.run(1000);
+    (world.members[0].is_hung, world.members[0].lag_ms) = (false, 900);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["spare lost feed/0", "spare of watch lost feed/0"]);
+    world.members[0].lag_ms = 0;
+    world.run(500);
+    assert_eq!(world.take_notices(), ["spare back feed/0"]);
+}
+
+fn start_together(seed: u64) {
+    let mut world = World::new(seed, 2);
+    (0..2).for_each(|index| world.close(index));
+    world.run(5000);
+    world.take_notices();
+    world.bus.jitter_ms = world.bus.dice.u64(..3);
+    for index in 0..2 {
+        let (replay, pause) = (world.bus.dice.u64(..20), world.bus.dice.u64(..30));
+        world.start(index, replay);
+        world.run(pause);
+    }
+    world.run(1000);
+    assert_ends_current(&mut world);
+    assert_eq!(world.take_notices(), ["new epoch"]);
+}
+
+#[test]
+fn members_that_start_together_at_different_numbers_lose_none() {
+    for_seeds(0..16, start_together);
+}
+
+#[test]
+fn a_feed_whose_last_member_closes_is_not_behind_for_one_that_died_long_before() {
+    let mut world = World::new(1, 2);
+    world.kill(0);
+    world.run(4000);
+    world.take_notices();
+    world.close(1);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["closed", "stale", "unsynced"]);
+}

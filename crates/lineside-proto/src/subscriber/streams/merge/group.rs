@@ -20,6 +20,9 @@ use crate::{Cause, Epoch, Instant, Loss, SubscriberCounters};
 /// When a desk's link blinks, members go and come back up to a heartbeat apart. That is no lost spare.
 const MISSED_AFTER: Duration = ms(120);
 
+/// A lost spare is back once it has been live and current for so long. Its first heartbeat may precede its backlog.
+const BACK_AFTER: Duration = ms(100);
+
 /// Members that are fed by different sources disagree about everything.
 const ALARMS_PER_SECOND: u32 = 64;
 
@@ -78,6 +81,10 @@ impl Group {
         known[index]
     }
 
+    pub fn topic(&self, id: u16) -> &Topic {
+        &self.topics[usize::from(id)]
+    }
+
     pub fn release(&mut self, slot: usize) -> bool {
         if self.topics.iter().any(|it| it.sequence.holds_any_of(slot)) {
             return false;
@@ -107,7 +114,9 @@ impl Group {
         }
         let (now, may_alarm) = (self.reviewed_at, self.alarms.0 < ALARMS_PER_SECOND);
         let (topic, mut tell) = self.teller(id, members, out);
+        let is_old = topic.is_old(number);
         let track = topic.track(carrier);
+        track.has_brought_old |= is_old;
         let lost = std::mem::take(&mut track.lost);
         (track.reached, track.seq, track.doubt) = (Some(number), record.position.seq, None);
         if topic.sequence.next().is_some_and(|next| number < next) {
@@ -189,12 +198,20 @@ impl Group {
             {
                 tell(carrier, Outcome::Loss { first: topic.sequence.next().unwrap_or(1), last: None, cause });
             }
+        }
+        self.close_if_all_have(members, out.inbox);
+        for topic in &mut self.topics {
             topic.finish_survey(now, members);
+            topic.note_who_trails(now, members);
+        }
+        for &slot in &self.slots {
+            if !members[slot].vitals.is_live {
+                members[slot].trailed_at = now;
+            }
         }
         let open = self.slots.iter().map(|&slot| members[slot].vitals).filter(|it| !it.is_gone);
         self.lag_of_unnamed = open.map(|it| it.lag_of_unnamed).min();
         self.tell_of_spares(now, members, out.inbox);
-        self.close_if_all_have(members, out.inbox);
     }
 
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
@@ -291,7 +308,7 @@ impl Group {
             && self.topics.iter().any(|topic| topic.lag.is_some());
         for (name, slot) in by_name {
             match self.missed.get_mut(name) {
-                Some((_, true)) if members[slot].vitals.is_live => {
+                Some((_, true)) if now - members[slot].trailed_at >= BACK_AFTER => {
                     self.missed.remove(name);
                     inbox.push(slot, QueuedEvent::SpareBack);
                 }

@@ -32,6 +32,8 @@ pub struct Member {
     pub epoch: Epoch,
     pub born_at: Instant,
     pub vitals: Vitals,
+    /// When it was last seen not to be live, or to be behind the feed on some topic.
+    pub trailed_at: Instant,
     /// By its own number for a topic, the group's.
     pub topics: Vec<Option<u16>>,
     /// It has brought a message in the feed's present epoch.
@@ -44,7 +46,17 @@ impl Member {
     pub fn new(group: usize, Source { publisher, epoch }: Source<'_>, born_at: Instant) -> Self {
         let (topics, has_brought_any, is_retired) = Default::default();
         let vitals = Vitals { lag_of_unnamed: Duration::MAX, ..Vitals::default() };
-        Self { group, name: publisher.into(), epoch, born_at, vitals, topics, has_brought_any, is_retired }
+        Self {
+            group,
+            name: publisher.into(),
+            epoch,
+            born_at,
+            vitals,
+            trailed_at: born_at,
+            topics,
+            has_brought_any,
+            is_retired,
+        }
     }
 }
 

@@ -77,6 +77,12 @@ impl Merger {
         }
     }
 
+    /// The first message of a member's plain stream, up to this one, whose number may not have had its turn.
+    pub fn first_needed(&self, slot: usize, record: &Record<'_>) -> Option<u64> {
+        let member = &self.members[slot];
+        self.groups[member.group].topic((*member.topics.get(record.topic.0 as usize)?)?).first_needed(slot, record)
+    }
+
     /// Takes in a loss on a member's plain stream.
     pub fn loss(&mut self, carrier: Carrier, loss: MemberLoss, names: &Directory, out: &mut Output<'_>) {
         let group = &mut self.groups[self.members[carrier.slot].group];

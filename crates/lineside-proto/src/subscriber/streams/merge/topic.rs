@@ -6,11 +6,16 @@ use compact_str::CompactString;
 
 use super::member::{Member, Members};
 use super::sequence::{Carrier, Sequence};
+use crate::member::split_number;
 use crate::time::ms;
+use crate::wire::Record;
 use crate::{Cause, Instant};
 
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
 const SKEW: Duration = ms(100);
+
+/// A member that is further behind the feed than this is not current.
+const TRAILS_AFTER: Duration = ms(200);
 
 /// One member's stream of the topic.
 #[derive(Debug)]
@@ -28,6 +33,8 @@ pub struct Track {
     pub lag: Option<Duration>,
     /// The same, from a survey that is under way.
     pub surveyed: Option<Duration>,
+    /// Since the last review, it has brought a number that [is old](Topic::is_old).
+    pub has_brought_old: bool,
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +54,8 @@ pub struct Topic {
     pub lag: Option<Duration>,
     /// The sequence's next number at the last review, and since when it has been that.
     advanced: (Option<u64>, Instant),
+    /// The sequence's next number at two times [`TRAILS_AFTER`] apart, and the later of those times.
+    marks: ([Option<u64>; 2], Instant),
 }
 
 impl Topic {
@@ -55,22 +64,60 @@ impl Topic {
     }
 
     pub fn forget_numbers(&mut self) {
-        *self = Self { lag: self.lag, ..Self::new(&self.name) };
+        *self = Self { lag: self.lag, waiting_from: self.waiting_from, ..Self::new(&self.name) };
     }
 
     #[inline]
     pub fn track(&mut self, carrier: Carrier) -> &mut Track {
         let index = self.tracks.iter().position(|it| it.carrier == carrier).unwrap_or_else(|| {
-            self.tracks.push(Track { carrier, reached: None, seq: 0, lost: 0, doubt: None, lag: None, surveyed: None });
+            self.tracks.push(Track {
+                carrier,
+                reached: None,
+                seq: 0,
+                lost: 0,
+                doubt: None,
+                lag: None,
+                surveyed: None,
+                has_brought_old: false,
+            });
             self.tracks.len() - 1
         });
         &mut self.tracks[index]
     }
 
+    /// A member's numbers rise with each message, so this one's bounds those of the messages before it.
+    pub fn first_needed(&self, slot: usize, record: &Record<'_>) -> Option<u64> {
+        let (number, _) = split_number(record.bytes).filter(|_| record.position.piece == 0)?;
+        // Only a member's first message shows whether it has numbers from before delivery began, or of a new epoch.
+        let next = self.track_of(slot)?.reached.and(self.sequence.next())?;
+        Some(record.position.seq.saturating_sub(number.saturating_sub(next)))
+    }
+
+    /// Whether it had its turn over [`TRAILS_AFTER`] ago.
+    #[inline]
+    pub fn is_old(&self, number: u64) -> bool {
+        Some(number) < self.marks.0[0]
+    }
+
+    pub fn note_who_trails(&mut self, now: Instant, members: &mut Members) {
+        if now - self.marks.1 >= TRAILS_AFTER {
+            self.marks = ([self.marks.0[1], self.sequence.next()], now);
+        }
+        let limit = self.lag.map(|it| it.saturating_add(TRAILS_AFTER));
+        for track in &mut self.tracks {
+            if std::mem::take(&mut track.has_brought_old) || track.lag > limit {
+                members[track.carrier.slot].trailed_at = now;
+            }
+        }
+    }
+
     /// Whether it has a gap that no member can fill any more.
     pub fn has_hopeless_gap(&self, now: Instant, slots: &[usize], members: &Members) -> bool {
         let Some((number, carrier, since)) = self.sequence.first_early() else { return false };
-        // Before its first message, a topic can lack only what was published before that message's member was born.
+        if self.sequence.next().is_none() && self.awaits_starters(now, slots, members) {
+            return false;
+        }
+        // Otherwise a topic can lack, before its first message, only what is older than that message's member.
         let missing_by = if self.sequence.next().is_some() { since + SKEW } else { members[carrier.slot].born_at };
         !slots.iter().any(|&slot| {
             let (Member { vitals, born_at, .. }, track) = (&members[slot], self.track_of(slot));
@@ -83,6 +130,13 @@ impl Topic {
             let is_short = track.and_then(|it| it.reached).map_or_else(may_have_begun, |reached| reached < number);
             is_short && !vitals.is_gone && !has_stopped
         })
+    }
+
+    /// Members that start together are met in any order, and any of them may begin with the lowest number.
+    fn awaits_starters(&self, now: Instant, slots: &[usize], members: &Members) -> bool {
+        let mut open = slots.iter().filter(|&&slot| !members[slot].vitals.is_gone);
+        let Some(age) = open.clone().map(|&slot| now - members[slot].born_at).max() else { return false };
+        age < SKEW || (age < 2 * SKEW && open.any(|&slot| self.track_of(slot).is_none_or(|it| it.reached.is_none())))
     }
 
     /// A member that may have had more than is known, if no other can tell what that was.
