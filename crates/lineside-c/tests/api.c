@@ -347,6 +347,77 @@ static void a_forked_child_gets_errors_and_can_open_its_own_publisher(void) {
     OK(lineside_publisher_close(publisher));
 }
 
+static void note_update_of_feed(void *seen, const lineside_update *update) {
+    if (update->kind == LINESIDE_MEMBER_DIFFERS) CHECK(is(update->topic, "twin.state") && update->seq >= 1);
+    if (update->kind >= LINESIDE_MEMBER_LOST) CHECK(is(update->publisher, "twin/a") || is(update->publisher, "twin/b"));
+    *(unsigned *)seen |= 1u << update->kind;
+}
+
+static void await_update(lineside_watcher *watcher, unsigned kind) {
+    for (unsigned seen = 0; !(seen & 1u << kind);) OK(lineside_watcher_poll(watcher, -1, note_update_of_feed, &seen));
+}
+
+static lineside_event await_event(lineside_subscriber *subscriber, unsigned kind) {
+    for (;;) {
+        lineside_event event = any_event(subscriber);
+        if (event.kind == kind) return event;
+        CHECK(event.kind != LINESIDE_MESSAGE && event.kind != LINESIDE_LOSS);
+    }
+}
+
+static void members_are_merged_with_notices_of_their_differences_and_spares(void) {
+    const char *names[] = {"a", "b"}, *feed = "twin";
+    lineside_publisher *members[2];
+    lineside_subscriber *subscriber;
+    lineside_watcher *watcher;
+    lineside_config *config;
+    uint32_t news, state;
+    uint64_t watch;
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "close_linger", "0s"));
+    OK(lineside_subscriber_open(NULL, &subscriber));
+    OK(lineside_subscribe(subscriber, "twin.news", 0, NULL));
+    REFUSED(lineside_publisher_open_as(config, feed, "a/b", 1000000000, &members[0]));
+    REFUSED(lineside_alive(NULL));
+    for (int i = 0; i < 2; i++) {
+        OK(lineside_publisher_open_as(config, feed, names[i], 600000000000, &members[i]));
+        OK(lineside_declare(members[i], "twin.news", &news));
+        OK(lineside_declare_state(members[i], "twin.state", &state));
+        OK(lineside_put_numbered(members[i], state, 1, "N17", names[i], 1));
+        OK(lineside_mark_complete(members[i]));
+        OK(lineside_try_put_numbered(members[i], state, 2, "N19", "x", 1));
+        OK(lineside_delete_numbered(members[i], state, 3, "N19"));
+        OK(lineside_try_delete_numbered(members[i], state, 4, "N21"));
+    }
+    lineside_config_free(config);
+
+    REFUSED(lineside_publish(members[0], news, "x", 1, NULL));
+    OK(lineside_publish_numbered(members[0], news, 1, "x", 1));
+    REFUSED(lineside_publish_numbered(members[0], news, 1, "x", 1));
+    lineside_event event = await_event(subscriber, LINESIDE_MESSAGE);
+    CHECK(is(event.publisher, feed) && event.seq == 1 && event.payload_size == 1);
+    OK(lineside_try_publish_numbered(members[1], news, 1, "y", 1));
+    event = await_event(subscriber, LINESIDE_DISAGREEMENT);
+    CHECK(is(event.publisher, "twin/b") && is(event.topic, "twin.news") && event.seq == 1);
+    for (int i = 0; i < 2; i++) OK(lineside_publish_numbered(members[i], news, 3, "z", 1));
+    event = await_event(subscriber, LINESIDE_LOSS);
+    CHECK(event.cause == LINESIDE_CAUSE_NO_MEMBER && event.seq == 2);
+    CHECK(await_event(subscriber, LINESIDE_MESSAGE).seq == 3);
+
+    OK(lineside_watcher_open(NULL, &watcher));
+    OK(lineside_watch(watcher, "twin.state", &feed, 1, &watch));
+    await_update(watcher, LINESIDE_MEMBER_DIFFERS);
+    OK(lineside_source_gone(members[1]));
+    await_update(watcher, LINESIDE_MEMBER_LOST);
+    while (!is(await_event(subscriber, LINESIDE_SPARE_LOST).publisher, "twin/b")) continue;
+    OK(lineside_alive(members[1]));
+    await_update(watcher, LINESIDE_MEMBER_BACK);
+    while (!is(await_event(subscriber, LINESIDE_SPARE_BACK).publisher, "twin/b")) continue;
+    lineside_watcher_close(watcher);
+    lineside_subscriber_close(subscriber);
+    for (int i = 0; i < 2; i++) lineside_publisher_close(members[i]);
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -376,6 +447,7 @@ int main(void) {
     lineside_subscriber_close(subscriber);
     state_refuses_what_it_cannot_do();
     a_stray_publisher_is_left_out_or_disputed();
+    members_are_merged_with_notices_of_their_differences_and_spares();
     a_publisher_that_cannot_keep_up_waits_or_says_so();
     a_forked_child_gets_errors_and_can_open_its_own_publisher();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);

@@ -12,6 +12,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use crate::actor::{Actor, Doubt};
 use crate::picture::Picture;
+use crate::recorded_feeds::RecordedFeeds;
 use crate::recording::{self, Cue, Recorded, Recording};
 use crate::state_output::{Cause, StateLine, Stream, Value};
 
@@ -30,6 +31,7 @@ const FILES_WANTED: u64 = 1 << 15;
 
 pub struct Restaging {
     config: Config,
+    feeds: RecordedFeeds,
     /// The line of each epoch's last message or change, or else of its beginning.
     busy_until: HashMap<Epoch, u64>,
     /// The last line that shows each epoch to be heard again. No end that was told before it was real.
@@ -82,7 +84,7 @@ struct Beginning {
 
 impl Restaging {
     /// Reads the whole recording, since only what comes later tells a restart from two publishers of one name.
-    pub fn prepare(config: Config, recording: Recording) -> Result<Self> {
+    pub fn prepare(config: Config, feeds: RecordedFeeds, recording: Recording) -> Result<Self> {
         let (mut busy_until, mut back_at) = (HashMap::new(), HashMap::new());
         let mut beginnings = HashMap::<_, Beginning>::new();
         let mut to_load: HashMap<_, HashSet<_>> = HashMap::new();
@@ -95,6 +97,16 @@ impl Restaging {
         let (mut first_topics, mut closed, mut twins) = (HashMap::new(), HashSet::new(), BTreeMap::new());
         let (mut lives, mut met) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         recording.each(|cue, recorded| {
+            let mut room = None;
+            let recorded = feeds.as_played(recorded, &mut room);
+            if let Recorded::Event(event) = recorded {
+                // A feed has closed if the last of its members to go did.
+                feeds.left_open_by(event).into_iter().for_each(|epoch| _ = closed.remove(&epoch));
+                if let Some(epoch) = feeds.of_member(event) {
+                    closed.extend(matches!(event, Event::Closed(_)).then_some(epoch));
+                    return Ok(true);
+                }
+            }
             if let Recorded::Event(Event::NewEpoch(_) | Event::Message(_)) = recorded
                 && let Some(Source { publisher, epoch }) = recorded.source()
                 && met.insert(epoch)
@@ -182,6 +194,7 @@ impl Restaging {
         let (behind, silent, picture, actors, ending, awaited, waiting, ended_at, leaving) = Default::default();
         Ok(Self {
             config,
+            feeds,
             busy_until,
             back_at,
             to_load,
@@ -214,6 +227,8 @@ impl Restaging {
     }
 
     pub fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
+        let mut room = None;
+        let recorded = self.feeds.as_played(recorded, &mut room);
         let source = recorded.source();
         self.awaited = self.awaited.or_else(|| self.unfinished_predecessor(cue, source?));
         let Some(awaited) = self.awaited else { return self.perform(cue, recorded) };
@@ -290,6 +305,7 @@ impl Restaging {
     /// Says whether it is a notice.
     fn play_event(&mut self, cue: Cue, event: Event<'_>) -> Result<bool> {
         match event {
+            _ if self.feeds.of_member(event).is_some() => {}
             Event::Message(message) => {
                 let is_behind = self.behind.contains(message.topic);
                 self.actor(cue, message.source)?;

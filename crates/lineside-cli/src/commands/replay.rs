@@ -13,6 +13,7 @@ use crate::closing::close_after;
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
+use crate::recorded_feeds::RecordedFeeds;
 use crate::recording::{Cue, End, Recorded, Recording};
 use crate::restaging::Restaging;
 use crate::state_output::{Cause, StateLine};
@@ -66,7 +67,8 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             bus != recording.header.bus,
             "desks on `{bus}` would take old messages for live ones; name another bus"
         );
-        restaging = Some(Restaging::prepare(Config { bus, ..config }, Recording::open(&arguments.file)?)?);
+        let feeds = RecordedFeeds::find(Recording::open(&arguments.file)?)?;
+        restaging = Some(Restaging::prepare(Config { bus, ..config }, feeds, Recording::open(&arguments.file)?)?);
     }
     let format = if arguments.json { Format::Json } else { Format::Text };
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));

@@ -8,6 +8,7 @@ mod formats;
 mod freshness;
 mod host_limits;
 mod logs;
+mod members;
 mod networks;
 mod own_link;
 mod pub_sub;

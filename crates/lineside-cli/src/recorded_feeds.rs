@@ -1,0 +1,74 @@
+//! The feeds with members in a recording. Each is played as the one publisher that desks saw, and its members not at all.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use lineside::{Epoch, Event, Loss, Source};
+use lineside_proto::member::feed_of;
+
+use crate::recording::{Recorded, Recording};
+use crate::state_output::StateLine;
+
+/// A feed's state has the epoch of a member. Its messages have that, plus the number of epochs that the feed has had.
+const MOST_EPOCHS: u64 = 1 << 20;
+
+/// By name, the one epoch that a feed is played in.
+pub struct RecordedFeeds(HashMap<String, Epoch>);
+
+impl RecordedFeeds {
+    pub fn find(recording: Recording) -> Result<Self> {
+        let (mut feeds, mut members) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+        let mut epochs = HashMap::<String, Vec<_>>::new();
+        recording.each(|_, recorded| {
+            if let Recorded::Event(Event::NewEpoch(_)) | Recorded::State(StateLine::InStep { .. }) = recorded
+                && let Some(Source { publisher, epoch }) = recorded.source()
+            {
+                epochs.entry(publisher.to_owned()).or_default().push(epoch);
+                feed_of(publisher).into_iter().for_each(|it| members.entry(it.to_owned()).or_default().push(epoch));
+            } else if let Recorded::Event(Event::SpareLost(member)) = recorded {
+                feeds.extend(feed_of(member.publisher).map(|it| (it.to_owned(), member.epoch)));
+            }
+            Ok(true)
+        })?;
+        for (name, of_members) in members {
+            let is_derived = |epoch: &&Epoch| of_members.iter().any(|it| epoch.0.wrapping_sub(it.0) < MOST_EPOCHS);
+            let epoch = epochs.get(&name).and_then(|it| it.iter().find(is_derived));
+            feeds.extend(epoch.map(|&it| (name, it)));
+        }
+        Ok(Self(feeds))
+    }
+
+    /// The feed's epoch, if this tells of the coming or going of one of its members.
+    pub fn of_member(&self, event: Event<'_>) -> Option<Epoch> {
+        match event {
+            Event::NewEpoch(it) | Event::Closed(it) | Event::Silent(it) | Event::Back(it) | Event::NameConflict(it) => {
+                self.0.get(feed_of(it.publisher)?).copied()
+            }
+            _ => None,
+        }
+    }
+
+    /// The feed's epoch, if this is an open notice of one, once [`as_played`](Self::as_played).
+    pub fn left_open_by(&self, event: Event<'_>) -> Option<Epoch> {
+        let Event::Loss(Loss { source, last: None, .. }) = event else { return None };
+        self.0.get(source.publisher).copied()
+    }
+
+    /// Moves a feed's line to its one epoch. A member's loss is recorded only if no other stood in, so it is the feed's.
+    pub fn as_played<'a>(&self, mut recorded: Recorded<'a>, room: &'a mut Option<StateLine>) -> Recorded<'a> {
+        let Some(Source { publisher, .. }) = recorded.source() else { return recorded };
+        let of_loss = feed_of(publisher).filter(|_| matches!(recorded, Recorded::Event(Event::Loss(_))));
+        let mut names = [publisher].into_iter().chain(of_loss);
+        let Some(feed) = names.find_map(|publisher| Some(Source { publisher, epoch: *self.0.get(publisher)? })) else {
+            return recorded;
+        };
+        match &mut recorded {
+            Recorded::Event(Event::Message(it)) => it.source = feed,
+            Recorded::Event(Event::Loss(it)) => it.source = feed,
+            Recorded::Event(Event::NewEpoch(it) | Event::Closed(it)) => *it = feed,
+            Recorded::Event(_) => {}
+            Recorded::State(line) => *line = room.insert(line.in_epoch(feed.epoch)),
+        }
+        recorded
+    }
+}

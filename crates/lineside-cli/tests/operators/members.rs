@@ -1,0 +1,109 @@
+//! `pub` and `put` as members of a feed, and what `sub`, `watch`, `record` and `replay` make of it.
+
+use std::fs;
+
+use lineside_testnet::{Link, Namespace, Network, Process};
+use serde_json::Value;
+
+use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start};
+
+fn member(host: &Namespace, command: &str, name: &str) -> Process {
+    start(host, &format!("{command} --member {name} --alive-within 10min"))
+}
+
+/// The lines up to the first that has this field.
+fn until(lines: &mut impl Iterator<Item = Value>, field: &str, value: &str) -> Vec<Value> {
+    let mut seen = Vec::<Value>::new();
+    while seen.last().is_none_or(|it| it[field] != value) {
+        seen.push(lines.next().unwrap_or_else(|| panic!("no {value} in {seen:#?}")));
+    }
+    seen
+}
+
+fn all(lines: &[Value], event: &str, field: &str) -> Vec<Value> {
+    lines.iter().filter(|it| it["event"] == event).map(|it| it[field].clone()).collect()
+}
+
+#[test]
+fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() {
+    let (network, directory) = (Network::with_hosts(3).unwrap(), tempfile::tempdir().unwrap());
+    let (_spare, key) = (network.second_lan().unwrap(), directory.path().join("key"));
+    run(network.host(0), &format!("keygen {}", key.display()));
+    let bus = format!("--interface eth0,eth1 --set key_file={}", key.display());
+    let mut desk = start(network.host(2), &format!("sub alarm --json --rewind 60s --timeout 60s {bus}"));
+    let open = |host, name| member(network.host(host), &format!("pub alarm --name feed {bus}"), name);
+    let (mut lines, mut a, mut b) = (follow(&mut desk), open(0, "a"), open(1, "b"));
+    feed(&mut a, "1 one\n2 two\n");
+    let mut seen = until(&mut lines, "payload", "two");
+    feed(&mut b, "1 one\r\n\r\n2 wrong\r\n3 three\r\n");
+    seen.extend(until(&mut lines, "payload", "three"));
+    network.cut(Link::Host(2)).unwrap();
+    a.crash().unwrap();
+    feed(&mut b, "4 four\n");
+    seen.extend(until(&mut lines, "event", "spare_lost"));
+    let mut a = open(0, "a");
+    seen.extend(until(&mut lines, "event", "spare_back"));
+    feed(&mut b, "-\n");
+    seen.extend(until(&mut lines, "event", "spare_lost"));
+    feed(&mut a, "3 three\n4 four\n5 five\n");
+    seen.extend(until(&mut lines, "payload", "five"));
+    assert_eq!(all(&seen, "message", "seq"), [1, 2, 3, 4, 5]);
+    assert_eq!(all(&seen, "message", "publisher"), ["feed"; 5]);
+    assert_eq!(all(&seen, "disagreement", "seq"), [2]);
+    assert_eq!(all(&seen, "loss", "cause"), [""; 0]);
+}
+
+#[test]
+fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("day");
+    let mut recorder = start(&host, &format!("record {} > --rewind 60s --interface lo", file.display()));
+    let recorded = |text: &str| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
+    let open = |name| {
+        ["pub alarm --name news", "put td X=1 --number 1 --follow --name box"]
+            .map(|it| member(&host, &format!("{it} --interface lo"), name))
+    };
+    let send = |members: &mut [Process; 2], number: u64, value: &str| {
+        members.iter_mut().for_each(|it| feed(it, format!("{number} K={value}\n")));
+        recorded(&format!(r#""payload":"K={value}""#));
+        recorded(&format!(r#""value":"{value}""#));
+    };
+    let (mut a, mut b) = (open("a"), open("b"));
+    send(&mut a, 2, "two");
+    b.iter_mut().for_each(|it| feed(it, "2 K=two\n"));
+    send(&mut b, 3, "three");
+    a.iter_mut().for_each(|it| it.crash().unwrap());
+    recorded("member_lost");
+    // Its successor ends the dead life, as a window's silence would.
+    let mut a = ["pub alarm --name news", "put td X=1 K=three --number 3 --follow --name box"]
+        .map(|it| member(&host, &format!("{it} --interface lo"), "a"));
+    b.iter_mut().for_each(|it| feed(it, "4 K=four\n"));
+    send(&mut a, 4, "four");
+    recorder.terminate().unwrap();
+    assert_eq!(finish(recorder).0, 0, "{}", fs::read_to_string(&file).unwrap());
+    let (code, out) = run(&host, &format!("replay {} --json --speed max", file.display()));
+    assert_eq!(code, 0);
+    assert_eq!(all(&parse_lines(&out), "message", "seq"), [2, 3, 4]);
+
+    let training = "--json --timeout 60s --bus training --interface lo";
+    let mut desk = start(&host, &format!("sub alarm --rewind 60s {training}"));
+    let mut screen = start(&host, &format!("watch td {training}"));
+    let _replay = start(&host, &format!("replay {} --onto training --hold --interface lo", file.display()));
+    let seen = until(&mut follow(&mut desk), "payload", "K=four");
+    assert_eq!(all(&seen, "message", "publisher"), ["news"; 3]);
+    assert_eq!(all(&seen, "loss", "publisher"), [""; 0]);
+    let seen = until(&mut follow(&mut screen), "value", "four");
+    assert!(all(&seen, "put", "publisher").iter().all(|it| it == "box"), "{seen:#?}");
+}
+
+#[test]
+fn state_from_a_member_with_no_input_is_stale_until_an_empty_line() {
+    let host = Namespace::new().unwrap();
+    let mut screen = start(&host, "watch td --json --timeout 60s --interface lo");
+    let mut a = start(&host, "put td X=1 --number 1 --follow --name box --member a --alive-within 2s --interface lo");
+    let mut lines = follow(&mut screen);
+    until(&mut lines, "event", "stale");
+    eventually("`get` says so", || (run(&host, "get td --timeout 1s --interface lo").0 != 0).then_some(()));
+    feed(&mut a, "\n");
+    until(&mut lines, "event", "fresh");
+}
