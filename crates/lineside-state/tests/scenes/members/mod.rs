@@ -290,13 +290,17 @@ fn start_together(seed: u64) {
     world.run(5000);
     world.take_notices();
     world.bus.jitter_ms = world.bus.dice.u64(..3);
+    world.messages = 0;
+    let mut first = u64::MAX;
     for index in 0..2 {
         let (replay, pause) = (world.bus.dice.u64(..20), world.bus.dice.u64(..30));
         world.start(index, replay);
+        first = first.min(world.members[index].next);
         world.run(pause);
     }
     world.run(1000);
     assert_ends_current(&mut world);
+    assert_eq!(world.messages, world.made_at.len() as u64 + 1 - first);
     assert_eq!(world.take_notices(), ["new epoch"]);
 }
 

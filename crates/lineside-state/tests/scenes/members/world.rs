@@ -57,6 +57,7 @@ pub struct World {
     pub watch: WatchId,
     /// The last number that was delivered or named in a notice.
     pub settled: Option<u64>,
+    pub messages: u64,
     pub worst_delay_ms: u64,
     /// All but the members' own comings and goings.
     pub notices: Vec<String>,
@@ -85,6 +86,7 @@ impl World {
             screens,
             watch,
             settled,
+            messages: 0,
             worst_delay_ms,
             notices,
             may_differ,
@@ -202,6 +204,7 @@ impl World {
                             && (self.may_differ || it.payload == it.seq.0.to_string().as_bytes())
                     );
                     settle(it.seq.0, it.seq.0);
+                    self.messages += 1;
                     continue;
                 }
                 Event::Loss(it) => {

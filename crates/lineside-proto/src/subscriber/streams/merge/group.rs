@@ -117,7 +117,7 @@ impl Group {
         let is_old = topic.is_old(number);
         let track = topic.track(carrier);
         track.has_brought_old |= is_old;
-        let lost = std::mem::take(&mut track.lost);
+        let (lost, follows_another) = (std::mem::take(&mut track.lost), track.reached.is_some());
         (track.reached, track.seq, track.doubt) = (Some(number), record.position.seq, None);
         if topic.sequence.next().is_some_and(|next| number < next) {
             if let Some(began_at) = topic.began_at.filter(|&it| number < it) {
@@ -131,7 +131,8 @@ impl Group {
             return;
         }
         let is_members_first = record.position.seq == 1 && number > 1;
-        if topic.sequence.next().is_none() && is_members_first {
+        // Those that follow a member's first wait with it, for another member may have lower numbers.
+        if topic.sequence.next().is_none() && (is_members_first || follows_another) {
             topic.began_at = Some(topic.began_at.map_or(number, |it| it.min(number)));
         } else if topic.sequence.next().is_none() || std::mem::take(&mut topic.starts_anew) {
             topic.began_at = None;

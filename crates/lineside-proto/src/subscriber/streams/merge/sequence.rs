@@ -101,7 +101,7 @@ impl Sequence {
     /// A member has published as far as this number at least, and its copies will not come.
     pub fn note_lost(&mut self, now: Instant, carrier: Carrier, number: u64, cause: Cause) {
         self.lost_through = self.lost_through.filter(|it| it.0 > number).or(Some((number, cause)));
-        if self.next.is_some_and(|next| next <= number) && !self.early.contains_key(&number) {
+        if self.next.is_none_or(|next| next <= number) && !self.early.contains_key(&number) {
             self.hold(number, Early { carrier, since: now, message: None });
         }
     }
