@@ -1,6 +1,7 @@
 //! Two members of one feed, as real processes at a full desk's load, that fail in every way in turn. It needs root.
 //!
 //! `members [MESSAGES_PER_SECOND]` prints what a subscriber and a live map saw in each fault, and fails on a wrong result.
+//! With `AWAIT_SPARE=hang,cut` in the environment it causes only the faults named, each once the spare is back.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -8,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use lineside::{Config, Event, LiveMap, Publisher, Role, Subscriber};
 use lineside_testnet::{Link, Network};
@@ -109,7 +110,8 @@ fn cause_faults(network: &Network, rate: u64, seen: &Mutex<Seen>) -> bool {
     let (mut members, mut is_right) = ([start(0), start(1)], true);
     sleep(4 * WITHIN);
     println!("start: {:?}", std::mem::take(&mut *seen.lock().unwrap()));
-    for fault in ["none", "kill", "hang", "stall", "cut", "close"] {
+    let awaited = std::env::var("AWAIT_SPARE").ok();
+    for fault in awaited.as_deref().unwrap_or("none,kill,hang,stall,cut,close").split(',') {
         for (host, member) in members.iter_mut().enumerate() {
             for is_cure in [false, true] {
                 match (fault, is_cure) {
@@ -124,8 +126,12 @@ fn cause_faults(network: &Network, rate: u64, seen: &Mutex<Seen>) -> bool {
                 }
                 sleep(if is_cure { 4 * WITHIN } else { 2 * WITHIN });
             }
+            let (cured_at, lacks_spare) = (Instant::now() - 4 * WITHIN, |it: &Seen| it.spares_back < it.spares_lost);
+            while awaited.is_some() && lacks_spare(&seen.lock().unwrap()) && cured_at.elapsed() < 40 * WITHIN {
+                sleep(MS);
+            }
             let seen = std::mem::take(&mut *seen.lock().unwrap());
-            println!("{fault} {host}: {seen:?}");
+            println!("{fault} {host}, until {:.1?} after: {seen:?}", cured_at.elapsed());
             is_right &= seen.wrong.is_empty() && seen.messages > 0 && (seen.spares_lost > 0) == (fault != "none");
         }
     }
