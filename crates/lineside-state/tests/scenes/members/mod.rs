@@ -319,3 +319,26 @@ fn a_feed_whose_last_member_closes_is_not_behind_for_one_that_died_long_before()
     world.run(1000);
     assert_eq!(world.take_notices(), ["closed", "stale", "unsynced"]);
 }
+
+fn start_a_desk_as_a_member_restarts(seed: u64) {
+    let mut world = World::new(seed, 2);
+    world.kill(0);
+    world.bus.kill(world.desk);
+    (world.desk, world.bus.loss) = (world.bus.start_desk(Pace::Every), 0.1);
+    let (now, rewind) = (world.bus.now(), Duration::from_millis(world.bus.dice.u64(..3) * 50));
+    world.bus.desk(world.desk).leave_unread();
+    world.bus.desk(world.desk).subscriber.subscribe(now, MESSAGES, rewind).unwrap();
+    let replay = world.bus.dice.u64(..3) * 20;
+    world.start(0, replay);
+    world.run(1000);
+    world.bus.loss = 0.0;
+    world.run(1000);
+    assert_ends_current(&mut world);
+    let notices = world.take_notices();
+    assert!(notices.iter().all(|it| !it.starts_with("lost") || it.ends_with("Overtaken")), "{notices:?}");
+}
+
+#[test]
+fn a_desk_that_starts_as_a_member_restarts_gets_each_number_once() {
+    for_seeds(0..40, start_a_desk_as_a_member_restarts);
+}

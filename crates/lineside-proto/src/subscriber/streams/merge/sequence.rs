@@ -81,7 +81,7 @@ impl Sequence {
         }
     }
 
-    /// Takes in a number that has not had its turn.
+    /// Takes in a number, unless it has had its turn.
     #[inline]
     pub fn offer(
         &mut self,
@@ -93,7 +93,7 @@ impl Sequence {
         if self.next == Some(number) {
             self.deliver(carrier, (number, stamp, payload), tell);
             self.release(tell);
-        } else if self.early.get(&number).is_none_or(|it| it.message.is_none()) {
+        } else if self.next < Some(number) && self.early.get(&number).is_none_or(|it| it.message.is_none()) {
             self.hold(number, Early { carrier, since: now, message: Some((stamp, payload.into())) });
         }
     }

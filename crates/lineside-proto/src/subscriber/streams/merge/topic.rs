@@ -14,7 +14,7 @@ use crate::{Cause, Instant};
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
 const SKEW: Duration = ms(100);
 
-/// A member that is further behind the feed than this is not current.
+/// A member whose stream lags the feed by more than this, which allows for lost heartbeats, is not current.
 const TRAILS_AFTER: Duration = ms(200);
 
 /// One member's stream of the topic.
@@ -54,7 +54,7 @@ pub struct Topic {
     pub lag: Option<Duration>,
     /// The sequence's next number at the last review, and since when it has been that.
     advanced: (Option<u64>, Instant),
-    /// The sequence's next number at two times [`TRAILS_AFTER`] apart, and the later of those times.
+    /// The sequence's next number at two times [`SKEW`] apart, and the later of those times.
     marks: ([Option<u64>; 2], Instant),
 }
 
@@ -93,14 +93,14 @@ impl Topic {
         Some(record.position.seq.saturating_sub(number.saturating_sub(next)))
     }
 
-    /// Whether it had its turn over [`TRAILS_AFTER`] ago.
+    /// Whether it had its turn over [`SKEW`] ago.
     #[inline]
     pub fn is_old(&self, number: u64) -> bool {
         Some(number) < self.marks.0[0]
     }
 
     pub fn note_who_trails(&mut self, now: Instant, members: &mut Members) {
-        if now - self.marks.1 >= TRAILS_AFTER {
+        if now - self.marks.1 >= SKEW {
             self.marks = ([self.marks.0[1], self.sequence.next()], now);
         }
         let limit = self.lag.map(|it| it.saturating_add(TRAILS_AFTER));

@@ -29,4 +29,49 @@ class MembersTest extends OnPrivateBus {
             assertEquals(List.of("feed 7", "feed/a"), seen.stream().sorted().toList());
         }
     }
+
+    @Test
+    void membersThatDifferAboutAMessageRaiseADisagreement() throws Exception {
+        try (Publisher a = Publisher.openMember("feed", "a", LONG, CONFIG);
+                Publisher b = Publisher.openMember("feed", "b", LONG, CONFIG)) {
+            a.declare("signal.9").publishNumbered(1, new byte[] {1});
+            b.declare("signal.9").publishNumbered(1, new byte[] {2});
+            List<Event.Disagreement> seen = new ArrayList<>();
+            while (seen.isEmpty()) {
+                subscriber.poll(LONG, event -> {
+                    if (event instanceof Event.Disagreement disagreement) {
+                        seen.add(disagreement);
+                    }
+                });
+            }
+            Publisher second = seen.get(0).publisher().equals("feed/a") ? a : b;
+            assertEquals(List.of(new Event.Disagreement(second == a ? "feed/a" : "feed/b", second.epoch(), "signal.9", 1)), seen);
+        }
+    }
+
+    @Test
+    void aWatcherIsToldOfAMemberThatDiffersGoesAndReturns() throws Exception {
+        try (Publisher a = Publisher.openMember("box", "a", LONG, CONFIG);
+                Publisher b = Publisher.openMember("box", "b", LONG, CONFIG);
+                Watcher watcher = Watcher.open(CONFIG)) {
+            a.declareState("td").putNumbered(5, "K", new byte[] {1});
+            b.declareState("td").putNumbered(5, "K", new byte[] {2});
+            a.markComplete();
+            b.markComplete();
+            long watch = watcher.watch("td", "box");
+            List<Update> seen = new ArrayList<>();
+            while (!seen.contains(new Update.MemberDiffers(watch, "box/a", "td", 5))
+                    && !seen.contains(new Update.MemberDiffers(watch, "box/b", "td", 5))) {
+                watcher.poll(LONG, seen::add);
+            }
+            b.sourceGone();
+            while (!seen.contains(new Update.MemberLost(watch, "box/b"))) {
+                watcher.poll(LONG, seen::add);
+            }
+            b.alive();
+            while (!seen.contains(new Update.MemberBack(watch, "box/b"))) {
+                watcher.poll(LONG, seen::add);
+            }
+        }
+    }
 }
