@@ -46,7 +46,10 @@ pub(super) fn survey(
         }
     }
     for &(slot, waiting) in heads {
-        if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting) {
+        // A change of state that waits is one member's copy, and counts only in that member's lag.
+        if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting)
+            && feed.directory().kind(topic) == TopicKind::Plain
+        {
             let published_at = now - feed.survey.clock.age(now, stamp.uptime());
             desk.merger.note_waiting(Carrier { slot, topic }, published_at, feed.directory());
         }

@@ -342,3 +342,22 @@ fn start_a_desk_as_a_member_restarts(seed: u64) {
 fn a_desk_that_starts_as_a_member_restarts_gets_each_number_once() {
     for_seeds(0..40, start_a_desk_as_a_member_restarts);
 }
+
+#[test]
+fn a_returning_members_old_changes_do_not_put_a_plain_subscriber_behind() {
+    let mut world = World::new(1, 2);
+    let (desk, member, now) = (world.bus.start_desk(Pace::Every), world.node(0), world.bus.now());
+    world.bus.desk(desk).leave_unread();
+    world.bus.desk(desk).subscriber.subscribe(now, STATE, Duration::ZERO).unwrap();
+    for turn in 0..100 {
+        match turn {
+            25 => world.bus.nodes[member].is_cut = true,
+            50 => world.bus.heal(member),
+            _ => {}
+        }
+        world.run(40);
+        let (now, subscriber) = (world.bus.now(), &mut world.bus.desk(desk).subscriber);
+        assert!(!subscriber.events(now).any(|it| matches!(it, Event::Behind(_))), "turn {turn}");
+        subscriber.consume_events(usize::MAX);
+    }
+}
