@@ -279,6 +279,31 @@ fn a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst() {
     });
 }
 
+/// As a screen in C does.
+#[test]
+fn an_application_that_takes_one_whole_batch_a_frame_soon_gets_a_burst_within_two_frames() {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        subscriber.subscribe("a").unwrap();
+        let (topic, began) = (publisher.declare("a").unwrap(), Instant::now());
+        let mut frame = || {
+            thread::sleep(Duration::from_millis(50));
+            subscriber.poll(Duration::ZERO).unwrap().all_at_once().filter_map(message_of).count()
+        };
+        let frames = [(); 5].map(|()| {
+            assert_eq!((0..10).map(|_| frame()).sum::<usize>(), 0);
+            (0..1000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+            let (mut left, mut frames) = (1000, 0);
+            while left > 0 {
+                assert!(began.elapsed() < PATIENCE);
+                let taken = frame();
+                (left, frames) = (left - taken, frames + usize::from(taken > 0));
+            }
+            frames
+        });
+        assert!(frames.iter().filter(|&&it| it <= 2).count() >= 3, "{frames:?}");
+    });
+}
+
 /// Each frame cost it a batch, and each batch had shrunk to one message.
 #[test]
 fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame() {

@@ -42,12 +42,12 @@ pub(super) struct Returns {
 impl<'a> Batch<'a> {
     /// The same events, with every age, and freshness, as of this call. It spares a reading of the clock for each message.
     ///
-    /// No `Behind` can follow among these, so a burst comes in batches that begin with 8 events and double. The rest stays
-    /// queued. Messages that are too old already have had their `Behind`, and are never held back.
+    /// No `Behind` can follow among these, so there are only as many as the application has shown that it can take in time,
+    /// and at first 8. The rest stays queued. Messages that are too old already have had their `Behind`, and are never
+    /// held back.
     pub fn all_at_once(self) -> impl ExactSizeIterator<Item = Event<'a>> {
         let now = clock::now();
-        let limit = self.stride.limit(now);
-        let most = self.lent.before_young(now, limit, self.stride.behind_after);
+        let most = self.lent.before_young(now, self.stride.limit(), self.stride.behind_after);
         let mark = move |batch: &mut Self| {
             batch.shared.taken.store(batch.taken, Relaxed);
             batch.stride.note_batch(now, batch.taken);

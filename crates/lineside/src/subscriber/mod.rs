@@ -97,6 +97,7 @@ impl Subscriber {
         let Self { standby, loan, returns, stride, counters } = self;
         let (notices, holds_until) = standby.attend(|engine, attendance| {
             let now = clock::now();
+            stride.note_return(now);
             let Returns { copied, unread_notices } = std::mem::take(returns);
             engine.note_taken(copied);
             attendance.taken().store(0, Relaxed);
