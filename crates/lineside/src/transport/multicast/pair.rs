@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use lineside_proto::Instant;
 use lineside_proto::lans::ABSENT;
 use nix::sys::epoll::Epoll;
 
@@ -25,6 +27,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// Between tries for room. It is short, since the other side's queue may run dry meanwhile.
 const PAUSE: Duration = Duration::from_micros(100);
 
+/// A thread that is held up for so long within a batch can give one side a head start, which the other may make up.
+const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
+
 type Open = fn(&Config) -> Result<Multicast>;
 
 pub(in crate::transport) struct Pair {
@@ -38,6 +43,8 @@ pub(in crate::transport) struct Pair {
     /// Of the datagrams that neither side has sent.
     refusals: Refusals,
     names: String,
+    /// For how much longer each side is waited for, since it began late and need be no slower.
+    grace: [Duration; 2],
 }
 
 impl Pair {
@@ -66,6 +73,7 @@ impl Pair {
             joined: BTreeSet::new(),
             refusals: Refusals::new(configs[0].window),
             names: names.join(" and "),
+            grace: Default::default(),
             sides,
             readable,
         })
@@ -109,6 +117,27 @@ impl Pair {
             routes = [0, 1].map(|lan| routes[lan].filter(|_| is_near[lan] || !is_near[1 - lan]));
         }
         routes
+    }
+
+    /// Gives each side as much of its share as it has room for.
+    fn offer(&mut self, shares: &mut [Share<'_>; 2], last_ran_at: &mut Instant) {
+        let before = shares.each_ref().map(|it| it.progress.done);
+        for (side, share) in self.sides.iter_mut().zip(&mut *shares) {
+            side.as_mut().and_then(|it| it.offer(&share.datagrams[..share.len], &mut share.progress));
+        }
+        let now = clock::now();
+        let took = now - std::mem::replace(last_ran_at, now);
+        for ((grace, share), before) in self.grace.iter_mut().zip(shares).zip(before) {
+            // One that still has little room is slow.
+            if took >= *HEAD_START.start() && 2 * (share.progress.done - before) > share.len {
+                *grace = took.clamp(*grace, *HEAD_START.end());
+            }
+        }
+    }
+
+    /// Takes one pause from a side's grace, if it has that much.
+    fn spend_grace(&mut self, lan: usize) -> bool {
+        self.grace[lan].checked_sub(PAUSE).map(|left| self.grace[lan] = left).is_some()
     }
 
     /// Whether a side has a queue to send, and has lately been full or is half as full as the other.
@@ -204,14 +233,13 @@ impl Transport for Pair {
         // One for a peer on a single LAN would hold up the other.
         let is_for_both = routes.iter().map(|it| it.iter().all(Option::is_some) || self.latecomer.is_some());
         let may_wait = is_for_both.rev().fold(0, |bits, is_so| bits << 1 | u64::from(is_so));
-        let mut last_try = None;
+        let (mut last_try, mut last_ran_at) = (None, clock::now());
         let sent = loop {
-            for (side, share) in self.sides.iter_mut().zip(&mut shares) {
-                side.as_mut().and_then(|it| it.offer(&share.datagrams[..share.len], &mut share.progress));
-            }
+            self.offer(&mut shares, &mut last_ran_at);
             let sent = shares[0].sent() | shares[1].sent();
             let waiting = shares.each_ref().map(|it| it.waiting() & may_wait);
-            let is_free_to_wait = |lan: usize| waiting[lan] != 0 && self.has_backlog(1 - lan);
+            let mut is_free_to_wait =
+                |lan: usize| waiting[lan] != 0 && (self.has_backlog(1 - lan) || self.spend_grace(lan));
             if (waiting[0] | waiting[1]) & !sent != 0 || is_free_to_wait(0) || is_free_to_wait(1) {
                 last_try = None;
                 std::thread::sleep(PAUSE);
