@@ -139,6 +139,18 @@ fn either_lan_may_lose_the_way_from_the_desk() {
 }
 
 #[test]
+fn a_desk_that_follows_one_publisher_of_many_is_told_that_its_way_out_is_lost() {
+    let (lans, config) = (lans(), config(&[]));
+    let open = |n| lans[0].host(FEED).run(|| Publisher::open(&config, &format!("other-{n}"))).unwrap();
+    let _others = Vec::from_iter((0..15).map(open));
+    let mut bus = Bus::open(&lans, &config, &config);
+    lans[1].set_loss(Link::Host(DESK), Direction::Up, 1.0).unwrap();
+    bus.await_verdict(1, Some(PathFault::Outbound));
+    lans[1].set_loss(Link::Host(DESK), Direction::Up, 0.0).unwrap();
+    bus.await_verdict(1, None);
+}
+
+#[test]
 fn either_lan_may_lose_only_multicast() {
     survives_loss(
         PathFault::Inbound,
@@ -285,6 +297,32 @@ fn a_desk_without_multicast_finds_its_peer_over_the_lan_that_works() {
         bus.await_verdict(dead, Some(PathFault::Inbound));
         lans[dead].set_loss_everywhere(0.0).unwrap();
         bus.await_verdict(dead, None);
+    }
+}
+
+#[test]
+fn a_publisher_that_restarts_with_a_lan_that_it_lacked_raises_no_alarm() {
+    let lans = lans();
+    lans.iter().for_each(|lan| lan.set_filter(Link::Host(DESK), Direction::Down, None, false).unwrap());
+    let (config, feed) = (config(&[("peers", "10.201.0.1,10.202.0.1")]), lans[0].host(FEED));
+    feed.shell("ip address flush dev eth0").unwrap();
+    let mut bus = Bus::open(&lans, &config, &config);
+    bus.await_verdict(0, Some(PathFault::Inbound));
+    // The desk does not hear the close, as after a crash.
+    lans[1].set_loss_everywhere(1.0).unwrap();
+    bus.publisher.close().unwrap();
+    feed.shell("ip address add 10.201.0.1/16 dev eth0").unwrap();
+    let began = Instant::now();
+    while !bus.desk.poll(Duration::from_millis(50)).unwrap().any(|it| matches!(it, Event::Silent(_))) {
+        assert!(began.elapsed() < PATIENCE);
+    }
+    lans[1].set_loss_everywhere(0.0).unwrap();
+    let successor = feed.run(|| Publisher::open(&config, "box")).unwrap();
+    successor.declare("signal").unwrap();
+    while successor.socket_counters().lans[0].expected < 100 {
+        assert!(began.elapsed() < PATIENCE);
+        bus.desk.poll(Duration::from_millis(50)).unwrap().for_each(drop);
+        assert_eq!(successor.socket_counters().lans.map(|it| it.paths_down), [0; 2]);
     }
 }
 

@@ -43,6 +43,7 @@ const GENERATION_REVIEWS: u16 = 8;
 /// By then a path that was dead from the start has been found so.
 const JUDGED_AFTER: u32 = 10;
 /// Publishers beat 20 times a second, and subscribers report once.
+const SILENT_FROM: u32 = 2;
 const ASKED_UNTIL: u32 = 3;
 const PRESENT_UNTIL: u32 = 30;
 const REMEMBERED_UNTIL: u32 = 600;
@@ -166,7 +167,9 @@ impl Lans {
     pub fn next_label(&mut self, to: Destination) -> Option<[u8; LABEL_BYTES]> {
         let label = self.label.as_mut()?;
         (label.number, label.is_multicast) = (label.number.wrapping_add(1), matches!(to, Destination::Group(_)));
-        label.is_blind = matches!(to, Destination::Peer(peer) if !self.peers.contains_key(&peer));
+        // A silent publisher's port may be its successor's, which may have a LAN that it lacked.
+        let is_there = |peer: &Peer| self.role == Role::Publisher || peer.quiet_for < SILENT_FROM;
+        label.is_blind = matches!(to, Destination::Peer(peer) if !self.peers.get(&peer).is_some_and(is_there));
         Some(label.to_bytes())
     }
 
@@ -366,12 +369,24 @@ impl Lans {
         });
     }
 
+    /// Names the publishers whose paths the application is told of. A subscriber asks one of those if it can.
+    pub(crate) fn follow(&mut self, publishers: impl Iterator<Item = SocketAddrV4>) {
+        self.peers.values_mut().for_each(|peer| peer.is_followed = false);
+        for identity in publishers {
+            self.peers.entry(identity).and_modify(|peer| peer.is_followed = true);
+        }
+    }
+
     /// Each subscriber prefers publishers in an order of its own. One on its own host would test no cable.
     fn ask(&mut self, own: &Label) {
         let can_answer = |peer: &Peer| peer.claims.is_some() && peer.quiet_for <= ASKED_UNTIL;
         let rank = |at: &SocketAddrV4| {
             let is_local = own.addresses.iter().any(|ours| ours.ip() == at.ip());
-            (is_local, xxh3_64_with_seed(&at.ip().octets(), self.seed ^ u64::from(at.port())))
+            (
+                is_local,
+                !self.peers[at].is_followed,
+                xxh3_64_with_seed(&at.ip().octets(), self.seed ^ u64::from(at.port())),
+            )
         };
         let chosen = self.peers.iter().filter(|it| can_answer(it.1)).map(|it| *it.0).min_by_key(rank);
         for (&identity, peer) in &mut self.peers {

@@ -21,6 +21,7 @@ pub(super) struct Peer {
     /// Of its unicast and its multicast, which wait in different sockets.
     pub orders: [Order; 2],
     pub is_holding: bool,
+    pub is_followed: bool,
     /// Its last answer, while we ask it.
     pub reports: Option<[Report; 2]>,
     /// How many reviews there have been since it was first heard, and since it last was.

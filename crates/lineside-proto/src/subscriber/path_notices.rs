@@ -28,16 +28,18 @@ impl PathNotices {
         Self { interfaces: interfaces.map(CompactString::from), down: BTreeMap::new() }
     }
 
-    pub(super) fn update(&mut self, lans: &Lans, feeds: &[Option<Feed>], notices: &mut Notices) {
+    pub(super) fn update(&mut self, lans: &mut Lans, feeds: &[Option<Feed>], notices: &mut Notices) {
         let feeds = || feeds.iter().flatten();
         if self.down.len() >= MAX_DOWN {
             self.down.retain(|(name, _), _| feeds().any(|feed| feed.source().publisher == name));
         }
+        let followed = || feeds().filter(|it| it.is_announced() && !it.is_over());
+        lans.follow(followed().map(|it| it.contact.address));
         for path in lans.paths() {
             if (path.fault.is_none() && (self.down.is_empty() || !path.is_judged)) || notices.len() >= MAX_WAITING {
                 continue;
             }
-            let there = feeds().filter(|it| it.contact.address == path.peer && it.is_announced() && !it.is_over());
+            let there = followed().filter(|it| it.contact.address == path.peer);
             for source in there.map(Feed::source) {
                 let key = (source.publisher.into(), path.lan);
                 let told = self.down.get(&key).copied();

@@ -191,7 +191,7 @@ impl Process {
             None => FOREVER,
         };
         if io.supervise()
-            && let (Some(Application::Desk(desk)), Some(lans), Some(told)) = (&mut self.application, &io.lans, told)
+            && let (Some(Application::Desk(desk)), Some(lans), Some(told)) = (&mut self.application, &mut io.lans, told)
         {
             desk.subscriber.note_paths(lans, told);
             self.deadline = self.deadline.min(io.cpu.now + SPIN);

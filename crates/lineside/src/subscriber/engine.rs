@@ -188,7 +188,7 @@ impl Engine {
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.log_other_format();
         if self.protocol.has_room() && self.link.supervise(now) {
-            self.protocol.note_paths(&self.link.lans, &mut self.path_notices);
+            self.protocol.note_paths(&mut self.link.lans, &mut self.path_notices);
         }
         if self.link.tend(now) {
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
