@@ -233,3 +233,15 @@ By reading only, at af216db2.
 
 The forked child in `api.c` now ends by `exec`. Valgrind called the memory of its parent's threads a leak, which no child can free. `--exit-on-first-error` makes any other error in the child fail the test all the same.
 Only its author has checked this.
+
+## From d969fafc to c4a039dc
+
+By reading, by someone who wrote none of them.
+
+| Test or argument | Verdict |
+|---|---|
+| `a_slow_application_that_takes_batches_whole_…`, `pub_that_begins_in_an_outage_…` | As strict. Only the mark and a comment changed. The first one's mend [put screens behind](bugs/slow-messages-pass-for-frames.md), which no test showed. One does now |
+| `wire.rs` | As strict. Every byte is still compared, the new fields with values that are not zero. Only a knock may have version 6. The bad text is refused for the same reason |
+| `forged_memory.rs`, `forged_tables.rs` | As strict. The forger gives its true uptime and no bound on topics, so neither new field spares the victim anything. Limits are the same |
+| `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` | The sums hold: the judge's deadline is 3 s, and so is the earliest repair. But the judge accepts a notice from 2 s, so the test can be met, at the cost of repairs that promise 3 offers. It is a trade, and the test stays |
+| `so_it_is_on_an_overfull_port_…` | Not shown. The judge does count from the schedule, and promise 3 from first sending, so a wait of 0.23 s in the publisher would excuse that notice. But no first sending was recorded, and two seeds of eight were looked at. The test stays |

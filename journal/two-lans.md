@@ -30,3 +30,20 @@ Simulated at full size, on the new recovery at 869c0075: see [availability](../d
 **A full desk on real processes failed.** A quarter of its load passed. On six cores, with the old recovery, one LAN and no loss, the desk took 0.45 of a core and p99.9 was already 140 ms. With two LANs it took 0.80, and messages were 2 s late:
 each of two publishers had a full thread, since a send on a veth also pays for the bridge. Eight publishers filled all six cores, and four did too on the new recovery. Those runs had false lag or loss alarms, and with eight publishers and faults the desk lost 7,268 messages.
 Two of the six cores were also found full during a light scene, so other work may have shared them. It needs more cores.
+
+## Checked by someone else
+
+Real: `pub`, `sub`, `put` and `get` on four hosts and two bridges without snooping, at 200 to 5,000 messages a second, on busy cores. About 25 scenes, most of them once, with each message's number checked against its payload.
+They had LANs that were down at the start, readdressed, full, blocked, flapping or dead for different hosts, reused addresses, crossed orders, one-LAN desks, one subnet, keys, pauses, restarts, `peers` and `sources`.
+While a desk had one LAN that worked both ways, nothing was lost or repeated.
+
+| Found | Cause | Outcome |
+|---|---|---|
+| No `PathDown` for a dead way out | The desk asked a publisher that it does not follow, and events name only those that it does | It prefers one that it follows |
+| A false `outbound` that stood, after a publisher restarted with a LAN that it had lacked | Knocks for the old life reached the new one by one LAN, and were measured | What is sent to a silent publisher is not measured |
+| Of two equal full links, one was denied a few datagrams: 8 runs of 120 of `a_publisher_waits_for_its_links_when_both_are_full` | A thread that is held up within a batch gives one link a head start | The other may make that up, to 20 ms. Counting only delays while sending left 1 of 400. With those while sleeping, 0 of 600 |
+| That test still sees a gap in 7 runs of 248, beside all the other tests on overloaded cores | In all seven the labels' numbers went backwards on a LAN, and no send had failed. So the test network reorders | Open. The test is unchanged |
+| With each LAN dead in a different direction, a running desk began to lose messages after 30 s, with notices. A new one got none | ARP needs both directions of one LAN | Stated. Answering at a claimed address would not help |
+| Bridged LANs give false alarms, and one failure froze a desk for 1.3 s | Each copy comes by both cards. `doctor` fails, but blames a cable | Stated |
+| A warning of forgery, after a restart with another identity on the same port | Requests are sealed for the old identity | Open |
+| `a_switch_that_forgot_the_desks_groups_…` failed 1 run of 8 beside the other tests, and 0 of 60 alone | Not traced. By reading, reminders stop once any one group is back | Open |

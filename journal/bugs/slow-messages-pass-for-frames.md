@@ -10,18 +10,31 @@ Real, in Python, with 30 ms for each message and two bursts of 100: 178 messages
 **Python's list now judges its first loop.** A subscriber inserts the notice into the list itself, so later passes see it too. A list that has been indexed or copied is left alone, or the program could miss the notice.
 A watcher's list ends early, as Rust's does. The iterator is native, so that a signal's handler never raises inside it.
 
-**C's array takes a burst in batches that double,** from 8. The only memory is the largest batch of the last `behind_after`. Messages that are older than that have had their `Behind`, and are never held back, so the bound cannot lose any.
+**C's array has as many events as the program has shown that it can take** in eight of its frames, and in twice `behind_after` at most. Messages that are older than `behind_after` have had their `Behind`, and are never held back, so the bound cannot lose any.
 
 | Option for C, weighed on paper | Verdict |
 |---|---|
 | A bound on the span of ages | A burst has none |
 | A fixed count | 256 is 7.7 s at 30 ms each. A count that is small enough keeps a screen that polls once a frame behind for good |
 | Keep the largest batch that was ever handled in time | It suits frames best, but is learning, and fails a program that turns slow |
-| **Double within a burst** | A program that polls once a frame needs 7 frames for a burst of 1,000 after a lull. At 10 frames a second it is `Behind` for a frame after one of over 56 |
+| Double within a burst | A program that polls once a frame needs 7 frames for a burst of 1,000 after a lull. At 10 frames a second it is `Behind` for a frame after one of over 56 |
+
+Doubling was built first, and made a screen `Behind` at every burst. Real, in C on loopback, one poll a frame, one run of 9 s each on busy cores:
+
+| | f6e956b | Doubling | What fits twice `behind_after` | **And eight frames** |
+|---|---|---|---|---|
+| Six bursts of 5,000, frames of 16 ms: mean age in ms (`Behind` notices) | 32 (0) | 130 (0) | 18 (0) | 17 (0) |
+| Frames of 50 ms | 108 (1) | 265 (6) | 44 (0) | 44 (0) |
+| Frames of 100 ms | 259 (1) | 296 (6) | 96 (1) | 96 (1) |
+| Bursts of 1,000, and frames that turn from 0.1 to 100 ms | 61 (1) | 195 (4) | | 110 (3) |
+| 30 ms for each message: oldest with no `Behind`, in ms (how many over 300) | 453 (6) | 694 (28) | 693 (20) | 452 (12) |
+| 30 ms for one message in 20, of 3,000 | 332 (5) | 392 (91) | 843 (818) | 422 (125) |
+
+The fourth and last rows are still worse than on f6e956b.
 
 **Tests.** `a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst`, `test_a_slow_loop_over_a_list_is_told_before_its_first_old_message` and the two after that.
 
-**The limit.** A C program that turns slow within a large array is told only after it.
+**The limit.** A C program that turns slow within a large array is told only after it. The limit outlasts a lull, so that includes one that was quick over the last burst and is slow over this one.
 
 What follows is from before the thread.
 

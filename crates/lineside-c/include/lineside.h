@@ -972,8 +972,8 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 /**
  * Stores the events that wait, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is
  * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
- * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so a burst
- * comes in batches that begin with 8 events and double. More may wait even if `count` is less than `capacity`.
+ * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so batches
+ * begin with 8 events and grow if you are quick. More may wait even if `count` is less than `capacity`.
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {
