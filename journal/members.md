@@ -46,6 +46,39 @@ Each fault lasts 1 s, and the next begins 2 s after its end. **It failed.**
 | Cut off | 0.6 s, `Behind` | 3.0 s, `Behind` |
 | Closed and restarted | 3.7 s, `Behind` | 4.3 s, `Behind`, and a loss notice |
 
-All goes wrong from the first time that the survivor is a member which has had a backlog. The guess, which was not traced, is that it is still sending that, or the desk still fetching it, when the other fails.
-A desk fetches a member's backlog although the other has brought every number in it. Skipping that is the first thing to try.
+All goes wrong from the first time that the survivor is a member which has had a backlog.
 The last row also failed the check of order, which does not allow for a loss that is named. At the start, the desk got `Overtaken` for first numbers.
+
+## Where the delay comes from
+
+There were two guesses: that the member is still sending its backlog, and that the desk is still fetching it.
+
+- **After a hang or stall it is the member.** It took 2 to 9 s to publish one second's backlog, and up to 18 s when faults followed each other. Its sending thread used 68 to 100% of a core, since in these namespaces it also does the switching. No change at a desk can cure that.
+- **After a cut it was the desk.** It fetched copies whose numbers it had delivered, and held the member's new messages behind them. Numbers rise, so a message beyond a hole bounds the numbers in it, and the desk now skips those that have had their turn. Changes of state are still fetched, since each member's picture must be whole.
+- **`SpareBack` came at the first heartbeat.** It now waits until the member has brought no old number, and its streams have not lagged, for 100 ms. Comparing its last number with the feed's was not chosen: one that skipped the last number of a quiet topic would never be back.
+
+Real processes, in the test profile, on six cores of a busy machine, one run each. With no fault, the worst delay at 450,000 was 7 to 86 ms.
+
+| Messages a second | The next fault comes | Before | After |
+|---|---|---|---|
+| 150,000 | 2 s after the cure | Passes, 8 ms at worst | Passes, 12 ms |
+| 450,000 | 2 s after the cure | Fails: 10.5 s, and loss | **Fails:** 2.2 s, no loss |
+| 450,000 | Also after `SpareBack` (`AWAIT_SPARE`) | Not run | No loss or `Behind`, 204 ms |
+
+What the skip gains by itself at full load was not measured apart from these runs.
+
+## What an outside check found
+
+`pub` and `put` were members, on real sockets, with a key or without and at 0, 3 or 8% loss. They were killed, closed, hung and stopped in turn, while desks started.
+What `sub`, `watch` and `record` gave was held against what was sent. Each of these is mended, and has a test.
+
+| Fault | Cause |
+|---|---|
+| Members that start together lost their lowest numbers, with no notice or with `Overtaken` | A member's second message ended the wait for lower numbers, and only older members were waited for |
+| A desk that started as a member restarted panicked. Without overflow checks it would have repeated numbers | A number that had its turn as delivery began was held as early |
+| `Behind` as a feed closed | A long dead member's lag counted for one survey |
+| `Behind` on state, at a recorder | A returning member's old changes counted against the feed |
+| `record` counted a member's death as a loss | That member's copy of the state ends with an open notice |
+| `replay --onto` gave desks losses, and state under a member's name | Members were staged as publishers |
+
+The last six runs, of about 5,500 numbers and eight faults each, lost, repeated and reordered nothing. In them 9 of 48 desks that started during a fault were briefly behind on `>`, which was not traced.
