@@ -230,6 +230,8 @@ fn a_link_that_blocks_does_not_hold_up_the_other() {
 
 #[test]
 fn a_publisher_waits_for_its_links_when_both_are_full() {
+    // An overtaken packet would count as missed.
+    lineside_testnet::stay_on_one_cpu().unwrap();
     let lans = lans();
     let narrow = Rate { bits_per_s: 20_000_000, buffer_bytes: 50_000 };
     lans.iter().for_each(|lan| lan.set_rate(Link::Host(FEED), Direction::Up, Some(narrow)).unwrap());
