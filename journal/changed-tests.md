@@ -283,3 +283,15 @@ That run exaggerates. These failures in it are open:
 - With no heartbeats, one notice was later than `so_they_are_however_they_are_looked_for` allows.
 - A crowd's catch-up cost 17% more than one copy, where 10% is allowed, and shared snapshots were slower. The crowd's test passes with 5,000 true streams.
 - `a_count_never_falls_…` fell in one draw. Extra packets change its dice, so that is probably the [known fault](shared-topics.md). It did not fall in 660 further draws with short lists.
+
+## From d969fafc to c4a039dc
+
+By reading, by someone who wrote none of them.
+
+| Test or argument | Verdict |
+|---|---|
+| `a_slow_application_that_takes_batches_whole_…`, `pub_that_begins_in_an_outage_…` | As strict. Only the mark and a comment changed. The first one's mend [put screens behind](bugs/slow-messages-pass-for-frames.md), which no test showed. One does now |
+| `wire.rs` | As strict. Every byte is still compared, the new fields with values that are not zero. Only a knock may have version 6. The bad text is refused for the same reason |
+| `forged_memory.rs`, `forged_tables.rs` | As strict. The forger gives its true uptime and no bound on topics, so neither new field spares the victim anything. Limits are the same |
+| `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` | The sums hold: the judge's deadline is 3 s, and so is the earliest repair. But the judge accepts a notice from 2 s, so the test can be met, at the cost of repairs that promise 3 offers. It is a trade, and the test stays |
+| `so_it_is_on_an_overfull_port_…` | Not shown. The judge does count from the schedule, and promise 3 from first sending, so a wait of 0.23 s in the publisher would excuse that notice. But no first sending was recorded, and two seeds of eight were looked at. The test stays |

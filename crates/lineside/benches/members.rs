@@ -1,6 +1,7 @@
 //! Two members of one feed, as real processes at a full desk's load, that fail in every way in turn. It needs root.
 //!
 //! `members [MESSAGES_PER_SECOND]` prints what a subscriber and a live map saw in each fault, and fails on a wrong result.
+//! With `AWAIT_SPARE=hang,cut` in the environment it causes only the faults named, each once the spare is back.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -8,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use lineside::{Config, Event, LiveMap, Publisher, Role, Subscriber};
 use lineside_testnet::{Link, Network};
@@ -24,6 +25,7 @@ struct Seen {
     worst_message_us: u64,
     oldest_value_us: u64,
     spares_lost: u64,
+    spares_back: u64,
     wrong: BTreeSet<String>,
 }
 
@@ -44,10 +46,15 @@ fn be_member(name: &str, rate: u64) {
     publisher.mark_complete();
     while !input.is_finished() {
         sleep(MS / 4);
+        let (woke_at, mut has_backlog) = (now_us(), due() - next > rate / 2);
         while next < due() && !IS_HUNG.load(Relaxed) {
             let topic = topics[(next % TOPICS) as usize];
             publisher.numbered(next / TOPICS).publish(topic, &[next as u8; 240]).unwrap();
             next += 1;
+            if has_backlog && due() - next < rate / 100 {
+                has_backlog = false;
+                println!("  {name} published its backlog in {} ms", (now_us() - woke_at) / 1000);
+            }
             if next / (rate / 1000) > millis {
                 millis += 1;
                 publisher.numbered(millis).put(clock, "ms", &millis.to_le_bytes()).unwrap();
@@ -75,6 +82,7 @@ fn be_desk((mut subscriber, map): (Subscriber, LiveMap), rate: u64, seen: &Mutex
                         seen.worst_message_us.max(now.saturating_sub(index / (rate / 10_000) * 100));
                 }
                 Event::SpareLost(_) => seen.spares_lost += 1,
+                Event::SpareBack(_) => seen.spares_back += 1,
                 Event::Loss(it) => _ = seen.wrong.insert(format!("loss {:?}", it.cause)),
                 Event::Behind(_) => _ = seen.wrong.insert("behind".into()),
                 Event::Disagreement(_) => _ = seen.wrong.insert("disagreement".into()),
@@ -102,7 +110,8 @@ fn cause_faults(network: &Network, rate: u64, seen: &Mutex<Seen>) -> bool {
     let (mut members, mut is_right) = ([start(0), start(1)], true);
     sleep(4 * WITHIN);
     println!("start: {:?}", std::mem::take(&mut *seen.lock().unwrap()));
-    for fault in ["none", "kill", "hang", "stall", "cut", "close"] {
+    let awaited = std::env::var("AWAIT_SPARE").ok();
+    for fault in awaited.as_deref().unwrap_or("none,kill,hang,stall,cut,close").split(',') {
         for (host, member) in members.iter_mut().enumerate() {
             for is_cure in [false, true] {
                 match (fault, is_cure) {
@@ -117,8 +126,12 @@ fn cause_faults(network: &Network, rate: u64, seen: &Mutex<Seen>) -> bool {
                 }
                 sleep(if is_cure { 4 * WITHIN } else { 2 * WITHIN });
             }
+            let (cured_at, lacks_spare) = (Instant::now() - 4 * WITHIN, |it: &Seen| it.spares_back < it.spares_lost);
+            while awaited.is_some() && lacks_spare(&seen.lock().unwrap()) && cured_at.elapsed() < 40 * WITHIN {
+                sleep(MS);
+            }
             let seen = std::mem::take(&mut *seen.lock().unwrap());
-            println!("{fault} {host}: {seen:?}");
+            println!("{fault} {host}, until {:.1?} after: {seen:?}", cured_at.elapsed());
             is_right &= seen.wrong.is_empty() && seen.messages > 0 && (seen.spares_lost > 0) == (fault != "none");
         }
     }

@@ -9,6 +9,7 @@ mod freshness;
 mod full_links;
 mod host_limits;
 mod logs;
+mod members;
 mod networks;
 mod own_link;
 mod pub_sub;

@@ -254,3 +254,110 @@ fn numbers_from_between_two_subscriptions_are_not_called_lost() {
     assert_ends_current(&mut world);
     assert_eq!(world.take_notices(), [""; 0]);
 }
+
+#[test]
+fn a_members_backlog_is_not_fetched_once_another_has_brought_its_numbers() {
+    let mut world = World::new(1, 2);
+    let node = world.node(0);
+    (world.every_ms, world.bus.nodes[node].is_cut) = (1, true);
+    world.run(1000);
+    let received = |world: &mut World| world.bus.desk(world.desk).subscriber.counters().records_received;
+    let before = received(&mut world);
+    world.bus.heal(node);
+    world.run(500);
+    let fetched = (received(&mut world) - before).saturating_sub(2 * 500);
+    assert!(fetched < 50, "{fetched} of 1,000 were fetched");
+    assert_eq!(world.take_notices(), ["spare back feed/0", "spare lost feed/0", "spare of watch lost feed/0"]);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_member_that_wakes_is_no_spare_while_it_publishes_old_numbers() {
+    let mut world = World::new(1, 2);
+    world.members[0].is_hung = true;
+    world.run(1000);
+    (world.members[0].is_hung, world.members[0].lag_ms) = (false, 900);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["spare lost feed/0", "spare of watch lost feed/0"]);
+    world.members[0].lag_ms = 0;
+    world.run(500);
+    assert_eq!(world.take_notices(), ["spare back feed/0"]);
+}
+
+fn start_together(seed: u64) {
+    let mut world = World::new(seed, 2);
+    (0..2).for_each(|index| world.close(index));
+    world.run(5000);
+    world.take_notices();
+    world.bus.jitter_ms = world.bus.dice.u64(..3);
+    world.messages = 0;
+    let mut first = u64::MAX;
+    for index in 0..2 {
+        let (replay, pause) = (world.bus.dice.u64(..20), world.bus.dice.u64(..30));
+        world.start(index, replay);
+        first = first.min(world.members[index].next);
+        world.run(pause);
+    }
+    world.run(1000);
+    assert_ends_current(&mut world);
+    assert_eq!(world.messages, world.made_at.len() as u64 + 1 - first);
+    assert_eq!(world.take_notices(), ["new epoch"]);
+}
+
+#[test]
+fn members_that_start_together_at_different_numbers_lose_none() {
+    for_seeds(0..16, start_together);
+}
+
+#[test]
+fn a_feed_whose_last_member_closes_is_not_behind_for_one_that_died_long_before() {
+    let mut world = World::new(1, 2);
+    world.kill(0);
+    world.run(4000);
+    world.take_notices();
+    world.close(1);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["closed", "stale", "unsynced"]);
+}
+
+fn start_a_desk_as_a_member_restarts(seed: u64) {
+    let mut world = World::new(seed, 2);
+    world.kill(0);
+    world.bus.kill(world.desk);
+    (world.desk, world.bus.loss) = (world.bus.start_desk(Pace::Every), 0.1);
+    let (now, rewind) = (world.bus.now(), Duration::from_millis(world.bus.dice.u64(..3) * 50));
+    world.bus.desk(world.desk).leave_unread();
+    world.bus.desk(world.desk).subscriber.subscribe(now, MESSAGES, rewind).unwrap();
+    let replay = world.bus.dice.u64(..3) * 20;
+    world.start(0, replay);
+    world.run(1000);
+    world.bus.loss = 0.0;
+    world.run(1000);
+    assert_ends_current(&mut world);
+    let notices = world.take_notices();
+    assert!(notices.iter().all(|it| !it.starts_with("lost") || it.ends_with("Overtaken")), "{notices:?}");
+}
+
+#[test]
+fn a_desk_that_starts_as_a_member_restarts_gets_each_number_once() {
+    for_seeds(0..40, start_a_desk_as_a_member_restarts);
+}
+
+#[test]
+fn a_returning_members_old_changes_do_not_put_a_plain_subscriber_behind() {
+    let mut world = World::new(1, 2);
+    let (desk, member, now) = (world.bus.start_desk(Pace::Every), world.node(0), world.bus.now());
+    world.bus.desk(desk).leave_unread();
+    world.bus.desk(desk).subscriber.subscribe(now, STATE, Duration::ZERO).unwrap();
+    for turn in 0..100 {
+        match turn {
+            25 => world.bus.nodes[member].is_cut = true,
+            50 => world.bus.heal(member),
+            _ => {}
+        }
+        world.run(40);
+        let (now, subscriber) = (world.bus.now(), &mut world.bus.desk(desk).subscriber);
+        assert!(!subscriber.events(now).any(|it| matches!(it, Event::Behind(_))), "turn {turn}");
+        subscriber.consume_events(usize::MAX);
+    }
+}

@@ -81,7 +81,7 @@ impl Sequence {
         }
     }
 
-    /// Takes in a number that has not had its turn.
+    /// Takes in a number, unless it has had its turn.
     #[inline]
     pub fn offer(
         &mut self,
@@ -93,7 +93,7 @@ impl Sequence {
         if self.next == Some(number) {
             self.deliver(carrier, (number, stamp, payload), tell);
             self.release(tell);
-        } else if self.early.get(&number).is_none_or(|it| it.message.is_none()) {
+        } else if self.next < Some(number) && self.early.get(&number).is_none_or(|it| it.message.is_none()) {
             self.hold(number, Early { carrier, since: now, message: Some((stamp, payload.into())) });
         }
     }
@@ -101,7 +101,7 @@ impl Sequence {
     /// A member has published as far as this number at least, and its copies will not come.
     pub fn note_lost(&mut self, now: Instant, carrier: Carrier, number: u64, cause: Cause) {
         self.lost_through = self.lost_through.filter(|it| it.0 > number).or(Some((number, cause)));
-        if self.next.is_some_and(|next| next <= number) && !self.early.contains_key(&number) {
+        if self.next.is_none_or(|next| next <= number) && !self.early.contains_key(&number) {
             self.hold(number, Early { carrier, since: now, message: None });
         }
     }
