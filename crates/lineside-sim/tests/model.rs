@@ -115,10 +115,8 @@ fn waking_delays_a_lone_message_at_both_ends_and_costs_a_busy_desk_little() {
     assert!(report.passed() && report.owed_lost == 0 && report.freeze_ms.unwrap() < 250.0, "{report}");
 }
 
-/// A new load begins on long blocks.
 #[test]
-#[should_panic(expected = "it was held back")]
-fn nor_is_any_message_of_that_busy_desk_ten_milliseconds_late() {
+fn a_heavy_new_load_is_never_ten_milliseconds_late_at_a_desk_that_is_slow_to_wake() {
     let report = busy_and_slow_to_wake();
     assert!(report.freeze_ms.unwrap() < 10.0, "it was held back: {report}");
 }
