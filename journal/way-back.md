@@ -16,11 +16,11 @@ A lane with three rationed listeners sends parity unasked, which removes most of
 
 | Lost (of those, with no fault) | Old | Before | First ration | As chosen | At the end of the day |
 |---|---|---|---|---|---|
-| `thin-way-back` | 770,954 | 787,567 | 619,506 (283,285) | 339 | 0 |
-| `bloated-way-back` | 775,660 | 761,490 | 425,076 | 465 | 16,476 to 21,066 (0) |
+| `thin-way-back` | 770,954 | 787,567 | 619,506 (283,285) | 339 | 1,183 (0) |
+| `bloated-way-back` | 775,660 | 761,490 | 425,076 | 465 | 17,255 (0) |
 | `policed-way-back` | 0 | not run | 149,295 (41,891) | 0 | 0 |
 | `starved-way-back` | 61,313 (6,365) | not run | 21,019 (2,108) | 0 | 0 |
-| `thin-lines`, all with no fault | 207,442 | 8,041 | 30,728 | 28,299 | 13,943 |
+| `thin-lines`, all with no fault | 207,442 | 8,041 | 30,728 | 28,299 | 8,852 |
 
 The column "As chosen" counts only what could have been saved. The first ration still broke a promise in three of the five, and the chosen one in none. Its changes were made together, so what each gained is not known:
 parity ahead, jitter on repeats, the spacing for a run's first fetches too, a slow release after a relapse, and a longer memory for rationed listeners.
