@@ -331,7 +331,6 @@ fn a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_of_the_default_wind
 }
 
 #[test]
-#[should_panic(expected = "were passed over")]
 fn a_desk_that_starts_behind_deep_queues_skips_nothing_without_a_notice() {
     for (seed, report) in draws(include_str!("found/start_behind_deep_queues.toml"), 1..=20, None) {
         assert!(report.kept_promises(), "--seed {seed}: {report}");
