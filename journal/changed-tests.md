@@ -262,7 +262,7 @@ Read as far as 2cad3cff, by someone who wrote none of it.
 | `a_desk_that_polls_five_times_a_second_catches_up` | Expected to fail, unchanged | **A regression.** It is the price of shorter datagrams, and is not shown to be impossible. That desk's process keeps stopping, so the mark is allowed |
 | `a_site_behind_a_short_queue_often_…`, `desks_with_small_holds_and_few_shadows_…` | Expected to fail, unchanged | **Regressions.** The marks are allowed for as long as their twins with the default window and hold pass |
 | `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
-| `a_desk_that_starts_behind_deep_queues_…` | A new test, expected to fail | **A broken promise:** a silent gap, not traced. Its author saw it on the old recovery too |
+| `a_desk_that_starts_behind_deep_queues_…` | A new test, at first expected to fail | A silent gap, [since mended](bugs/a-start-behind-deep-queues-skips-a-number.md). It passes with its body unchanged |
 | `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
 | `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. Its author reports one scaled run with no loss. The checker's did not finish |
 
