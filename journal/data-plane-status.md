@@ -47,8 +47,7 @@ Several tests pass on their own draws with no margin: `reordered_answers_do_not_
 
 ## What to do next, in order
 
-1. **Broken promises.** Small seed 46008221, a publisher that lives for 0.4 s behind a deep queue, is judged `Stale`: 20 draws of 300 fail, and 52 with old. A desk that starts behind deep queues
-   can skip messages in silence (`a_desk_that_starts_behind_deep_queues_…`), as with old. With 1,080 real subscribers on 32 cores, 69 to 81% is lost, and old screens passed for live ones. None of the three is traced.
+1. **Broken promises.** With 1,080 real subscribers on 32 cores, 69 to 81% is lost, and old screens passed for live ones. That is not traced.
 2. **`peak`.** Suspects are a ration that begins by chance and drops NAKs, the parity that three rationed listeners start, and a desk that takes chance for a policer.
 3. **Healthy desks that lose.** On a link with 1.3 times the room, with four desks that lose multicast, one draw in eight collapses. `thin-lines` and `policed-both-ways` lose too, though far less than with old.
    Through real routers on six cores, desks of forty thin feeds lose 6 to 62% ([more](many-feeds-one-speed.md)).
