@@ -58,6 +58,32 @@ The first outage of a spell still draws 10 to 15. A publisher begins wary for a 
 Repeats that were not spread failed two of the tests.
 The margin is nil: spreads of 0.8, 1.0 and 1.6 ms for each power of e gave 5.1 to 6.0 in some draw, and 1.2 was chosen on these same draws.
 
+## Chance kept busy publishers wary
+
+From 3aa5074e to 1acd12ff, 3 s of `peak` at full size got worse. The p99 of all desks went from 1.0 to 11.2 ms, the worst desk's p99.9 from 7.7 to 32, and the freezes at the start and later from 70 and 20 to 198 and 153.
+Wariness came in between, and costs about that much delay. On `one-publisher`:
+
+| | p99 of all, ms | Worst desk's p99.9 | Longest freeze |
+|---|---|---|---|
+| ad5dbd4d, with the ration and no wariness (2 s) | 0.86 | 7.1 | 11 |
+| 27d46ed7, with percentiles taken after the wary first second (2 s, three seeds) | 0.74 to 0.75 | 4.7 to 6.5 | 27 to 32 |
+| 07be8c34, forced to stay wary (0.8 s) | 12.5 | 38 | 42 |
+
+Four scouts with one loss renewed it for 4 s, and a publisher begins wary. But chance brings those by the packet, not by the second. With all 40 publishers and `--desk-div 25` it brought 19 in 2.6 s,
+six of them at one publisher, and two publishers never stopped being wary. So wariness that no outage has proved now ends after 16,000 packets too. On that copy, for 3 s:
+
+| | p99 of all, ms | p99.9 of all | Worst desk's p99.9 | Freezes, start and later |
+|---|---|---|---|---|
+| 07be8c34 | 0.99 | 4.69 | 5.82 | 64, 60 |
+| **With the limit in packets** | **0.74** | **1.31** | **1.37** | **64, 54** |
+
+No other limit or seed was tried. A busy publisher whose outages show only four or five scouts now drops its guard sooner, and may draw more NAKs. That was not measured.
+
+**Full size has not been run again, and this may be only part of the cause.** No small copy showed its long freezes, its 5.2 million repairs in place of 6.3, or its 1.58 bytes a byte in place of 1.54. These did not explain them:
+
+- **The ration, or the price.** All publishers and all desks at `--rate-div 40` sent no parity and latched nothing in 0.9 s (27d46ed7).
+- **The limit on NAKs.** One publisher with 880 desks is just at it, and has a p99 of 0.76 ms once it is not wary (0.84 at 3aa5074e). At 1.5% loss and forced to stay wary it has 14 ms and freezes for 61, but sends more repairs than 3aa5074e.
+
 ## Thousands of desks at 5% loss
 
 A few of 2,000 desks always turn cautious by chance. Any one of them held its lane's repairs to 0.3 of the lane, so parity hardly started, and they waited longest themselves.
