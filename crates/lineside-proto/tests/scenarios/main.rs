@@ -10,6 +10,7 @@ mod discovery;
 mod economy;
 mod epochs;
 mod fetching;
+mod first_maps;
 mod floods;
 mod forged_sources;
 mod freshness;
