@@ -23,14 +23,14 @@ fn layout(kind: u8) -> &'static str {
         4 => "nnnnnn.",
         5 => "tnnnnn*(n)",
         16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)n!(tbann)n!(n)n!(n)nnn?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
+            "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)n!(tbann)n!(n)n!(n)nnn!(nn)?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
         }
         17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
-        20 => "nn*(bn!(n)?(b))",
+        20 => "nn?(n)*(bn!(n)?(b))",
         21 => "ttn*(nnn)",
-        22 => "t*(nn)",
+        22 => "tn*(nn)",
         23 => "nnn*(nn)",
         24 => "t.",
         26 => "tnn",
