@@ -97,6 +97,15 @@ impl Bounds {
         self.floor = start;
     }
 
+    pub fn floor(&self) -> Option<Stamp> {
+        (self.floor > Stamp(0)).then_some(self.floor)
+    }
+
+    /// A notice has begun the stream, so no later message is too old for it.
+    pub fn remove_floor(&mut self) {
+        self.floor = Stamp(0);
+    }
+
     /// A further topic is wanted from there on, and nothing of it before.
     pub fn start(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) {
         self.floor = self.floor.min(join.start(clocks.contact));

@@ -392,10 +392,19 @@ impl Stream {
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
         let seq = seq.min(self.stop);
         while self.interest == Interest::Following && self.next.seq < seq && !self.has_parted(outlet) {
-            let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
             self.abandon_assembly(outlet.hold);
-            self.report_loss(self.next.seq, Some(resume - 1), cause, outlet);
-            self.next = Position::start_of(resume);
+            // A start can err early. What is known to precede the subscription goes without a word, but only before
+            // the first notice: the application counts on every number from there.
+            if let Some(unowed) = self.bounds.floor().and_then(|floor| self.held.last_before(floor))
+                && unowed >= self.next.seq
+            {
+                self.skip_to(unowed + 1);
+            } else {
+                let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
+                self.bounds.remove_floor();
+                self.report_loss(self.next.seq, Some(resume - 1), cause, outlet);
+                self.next = Position::start_of(resume);
+            }
             self.deliver_held(outlet);
         }
     }
