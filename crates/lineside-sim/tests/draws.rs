@@ -322,6 +322,13 @@ fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
     assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=40);
 }
 
+#[test]
+fn a_desk_that_starts_behind_deep_queues_skips_nothing_without_a_notice() {
+    for (seed, report) in draws(include_str!("found/start_behind_deep_queues.toml"), 1..=20, None) {
+        assert!(report.kept_promises(), "--seed {seed}: {report}");
+    }
+}
+
 /// Each wait for a core passed for a queue, and cut the lease of the whole crowd.
 #[test]
 fn desks_that_keep_waiting_for_a_core_catch_up_on_a_wide_link() {
