@@ -81,8 +81,10 @@ impl Pass {
         Ok(Self { index: 0, len: list.len(), list: list.unbind(), judge, holds_for })
     }
 
-    fn __call__(this: Py<Self>) -> Py<Self> {
-        this
+    /// As a list's `__iter__` it gives itself. As its `__radd__` it leaves the sum to the other list.
+    #[pyo3(signature = (other=None))]
+    fn __call__(this: Py<Self>, other: Option<Bound<'_, PyAny>>) -> Py<PyAny> {
+        other.map_or_else(|| this.into_any(), |other| other.py().NotImplemented())
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {

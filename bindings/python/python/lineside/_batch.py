@@ -25,12 +25,13 @@ class Batch(list[Item]):
     _judge: _native.Judge | None = None
 
     if not TYPE_CHECKING:
-        # A property, since a native callable is not bound to its instance. A `Pass` returns itself when it is called.
+        # A property, since a native callable is not bound to its instance.
         __iter__ = property(_native.Pass)
         __getitem__ = _ending_judgement(list.__getitem__)
         __reversed__ = _ending_judgement(list.__reversed__)
         __add__ = _ending_judgement(list.__add__)
-        __radd__ = _ending_judgement(lambda batch, other: NotImplemented)
+        # Native too, since an interrupt in Python code here would lose the events of `kept += poll()`.
+        __radd__ = property(_native.Pass)
         copy = _ending_judgement(list.copy)
         sort = _ending_judgement(list.sort)
         reverse = _ending_judgement(list.reverse)
