@@ -115,6 +115,17 @@ def test_a_slow_loop_over_a_list_is_told_before_its_first_old_message(
     assert subscriber.poll(60) == [lineside.Current("signal.17")]
 
 
+def test_adding_a_list_to_another_runs_no_python_code_that_could_be_interrupted(
+    subscriber: Subscriber, publisher: Publisher
+) -> None:
+    batch, calls = burst_in_one_list(subscriber, publisher), []
+    kept: list[Event] = []
+    sys.setprofile(lambda frame, event, argument: calls.append(event))
+    kept += batch
+    sys.setprofile(None)
+    assert len(kept) >= 50 and "call" not in calls
+
+
 @pytest.mark.parametrize("read", [lambda it: it[0], list, lambda it: it.copy(), lambda it: operator.add([], it)])
 def test_a_list_that_was_read_before_is_given_no_notice(
     subscriber: Subscriber, publisher: Publisher, read: Callable[[list[Event]], object]
