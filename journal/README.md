@@ -20,7 +20,9 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 ## The rest
 
-**The new recovery, which has not landed.** [Where it stands](data-plane-status.md) · [quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
+**The new recovery, which has not landed.** [Where it stands](data-plane-status.md) · [why it was held back](judging-the-new-recovery.md) · [the way back](way-back.md) · [publishers behind a policer](policed-publishers.md) ·
+[who gets the shadows](who-gets-the-shadows.md) · [many feeds, one speed](many-feeds-one-speed.md) · [many topics and many desks](control-plane.md) ·
+[quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
 [shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
 
 **The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·
@@ -36,6 +38,8 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [measurements up to `round-1`](first-measurements.md)
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
+
+**Availability.** [Two LANs](two-lans.md) · [feeds with members](members.md)
 
 **The record.** [What is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 

@@ -3,7 +3,23 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy, except where a section says otherwise.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
-## The last check, on 15825c6e and ad094471
+## The last check, on 3d5edff0
+
+This has two LANs and feeds with members, on the old recovery. All 88 scenes ran once, two at a time on six cores each: **70 passed, 15 failed and 3 were starved.** No scene tries members.
+No scene had a duplicate, a wrong message or map, or a silent gap. Healthy desks lost messages, with notices, only where a publisher was cut off for over its window (53,322) or changed its address (61).
+
+| Scenes | Broke |
+|---|---|
+| `long-pause-busy` (1,852), `tight-multicast-lost` (242), `cuts-on-copies` (230, and a late `Back`) | A healthy desk's p99.9, given in ms, and its longest wait |
+| `over-budget` (119), `tight-crash-loop` (97), `bad-port` (91), `small-holds-full-ports` (76), `tight-cut-in-turn` (71), `tight-small-holds` (70), `desk-faults-key` (68), `churn` (67), `narrow-1.5x-hopeless` (66), `past-the-window` (58) | That p99.9 |
+| `narrow-1.5x-hopeless`, `rack-1.5x-hopeless` | `poll-late`, by 168 and 106 ms. Both passed in the check before. It was not traced |
+| `naks-outages` | 10.2 NAKs for each outage |
+| `crowd-start`, `churn-faults`, `deaf-rack` | Starved |
+
+**Three probes of 24 failed, and two of them found a new silent loss.** Python's list had gained a reflected addition written in Python, so a `KeyboardInterrupt` inside `kept += poll()` dropped the whole batch:
+518 messages of 20,000. That method is native now, and both probes then passed three runs of three. The third, `dead-epochs`, took 8.4% of a core, and has been near its limit before.
+
+## The check on 15825c6e and ad094471
 
 All 84 scenes ran once, 59 on 15825c6e (B) and 25 on ad094471 (C), which differs in how a backlog's memory is freed: **66 passed, 16 failed and 2 were starved,** with 194 million deliveries. All 24 probes passed on C.
 Of the 82 older scenes 64 passed, where 61 had, under rules that are now stricter. Fourteen failed for delay at healthy desks, and two for too many requests.

@@ -20,8 +20,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
-- [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
+- [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
 - [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
@@ -42,7 +42,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
-- [A desk without multicast is not told of a publisher in another wire format](peers-miss-another-format.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
 - [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
@@ -96,6 +95,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
+- [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
@@ -264,6 +264,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
 - [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
+- [A desk without multicast is not told of a publisher in another wire format](peers-miss-another-format.md)
 - [A watcher that draws gets one change a frame, if its pattern also matches a busy plain topic](plain-messages-starve-a-watcher.md)
 - [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
 - [A printed replay can end on a key's old value](printed-replay-steps-back.md)
