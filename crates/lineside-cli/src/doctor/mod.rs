@@ -3,7 +3,6 @@
 pub mod arp;
 pub mod host;
 pub mod lans;
-pub mod link;
 pub mod neighbours;
 pub mod paths;
 pub mod probe;

@@ -198,11 +198,7 @@ impl Bus {
 
     /// As with the default `socket_buffer_bytes`, if the kernel grants it.
     pub fn enlarge_socket(&mut self, node: Node) {
-        self.size_socket(node, 10_000);
-    }
-
-    pub fn size_socket(&mut self, node: Node, datagrams: usize) {
-        self.processes[node.0].socket_datagrams = datagrams;
+        self.processes[node.0].socket_datagrams = 10_000;
     }
 
     /// Makes a process's clock gain so many parts in a million.
