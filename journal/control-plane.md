@@ -1,5 +1,7 @@
 # The cost of topics follows those that move; the cost of a thousand desks does not yet
 
+This work is [kept with the new recovery](data-plane-status.md), and is not in the tree. The first map that waits is 8fb0a9ad.
+
 ## The problems
 
 1. **Many topics.** Every beat listed as many streams as 20 pages hold, and both ends went through all streams some hundred times a second. With 100,000 topics a desk's core was full, and it got an eighth of its messages.

@@ -3,16 +3,19 @@
 **It is not yet as safe as f6e956b (*old* below), and should not be released.** It is far better where the way back is thin, behind policers, and beside hopeless desks. It is about level on narrow links, and some tests that passed still fail.
 The decisions are listed in [the index](README.md). Figures are simulated, in one draw. They were taken while mends were still landing, so each says at which commit.
 
+**It is in the history, and not in the tree.** It was last merged in a411f4c7 and taken out in c44494c0, so `git revert c44494c0` on a branch brings it back, with [the control plane's changes](control-plane.md).
+Paths, tests and known issues named in its entries are those of that branch.
+
 ## The targets
 
 | Target | State |
 |---|---|
 | Small seeds: nothing lost, no promise broken | 0 of 10,000 fresh seeds fail at b1de348d, and 0 of another 10,000 at 037bec20. Earlier, 3 of a third 10,000 did, which old passes: two lost 2 savable messages each, and one is the false `Current` below. Of 3,000 with state, 1 fails |
 | Narrow families: less lost than old | **About level.** No desk without a fault loses. Bystanders freeze more often, and desks are current later |
-| Workloads that the designer did not see | **Missed** at 0f0e527b: about 30,700 lost at desks with no fault (old: 25,190), 3.0 million in all (2.9), and 51 late notices (14). Nearly all is in one, with a [policer on the publishers' uplink](policed-publishers.md). Two mends of that kind have landed since |
+| Workloads that the designer did not see | It loses less than old, and gives more notices late. [The figures](judging-the-new-recovery.md#held-out-workloads) |
 | Tests that passed still pass | **Missed.** See below |
 | Three loops, 4,000 lines, 100 constants | **Missed.** The [ration of requests](way-back.md) is a fourth loop. About 6,100 lines and 216 constants (old: 6,800 and 192), so it is hardly smaller any more |
-| `peak` at full size | **It has got worse.** The worst desk's p99.9 was 7.7 ms at 3aa5074e, and is 32 ms at 1acd12ff (old: 16.5), with freezes of 198 and 153 ms. The bad days have not been run at full size |
+| `peak` at full size | **It has got worse.** The worst desk's p99.9 was 7.7 ms at 3aa5074e, and is 32 ms at 1acd12ff (old: 16.5), with freezes of 198 and 153 ms. [One cause](quick-lanes.md) has since been mended. The bad days have not been run at full size |
 | Real processes | **Missed.** See the list below. Most of those runs were on busy cores, and before the last mends |
 
 | Fresh seeds, at 52600f49; old, then new | Pass | Lost in all | Lost with no fault | A bystander froze for 250 ms | Current within par |
@@ -35,7 +38,7 @@ No one run has covered everything. At b1de348d, all of the protocol's `scenarios
 | `crowds`: `desks_behind_a_nearly_full_link_get_over_a_stall` | The same wait, and a freeze of 299 ms where 250 are allowed |
 | `crowds`: `slow_ports_do_not_hold_back_a_desk_that_was_paused` | It looks the same, but fails with a round of 40 ms too. Not traced |
 | `strained`: `routed_publishers_that_start_together_cost_a_slow_port_nothing` | Thin desks lose messages with seed 4. A gentler start cures it, and fails two other tests |
-| The scenes' `members::one_member_at_a_time…` | It failed once, and has not been run since |
+| The scenes' `members::one_member_at_a_time…` | Seeds 0, 10 and 15 fail. Not traced |
 
 **Tests that passed at f6e956b, and are now expected failures.** Their rows are in [the known issues](../docs/known-issues.md). The README has yet to name these trades.
 
@@ -48,7 +51,7 @@ Several tests pass on their own draws with no margin: `reordered_answers_do_not_
 ## What to do next, in order
 
 1. **Broken promises.** With 1,080 real subscribers on 32 cores, 69 to 81% is lost, and old screens passed for live ones. That is not traced.
-2. **`peak`.** Suspects are a ration that begins by chance and drops NAKs, the parity that three rationed listeners start, and a desk that takes chance for a policer.
+2. **`peak`.** Its freezes are not traced. Suspects are a ration that begins by chance and drops NAKs, the parity that three rationed listeners start, and a desk that takes chance for a policer.
 3. **Healthy desks that lose.** On a link with 1.3 times the room, with four desks that lose multicast, one draw in eight collapses. `thin-lines` and `policed-both-ways` lose too, though far less than with old.
    Through real routers on six cores, desks of forty thin feeds lose 6 to 62% ([more](many-feeds-one-speed.md)).
 4. **The first storm of unicast repair** behind a shared policer. The publisher sees that its copies are asked for again, and could stop them sooner than desks can.

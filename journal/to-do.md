@@ -19,7 +19,7 @@ In order. [The known issues](../docs/known-issues.md) have each open bug and its
 
 It is kept in the history. [Its entry](data-plane-status.md) says how to bring it back and what fails, and [another](judging-the-new-recovery.md) why it was held back. Before it can replace the old:
 
-1. Run every test on it once. Five are known to fail, and three of those come from how long the cheapest price waits.
+1. Run every test on it once. Five are known to fail, and at least two of those come from how long the cheapest price waits.
 2. Mend the late notices at hopeless ports, the collapse on a link with 1.3 times the room, and the loss in `full-ports`.
 3. Run `peak` at full size after its last mend, and the real scenes `control`, `pub-faults` and `bad-port`.
 4. Name in the README the six tests that it trades, and judge it on new held-out workloads.
