@@ -19,6 +19,8 @@ No scene had a duplicate, a wrong message or map, or a silent gap. Healthy desks
 **Three probes of 24 failed, and two of them found a new silent loss.** Python's list had gained a reflected addition written in Python, so a `KeyboardInterrupt` inside `kept += poll()` dropped the whole batch:
 518 messages of 20,000. That method is native now, and both probes then passed three runs of three. The third, `dead-epochs`, took 8.4% of a core, and has been near its limit before.
 
+Two mends of the core came later, 158e27ca and 1ee79be0. With them and the mend of Python, nine scenes of restarts, subscriptions and languages ran again, and passed.
+
 ## The check on 15825c6e and ad094471
 
 All 84 scenes ran once, 59 on 15825c6e (B) and 25 on ad094471 (C), which differs in how a backlog's memory is freed: **66 passed, 16 failed and 2 were starved,** with 194 million deliveries. All 24 probes passed on C.
