@@ -16,7 +16,6 @@ tests:
       - { series: 'lineside_subscriber_unheard_hosts{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_over_budget{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_without_multicast{instance="desk7",name="panel"}', values: 0x20 1x20 }
-      - { series: 'lineside_subscriber_small_mtu{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
@@ -45,7 +44,6 @@ tests:
           - { labels: '{alertname="DeskMissesAPublisher"}', value: 1 }
           - { labels: '{alertname="DeskOverBudget"}', value: 1 }
           - { labels: '{alertname="DeskWithoutMulticast"}', value: 1 }
-          - { labels: '{alertname="DeskBehindSmallMtu"}', value: 1 }
           - { labels: '{alertname="GroupTableFull"}', value: 1 }
           - { labels: '{alertname="SwitchForgetsGroups"}', value: 1 }
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }

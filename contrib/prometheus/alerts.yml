@@ -58,13 +58,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lives on unicast copies"
           cure: "unless it relies on peers, check the publishers' ttl and multicast routing with lineside doctor --probe"
-      - alert: DeskBehindSmallMtu
-        expr: lineside_subscriber_small_mtu > 0
-        for: 5m
-        labels: { severity: ticket }
-        annotations:
-          summary: "long packets do not reach {{ $labels.instance }}"
-          cure: "lower max_datagram to the path's MTU less 28, or raise that MTU"
       - alert: GroupTableFull
         expr: lineside_subscriber_silent_lanes > 0
         for: 1m

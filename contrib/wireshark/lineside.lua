@@ -11,26 +11,31 @@ local MAGIC, VERSION, SEALED = 0x4c, 7, 0xe5
 local KNOCK = 0x4c0618
 -- Added to the kind of a packet that goes by unicast in place of multicast.
 local COPY = 0x80
+-- Added if fields from a later release follow the epoch.
+local EXTENDED = 0x40
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
 -- A type is an encoding or another layout. Before it, ? marks an optional field, ! one that is
 -- there only after a 2, * a list that ends the datagram, and # a list that follows its length in bytes.
 local layouts = {
-    Lane = { "group number", "number number", "listeners number", "sent_at time" },
-    Data = { "lane Lane", "patience ?time", "record *record" },
+    Extension = { "extension bytes" },
+    Lane = { "group number", "number number", "listeners number", "sent_at time", "trail ?Trail" },
+    Trail = { "slot number", "marks bytes" },
+    Data = { "lane Lane", "patience time", "is_private flag", "is_wary flag", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
     Nak = {
         "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "is_of_outage flag",
-        "missing *number",
+        "is_scout flag", "is_clear flag", "missing *number",
     },
 
     StreamState = { "newest number", "repairable number", "route number", "next_route ?number", "shadow_group number" },
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
-        "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "spread_percent number", "block_time time",
-        "lane_cost number", "closed_at !time", "has_backlogs flag", "sent_late_by !time",
-        "needs_cheap_lanes flag", "neighbour_uptime !time", "needs_right_of_way flag", "foreigner !Foreigner", "is_strained flag",
-        "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag", "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
+        "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
+        "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
+        "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
+        "askers number", "replayed number", "audience number", "shadow_speed number",
+        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
     Pledge = { "alive_until time", "is_member flag" },
@@ -45,11 +50,11 @@ local layouts = {
     Move = { "still number", "newest number" },
     Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
     Report = {
-        "loss_ppm number", "round_trip time", "backlog number", "pressure number", "is_off_lanes flag", "is_crowded_out flag",
+        "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
-        "desk_name !text",
+        "gets_only_short flag", "is_rationed flag", "is_seldom flag", "desk_name !text",
     },
-    Needs = { "lacks_multicast flag", "path_bits number" },
+    Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
     Lookup = { "token tag", "first_topic number" },
@@ -65,17 +70,14 @@ local layouts = {
     SnapshotOffer = { "snapshot *Snapshot" },
 
     Knock = { "bus tag", "padding rest" },
-    SizeProbe = { "token tag", "has_evidence flag", "is_queued flag" },
+    SizeProbe = { "token tag" },
     Filler = { "is_full flag", "padding rest" },
-    Fragment = { "number number", "whole_bytes number", "index number", "count number", "part rest" },
 
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
-    ShadowEcho = { "group number", "echo time" },
-    Fetch = { "token tag", "number number", "lease number", "is_limit flag", "credit number", "interval time", "echo time",
-              "can_share flag", "is_narrow flag", "is_congested flag", "is_queued flag", "patience time", "is_backlog flag",
-              "is_lagging flag", "shadow #ShadowEcho", "want *Want" },
-    Replay = { "sent_at time", "number number", "is_shared flag", "allowance number", "record *record" },
+    Fetch = { "token tag", "speed number", "feed number", "interval time", "echo time",
+              "can_share flag", "is_on_shadows flag", "is_congested flag", "want *Want" },
+    Replay = { "sent_at time", "number number", "is_apart flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },
     Figures = {
@@ -93,13 +95,13 @@ local kinds = {
     [16] = { "Heartbeat" }, [17] = { "Hello" }, [18] = { "Welcome" }, [19] = { "Lookup" }, [20] = { "Catalog" },
     [21] = { "Locate" }, [22] = { "Located" }, [23] = { "Digest" },
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
-    [28] = { "Fragment" }, [29] = { "Recall" }, [30] = { "Ends" }, [31] = { "Beacon", "Heartbeat" },
+    [29] = { "Recall" }, [30] = { "Ends" }, [31] = { "Beacon", "Heartbeat" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
     [48] = { "Inquiry" }, [49] = { "Status" },
 }
 
 -- The fields that the one-line summary quotes, where a packet has them.
-local SUMMARY = { "name", "group", "number", "missing", "lease", "span", "backlog" }
+local SUMMARY = { "name", "group", "number", "missing", "speed", "span", "backlog" }
 
 -- Fields ---------------------------------------------------------------------------------------------------------------
 
@@ -116,7 +118,7 @@ local declare = {
 
 local kind_names = {}
 for number, kind in pairs(kinds) do kind_names[number] = kind[1] end
-local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, COPY - 1) }
+local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, EXTENDED - 1) }
 
 local function field(name, type)
     fields[name] = fields[name] or (declare[type] or ProtoField.none)("lineside." .. name, (name:gsub("_", " ")))
@@ -275,14 +277,17 @@ local function summary(kind, seen)
 end
 
 local function dissect_plain(tvb, tree)
-    local kind, epoch = kinds[tvb(2, 1):uint() % COPY], tvb(3, 8):le_uint64():tohex()
+    local kind, epoch = kinds[tvb(2, 1):uint() % EXTENDED], tvb(3, 8):le_uint64():tohex()
     topic_names[epoch] = topic_names[epoch] or {}
     local reader = { tvb = tvb, at = 3, topics = topic_names[epoch], seen = {} }
     add(reader, tree, "version", tvb(1, 1), UInt64(tvb(1, 1):uint()))
     add(reader, tree, "kind", tvb(2, 1))
     add(reader, tree, "is_copy", tvb(2, 1), tvb(2, 1):uint() >= COPY)
     add(reader, tree, "epoch", encodings.tag(reader))
-    local is_sound, problem = pcall(read_layout, reader, tree, layouts[kind[2] or kind[1]])
+    local is_sound, problem = pcall(function()
+        if tvb(2, 1):uint() % COPY >= EXTENDED then read_layout(reader, tree, layouts.Extension) end
+        read_layout(reader, tree, layouts[kind[2] or kind[1]])
+    end)
     if not is_sound or reader.at < tvb:len() then
         -- A capture that keeps only the start of each packet is no fault of the packet's.
         if tvb:len() == tvb:reported_len() then tree:add_proto_expert_info(malformed, problem or "bytes left over") end
@@ -311,7 +316,7 @@ local function dissect_sealed(tvb, tree)
 end
 
 local function choose(tvb, pinfo)
-    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % COPY] then
+    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % EXTENDED] then
         return dissect_plain
     end
     if tvb:len() >= 11 and tvb(0, 3):uint() == KNOCK then return dissect_plain end

@@ -24,6 +24,8 @@ Simulated, with 1.4 times the room, cuts of 2.5 s and of 3.5 s lose nothing in 1
 
 **Tried.** Without the rule for desks off the lanes, those with small holds lost a sixth more. A first version let a cursor move that was not yet due, and the publisher spun: `no_value_in_any_field_panics_or_spins` caught that.
 
-**Left.** A longer backlog is not known to be hopeless until it has reached the edge, and a shorter one can expire meanwhile. `nor_does_it_behind_one_that_has_yet_to_reach_the_edge` is expected to fail.
+**Left.** A longer backlog is not known to be hopeless until it has reached the edge, and a shorter one can expire meanwhile. `a_short_backlog_does_not_wait_for_a_hopeless_one_that_is_still_within_the_window` is expected to fail.
 And in 1 draw of 16 of the first test, the short backlogs were set apart from the crowd, got a fifth of its speed by unicast, and lost 3,019 messages. None of those 16 did before the later fix.
 After the later fix, simulated only: 63 fresh draws of cuts, together or staggered, behind a narrow link. No promise was newly broken and no wide desk newly late, and 6% less was lost.
+
+**Since [the new recovery](../data-plane-status.md),** `a_short_backlog_does_not_wait_for_a_hopeless_one_that_is_still_within_the_window` passes unchanged, and no longer counts as an expected failure.

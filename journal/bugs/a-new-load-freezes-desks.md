@@ -20,4 +20,7 @@ It takes fresh strain on two hosts to stop that fall, so one sick desk cannot ke
 This is also why `peak`'s longest wait rose to over 200 ms: a quiet lane's loss waits for the pacer, a block and a probe. Simulated with a tenth of the rate and of the desks, it is 207 ms, and 28 with a window too short for a slow start.
 Desks whose `held_bytes` holds only 60 ms of the feed, on a path with 5% loss, overflow it on long blocks: with a window of 0.5 s they froze for 350 to 405 ms in six draws, where they had frozen for 120 to 145.
 That is why short windows are excepted. Such desks with a longer window were not tried.
-Two tests allowed 10 ms. Their limits stay, and are expected to fail: `nor_is_any_of_their_messages_ten_milliseconds_late` and `nor_is_any_message_of_that_busy_desk_ten_milliseconds_late`.
+Two tests allowed 10 ms. Their limits stay, and are expected to fail: `publishers_that_restart_together_delay_no_message_by_ten_milliseconds` and `nor_is_any_message_of_that_busy_desk_ten_milliseconds_late`.
+
+**Since [the new recovery](../data-plane-status.md),** `publishers_that_restart_together_delay_no_message_by_ten_milliseconds` passes unchanged, and no longer counts as an expected failure.
+So does the other, now `a_heavy_new_load_is_never_ten_milliseconds_late_at_a_desk_that_is_slow_to_wake`.

@@ -50,3 +50,5 @@ Simulated, with five draws of each test's workload and 60 `held` worlds:
 None was kept. Exact filtering by unicast was not built: on a shared link it would be a copy for each desk.
 
 **Attacked by someone else:** 340 simulated racks with 15 kinds of fault, 200 narrow and harsh worlds and 50,000 small seeds. No notice was late and no gap silent. It found that copies gave way to nothing, that sick desks starved backlogs elsewhere, and that two desks were too few for a quorum. [The sum of the leases was bounded later](leases-fill-a-link-between-them.md).
+
+**Since [the new recovery](../data-plane-status.md),** `desks_that_start_together_do_not_freeze_their_neighbours` and `three_desks_with_bad_ports_do_not_slow_the_rest` pass unchanged, and no longer count as expected failures.

@@ -27,3 +27,5 @@ A review of those 400 takes 0.7 ms, where it took 6.0 (real clock, test profile,
 **Third fix.** The debt of one that is pinned is reckoned once. The test is `nor_is_its_debt_reckoned_at_every_step`. That gains little, since each review still goes through its streams: `nor_are_its_streams_reviewed` is expected to fail.
 
 **Attacked by someone else:** The third fix does not end it. On real processes and busy cores the probe `dead-epochs` still fails, with 11.3 and 7.8% of a core, against 10.4 and 12.6% before.
+
+**Fourth fix.** [The streams of the dead rest](../control-plane.md). The three tests are now named `a_long_dead_publishers_…`, and all pass. The probe has not been run again.

@@ -23,3 +23,5 @@ Status: partly fixed
 
 **Checked by someone else, after the thread.** It is right that no thread helps a stopped process. But this test's socket is enlarged, so what it asks is not shown to be impossible, and it rightly stays.
 `a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts` passed on f6e956b under another name, so that is a delay which was traded for dropping two detectors.
+
+**Since [the new recovery](../data-plane-status.md),** `a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts` passes unchanged, and no longer counts as an expected failure.

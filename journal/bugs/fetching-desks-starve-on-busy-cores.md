@@ -1,6 +1,6 @@
 # Desks without multicast that must fetch lose most of their messages on a busy host
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** an attack on [the fix for the budget](peers-near-the-budget.md), on real processes whose cores were full. It is older than that fix.
 
@@ -20,6 +20,8 @@ however promptly the replays after it came. Each such step cut the lease, and th
 **Cost.** None was seen.
 
 **Left.** In that real run the desks were still up to 4.8 s late. A step in which every packet had waited for a core still passes for a queue. So, simulated, two desks that each fetch 48,000 messages a second still lose a quarter:
-`and_those_that_a_wait_leaves_more_than_a_batch_to_read` is expected to fail. The library discounts a wait that began with empty sockets, and the simulator does not, so real desks may do better.
+`desks_without_multicast_lose_nothing_though_each_wait_for_a_core_leaves_over_a_batch_to_read` is expected to fail. The library discounts a wait that began with empty sockets, and the simulator does not, so real desks may do better.
 
 **Attacked by someone else:** Desks without multicast behind a narrow link, with a cut, and with one class or two: 64 simulated draws and two real runs, before and after. They lost about as much as before, and wide desks elsewhere nothing new. Busy cores were not tried.
+
+**Since [the new recovery](../data-plane-status.md),** `desks_without_multicast_lose_nothing_though_each_wait_for_a_core_leaves_over_a_batch_to_read` passes unchanged, and no longer counts as an expected failure.

@@ -1,6 +1,6 @@
 # Where packets are few, a path's own delay passes for a queue
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** the swarm (seeds 33021058, 71000002027825 and 1071000003016030), in the simulator.
 
@@ -18,7 +18,7 @@ Status: partly fixed
 on real processes, behind a narrow link that also reorders, a real queue went unseen. Healthy desks were three times as late, and desks that had been cut off lost more.
 
 **Test.** In `lineside-sim/tests/swarm.rs`, `nor_is_a_path_that_was_shorter_for_one_replay` and `unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies`.
-Without its own part of the fix, each workload fails over half of 41 draws, and with it none. `nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other` is expected to fail: 33021058 fails 2 draws of 400.
+Without its own part of the fix, each workload fails over half of 41 draws, and with it none. `a_thin_feed_loses_no_large_message_on_a_path_that_reorders` is expected to fail: 33021058 fails 2 draws of 400.
 
 **Result.** Simulated, on 25,232 fresh small worlds with reordering or a changing delay, each with one host that has no multicast: 18 failed before, and 6 with all three parts.
 [What is left](a-lease-climbs-too-slowly-for-a-short-window.md) includes 1071000003016030 with its own window of 0.5 s. The test gives it 3 s.
@@ -27,3 +27,5 @@ Without its own part of the fix, each workload fails over half of 41 draws, and 
 Of 2,190 fresh worlds with such faults, the same two failed with and without. None of this was measured on real links.
 
 **Attacked by someone else:** on real processes, which undid the first part. Behind a narrow link that held a tenth of its packets up by 80 ms, the first part made healthy neighbours of a backlog 0.7 to 1.1 s late at p99.9, where they had been 0.3 to 0.4 s (3 real pairs of runs). An idle feed that began on a full link, beside desks with `peers`, cost no message (one run).
+
+**Since [the new recovery](../data-plane-status.md),** `a_thin_feed_loses_no_large_message_on_a_path_that_reorders` passes unchanged, and no longer counts as an expected failure.

@@ -20,3 +20,25 @@ That would throw away repairs that are on their way, so it is a trade and no imp
 **A closer look** (simulated, two seeds of each). In the first test notices come 3.51 s after publication, which is a window after the desk could first see the gap. No repair that it asks for can arrive before 3 s, which is the judge's deadline.
 So to meet that, it would have to give up every message that needs a request. In the second, a message that was scheduled at 6.99 s has its notice at 18.22 s, and the publisher was sending a backlog until about 10 s.
 A window begins at first sending, and the judge counts from the schedule. So that notice is probably on time, though no single message was traced.
+
+## On a hopeless port
+
+The new recovery kept such a desk on its lanes, so its queue stayed full, and for seconds on end no heartbeat found room. Short probes did.
+The depth of the queue mattered little. After 2 s of silence the desk also dropped all data as possibly recorded, so no stamp could date a hole.
+And it remembered only each stream's latest listing, which is never a window old.
+
+**Fix.** Lanes that crowd out the heartbeats give way until the next one comes. A desk remembers when each hole was first listed, and in a silence gives it up by its own clock.
+It keeps 4,096 such dates for a feed, or one for each stream if that is more.
+
+Late notices in 40 s, at one desk with 2 Mbit/s for feeds of 10 (simulated, seed 2, on which the fix was developed):
+
+| Publishers, queue | f6e956b | New recovery | Lanes give way | With dates too |
+|---|---|---|---|---|
+| 4, 64 KiB | 0 | 452 | 0 | 0 |
+| 4, 384 KiB | 0 | 364 | 194 | 0 |
+| 4, 512 KiB | 64 | 42 | 234 | 0 |
+| 1, 512 KiB | 160 | 29 | 377 | 43 |
+
+The 42 and the 29 are few only because that desk went deaf, and gave one open notice for each stream. To give way after 200 ms, and not 400, left 31 in the last row.
+**That row is still open.** Its queue takes 2.1 s, and a silent publisher's heartbeat that is over 2 s old is dropped as a recording.
+`a_desk_whose_lanes_crowd_out_the_heartbeats_…` tests the first two rows on other seeds.

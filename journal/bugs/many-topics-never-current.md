@@ -22,3 +22,5 @@ Nor did it with a buffer of 16 MiB, or with those topics on one stream. The hear
 **Tried.** A lease that is never cut at all, fixed at 20 MB/s, which is the most that sparing it could give (real, test build, two idle cores, stock buffer). With 40,000 topics it lost nothing in two runs, where the bus lost 8,717 in one of two. With 65,000 it lost 28,491, against 39,400 (one run each).
 A fetch names some 160 holes, and a desk whose core is full sends 15 to 30 a second, so no lease can bring over 30,000 to 45,000 streams within a window. It was not kept: a desk cannot tell whose packets overflowed its socket, and a lease that ignores that floods busy desks.
 A floor of 16 kB on each fetch's credit lost in all three runs.
+
+**Second fix.** [Streams now rest](../control-plane.md), and `topics_that_are_quiet_cost_a_desk_no_time` passes. A steady load on 100,000 topics loses nothing. A burst on 65,000 still lost 7%, and the watcher has not been measured again.

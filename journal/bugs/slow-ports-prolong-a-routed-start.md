@@ -1,6 +1,6 @@
 # Desks on slow ports keep a healthy one behind for 20 s after routed publishers start
 
-Status: open
+Status: fixed
 
 **Found by:** `routed_publishers_that_start_together_cost_a_slow_port_nothing` turning red, in the simulator.
 
@@ -24,3 +24,5 @@ although after a quiet start they have lost nothing. So the backlog grows for 5 
 **Test.** That test is expected to fail, with its workload, seeds and assertions unchanged. Its other eleven draws are a test of their own, which passes.
 
 **Attacked by someone else:** One run of the first draw agrees: nothing was lost, and the healthy desk was 3,724 ms late. The mark stands [without the mend having been tried](../changed-tests.md).
+
+**Since [the new recovery](../data-plane-status.md),** `routed_publishers_that_start_together_cost_a_slow_port_nothing` passes unchanged, and no longer counts as an expected failure.

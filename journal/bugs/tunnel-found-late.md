@@ -1,6 +1,6 @@
 # A tunnel is found seconds late, or never, if the path also loses packets
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With a fifth of round trips lost, or just after congestion, desks behind a tunnel lost hundreds of messages. With a third lost, the tunnel was never found.
 
@@ -21,3 +21,5 @@ Now the third to sixth tries go in pairs, and a queue must show in two steps. Dr
 **Left.** About 1 draw in 2,000 is still behind for over a second *after* the tunnel is found, so any change to the bytes on the wire can turn that test red. With a `held_bytes` of 64 KiB, 1 draw of 1,200 was still behind for 1.02 s (simulated). It found the tunnel in 0.4 s, and then its lease stayed at 100 kB a second, since fragments double a path's loss. `so_it_does_with_the_smallest_hold` looks for such a draw, and is expected to fail. It once pinned one, which came to pass by luck, while 2 others of 1,000 failed (afc881f2).
 
 **Attacked by someone else:** Only at 1% loss, on real processes. Nothing was lost in `tunnel`, which passed, or in `start-beside-a-tunnel` ([runs](../outside-runs.md)).
+
+**Since mended.** `so_it_does_with_the_smallest_hold` passes all 8,000 draws, as `a_lossy_tunnel_costs_under_a_second_with_the_smallest_hold` ([how](random-loss-slows-catch-up.md)).

@@ -8,7 +8,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::observer::Observer;
-use lineside_proto::wire::BASE_DATAGRAM;
+use lineside_proto::wire::{BASE_DATAGRAM, Body, List, Nak, Packet, Tag};
 use lineside_proto::{
     Destination, Group, Instant, Membership, Publisher, Purpose, Settings, Subscriber, SubscriptionId, Transmit,
 };
@@ -171,6 +171,35 @@ impl Rig {
         let Some(request) = requests.nth(age) else { return };
         for (from, bytes) in self.chorus.repeat(&request.bytes, loss_ppm) {
             self.deliver(&Datagram { from, to: None, purpose, bytes });
+        }
+    }
+
+    /// Has the chorus ask for the last two packets, as desks behind a full link would. That brings parity.
+    pub fn miss_the_last_packets(&mut self) {
+        let last = self.tape.iter().rev().find_map(|it| match Packet::parse(&it.bytes) {
+            Ok(Packet { epoch, body: Body::Data(data) }) => Some((epoch, data.lane)),
+            _ => None,
+        });
+        let Some((epoch, lane)) = last else { return };
+        for number in [lane.number - 1, lane.number] {
+            let nak = Nak {
+                token: Tag::default(),
+                group: lane.group,
+                echo: lane.sent_at,
+                is_repeat: false,
+                can_decode: true,
+                is_of_outage: false,
+                is_scout: false,
+                is_clear: false,
+                missing: List::default(),
+            };
+            let mut request = [0; 64];
+            let mut writer = Body::Nak(nak).start(epoch, &mut request);
+            writer.put(&number);
+            let len = writer.finish();
+            for (from, bytes) in self.chorus.repeat(&request[..len], 0) {
+                self.deliver(&Datagram { from, to: None, purpose: Purpose::Nak, bytes });
+            }
         }
     }
 

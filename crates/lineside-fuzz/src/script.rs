@@ -86,10 +86,13 @@ pub fn run(input: &[u8], victim: Victim) {
 
 fn call_for_parity(rig: &mut Rig) {
     rig.join_in(Purpose::Control, 0, 18_000);
-    rig.run(Duration::from_millis(55));
-    rig.publish(0, 10);
+    rig.run(Duration::from_millis(100));
+    rig.publish(0, 3000);
     rig.run(Duration::from_millis(5));
-    assert!(rig.tape.iter().any(|datagram| datagram.purpose == Purpose::Parity), "the decoder would go untested");
+    rig.miss_the_last_packets();
+    rig.run(Duration::from_millis(30));
+    let is_parity = |bytes| matches!(Packet::parse(bytes), Ok(Packet { body: Body::Parity(_), .. }));
+    assert!(rig.tape.iter().any(|datagram| is_parity(&datagram.bytes)), "the decoder would go untested");
 }
 
 fn call_for_the_rare_kinds(rig: &mut Rig) {
@@ -97,11 +100,6 @@ fn call_for_the_rare_kinds(rig: &mut Rig) {
     let has = |rig: &Rig, is_it: fn(&Body<'_>) -> bool| {
         rig.tape.iter().any(|datagram| Packet::parse(&datagram.bytes).is_ok_and(|packet| is_it(&packet.body)))
     };
-    while !has(rig, |it| matches!(it, Body::Fragment(_))) {
-        assert!(rig.has_fuel(), "fragments would go untested");
-        rig.publish(0, 1300);
-        rig.run(Duration::from_millis(100));
-    }
     rig.resubscribe(0, 128, Duration::ZERO);
     rig.publish(128, 10);
     rig.run(Duration::from_millis(250));

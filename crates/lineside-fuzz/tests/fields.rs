@@ -18,14 +18,14 @@ use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 /// `*(..)` a list to the end, and `[..]` a list inside bytes.
 fn layout(kind: u8) -> &'static str {
     match kind & 0x7f {
-        1 | 2 => "nnnn?(n)*(r)",
-        3 => "nnnn",
-        4 => "nnnnnn.",
-        5 => "tnnnnn*(n)",
+        1 | 2 => "nnnn?(nb)nnn*(r)",
+        3 => "nnnn?(nb)",
+        4 => "nnnn?(nb)nn.",
+        5 => "tnnnnnnn*(n)",
         16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnnnn!(n)n!(n)n!(n)n!(tbann)n!(n)n!(n)nnn!(nn)?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
+            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn)?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
         }
-        17 => "tttnnnnnnn?(n)nnnn!(b)nnb*(n)",
+        17 => "tttnnnnn?(n)nnnnnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
         20 => "nn?(n)*(bn!(n)?(b))",
@@ -33,17 +33,16 @@ fn layout(kind: u8) -> &'static str {
         22 => "tn*(nn)",
         23 => "nnn*(nn)",
         24 => "t.",
-        26 => "tnn",
+        26 => "t",
         27 => "n.",
-        28 => "nnnn.",
         29 => "tnn",
         30 => "tnn*(tbnnnn)",
-        32 => "tnnnnnnnnnnnnn[(nn)*(nnnnn)",
-        33 => "nnnn*(r)",
+        32 => "tnnnnnnn*(nnnnn)",
+        33 => "nnn*(r)",
         40 => "t*(nn)",
         41 => "*(nnnnnn)",
         48 => "tt",
-        49 => "tnnnnnnnnnnnnnnn*(annnnnnnnn?(n)nnnn!(b)nnn)",
+        49 => "tnnnnnnnnnnnnnnn*(annnnnnn?(n)nnnnnnn!(b)nnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }

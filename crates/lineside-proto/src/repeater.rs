@@ -37,6 +37,8 @@ pub struct Repeater {
     copy: Vec<u8>,
     /// Where the copy has yet to go.
     due: Vec<Group>,
+    /// Its digests go there too, since one page of a long list says too little.
+    was_beat_on_standby: bool,
 }
 
 impl Repeater {
@@ -51,6 +53,7 @@ impl Repeater {
             beacon_at: now,
             copy: Vec::new(),
             due: Vec::new(),
+            was_beat_on_standby: false,
         }
     }
 
@@ -67,10 +70,14 @@ impl Repeater {
         let transmit = publisher.poll_transmit(now, buffer)?;
         if transmit.to == Destination::Group(Group::CONTROL) {
             buffer[..transmit.len].clone_into(&mut self.copy);
-            if matches!(Packet::parse(&self.copy), Ok(Packet { body: Body::Heartbeat(_), .. })) {
-                self.repeat_heartbeat(now, publisher);
-            } else if !self.is_routed && now - self.born_at < NEW_FOR {
-                self.due.push(self.standby_group);
+            match Packet::parse(&self.copy).map(|packet| packet.body) {
+                Ok(Body::Heartbeat(_)) => {
+                    self.repeat_heartbeat(now, publisher);
+                    self.was_beat_on_standby = self.due.contains(&self.standby_group);
+                }
+                Ok(Body::Digest(_)) if self.was_beat_on_standby => self.due.push(self.standby_group),
+                _ if !self.is_routed && now - self.born_at < NEW_FOR => self.due.push(self.standby_group),
+                _ => {}
             }
         }
         Some(transmit)

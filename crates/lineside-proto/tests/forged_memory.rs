@@ -38,7 +38,7 @@ fn encode<'a>(epoch: Epoch, body: Body<'_>, items: impl IntoIterator<Item: Field
 fn heartbeat(now: Instant, epoch: Epoch) -> Vec<u8> {
     thread_local!(static GENUINE: Vec<u8> = {
         let (mut bytes, start) = (vec![0; 1472], Instant::default());
-        let mut publisher = Publisher::new(Settings::default(), "feed", [0; 32], start).unwrap();
+        let mut publisher = Publisher::new(settings(), "feed", [0; 32], start).unwrap();
         let len = publisher.poll_transmit(start, &mut bytes).unwrap().len;
         bytes[..len].to_vec()
     });
@@ -59,7 +59,7 @@ struct Victim {
 
 impl Victim {
     fn new(is_answered: bool) -> Self {
-        let (now, settings) = (Instant::default(), Settings::default());
+        let (now, settings) = (Instant::default(), settings());
         let mut subscriber = Subscriber::new(settings, [1; 32], now).unwrap();
         subscriber.subscribe(now, ">", Duration::ZERO).unwrap();
         Self { subscriber, now, is_answered, peak_bytes: 0 }
@@ -144,13 +144,7 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
         });
         victim.hear(&encode(
             epoch,
-            Body::Replay(Replay {
-                sent_at: Duration::ZERO,
-                is_shared: false,
-                allowance: 0,
-                number: 0,
-                records: List::default(),
-            }),
+            Body::Replay(Replay { sent_at: Duration::ZERO, number: 0, is_apart: false, records: List::default() }),
             records.take(8),
         ));
     }
@@ -160,7 +154,7 @@ fn numbers_and_fragments_that_never_join_up() -> usize {
 
 fn subscribers_and_neighbours_of_a_publisher() -> usize {
     let (mut now, mut buffer, mut peak_bytes) = (Instant::default(), [0; 1472], 0);
-    let mut publisher = Publisher::new(Settings::default(), "feed", [1; 32], now).unwrap();
+    let mut publisher = Publisher::new(settings(), "feed", [1; 32], now).unwrap();
     let epoch = publisher.epoch();
     let hello = |peer, token| {
         let (report, interests, lanes) = (Report::default(), &[0xff; 400], List::default());
@@ -187,7 +181,7 @@ fn subscribers_and_neighbours_of_a_publisher() -> usize {
 
 #[test]
 fn forgeries_cannot_grow_a_process_past_its_bound() {
-    let held_bytes = Settings::default().held_bytes;
+    let held_bytes = settings().held_bytes;
     for (name, attack, bound) in [
         ("silent publishers", publishers_that_never_answer as fn() -> usize, 8 * MIB),
         ("topics", publishers_with_endless_topics, 256 * MIB),
@@ -198,4 +192,9 @@ fn forgeries_cannot_grow_a_process_past_its_bound() {
         println!("{name}: {} MiB", peak_bytes.div_ceil(MIB));
         assert!(peak_bytes < bound, "{name}");
     }
+}
+
+/// Forgeries would take minutes to fill the default hold.
+fn settings() -> Settings {
+    Settings { held_bytes: 128 << 20, ..Settings::default() }
 }

@@ -59,7 +59,7 @@ pub(crate) fn settings(plan: &Plan, options: &Options) -> Settings {
     Settings {
         window: Duration::from_nanos(plan.window as u64),
         groups: plan.network.group_budget(),
-        max_datagram: plan.network.max_datagram(),
+        max_datagram: plan.network.max_datagram().min(defaults.max_datagram),
         held_bytes: options.held_bytes.unwrap_or(defaults.held_bytes),
         ttl: options.ttl,
         ..defaults

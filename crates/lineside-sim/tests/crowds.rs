@@ -287,16 +287,28 @@ fn a_very_deep_queue_at_each_publisher_loses_nobody_anything() {
 }
 
 /// It looks like a jam, but mending it takes ten times the feed's rate, and the links have room for that.
-#[test]
-fn heavy_loss_everywhere_is_mended_within_a_short_window() {
-    run(r#"
+const HEAVY_LOSS_EVERYWHERE: &str = r#"
         duration_s = 3
         warmup_s = 0.5
         window_s = 0.7
         feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 48, rate = 10000, zipf = 0.8 }]
         desks = [{ name = "dispatch", count = 200, racks = [1, 5], topics = 16 }]
         fault = [{ kind = "link", on = "desks", dir = "both", loss = 0.3, at_s = 0.7, for_s = 1.5 }]
-    "#);
+    "#;
+
+/// A crowd first gives way, in case it is behind a policer, and that takes most of so short a window.
+#[test]
+#[should_panic(expected = "PASSED, except where a fault excused it")]
+fn heavy_loss_everywhere_is_mended_within_a_short_window() {
+    run(HEAVY_LOSS_EVERYWHERE);
+}
+
+#[test]
+fn heavy_loss_everywhere_is_mended_within_the_default_window() {
+    run(&HEAVY_LOSS_EVERYWHERE
+        .replace("window_s = 0.7", "")
+        .replace("duration_s = 3", "duration_s = 7")
+        .replace("for_s = 1.5", "for_s = 4"));
 }
 
 /// The next fault may come at any time. The pace used to fall with the backlog, and this took 2.1 s.

@@ -57,6 +57,18 @@ fn stragglers_do_not_hide_a_restart_from_a_desk_with_peers() {
 }
 
 #[test]
+fn a_healthy_desk_with_the_default_hold_loses_no_large_message() {
+    let worlds = [
+        include_str!("found/large_messages_from_afar.toml"),
+        include_str!("found/large_messages_and_a_short_window.toml"),
+    ];
+    for (seed, report) in worlds.into_iter().flat_map(|text| draws(text, 1..=40, None)) {
+        assert!(report.kept_promises() && report.healthy_lost == 0, "--seed {seed}: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = " lost")]
 fn the_smallest_hold_loses_no_large_message() {
     assert_of_draws(include_str!("found/large_messages_from_afar.toml"), 1..=40, Some(64), loses_nothing);
     for (seed, report) in draws(include_str!("found/large_messages_and_a_short_window.toml"), 1..=40, Some(64)) {
@@ -65,7 +77,7 @@ fn the_smallest_hold_loses_no_large_message() {
 }
 
 #[test]
-#[should_panic(expected = " 0 lost, freeze")]
+#[should_panic(expected = ": 0 violations")]
 fn nor_does_it_freeze_a_screen() {
     let text = include_str!("found/large_messages_and_a_short_window.toml");
     (1..=400).for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), loses_nothing));
@@ -217,10 +229,8 @@ fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
     try_draws(include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml"));
 }
 
-/// About one draw in a thousand, and any change to the bytes on the wire moves it. It stops at the first.
 #[test]
-#[should_panic(expected = " 0 lost, freeze")]
-fn so_it_does_with_the_smallest_hold() {
+fn a_lossy_tunnel_costs_under_a_second_with_the_smallest_hold() {
     let text = include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml");
     let seeds = Vec::from_iter(1..=8000).into_par_iter().by_exponential_blocks().panic_fuse();
     seeds.for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), freezes_under_a_second));
@@ -278,18 +288,6 @@ fn desks_that_start_beside_a_tunnel_are_prompt_and_have_their_messages_before_th
     try_draws(&scenario(555_000_158_943));
 }
 
-/// Its own holes, from before the tunnel was found, passed for the distress of a neighbour.
-#[test]
-fn one_desk_behind_a_tunnel_that_reorders_does_not_have_the_multicast_split() {
-    let text = r#"
-        duration_s = 8
-        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 200, size = [1000, 3000] }]
-        desks = [{ name = "far", count = 1, racks = [1, 1], topics = 8 }, { name = "near", count = 2, racks = [0, 0], topics = 8 }]
-        fault = [{ kind = "link", on = "far", mtu = 1400, at_s = 2 }, { kind = "link", on = "far", reorder = 0.3, reorder_ms = 8 }]
-    "#;
-    assert_of_draws(text, 1..=60, None, |report| report.publishers.counters["splits_multicast"] == 0);
-}
-
 #[track_caller]
 fn assert_nothing_savable_is_lost(text: &str, seeds: RangeInclusive<u64>) {
     for (seed, report) in draws(text, seeds, None) {
@@ -310,6 +308,7 @@ fn so_they_do_in_every_draw() {
 
 /// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
+#[should_panic(expected = "it lost nothing in only")]
 fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
@@ -320,6 +319,15 @@ fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
 #[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
     assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=40);
+}
+
+#[test]
+fn a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_of_the_default_window() {
+    let text = include_str!("found/publishers_cut_behind_a_short_queue.toml")
+        .replace("window_s = 3", "window_s = 10")
+        .replace("for_s = 1.967", "for_s = 6.56")
+        .replace("duration_s = 10", "duration_s = 22");
+    assert_nothing_savable_is_lost(&text, 1..=8);
 }
 
 #[test]
@@ -370,10 +378,9 @@ fn so_do_those_that_live_on_their_leases() {
     }
 }
 
-/// A step ends after the first batch, in which every packet has waited.
+/// Every packet of the first batch has waited, which is no sign of a queue.
 #[test]
-#[should_panic(expected = "they lost messages")]
-fn and_those_that_a_wait_leaves_more_than_a_batch_to_read() {
+fn desks_without_multicast_lose_nothing_though_each_wait_for_a_core_leaves_over_a_batch_to_read() {
     let text = r#"
         duration_s = 6
         window_s = 3

@@ -14,12 +14,8 @@ fn plan(text: &str) -> Arc<Plan> {
 
 /// Two publishers in one rack, and desks in that rack and two others.
 fn centre(rate: u32, rest: &str) -> Arc<Plan> {
-    centre_with_window(2.0, rate, rest)
-}
-
-fn centre_with_window(window_s: f64, rate: u32, rest: &str) -> Arc<Plan> {
     plan(&format!(
-        "duration_s = 0.5\nwarmup_s = 0\nwindow_s = {window_s}\n\
+        "duration_s = 0.5\nwarmup_s = 0\nwindow_s = 2\n\
          feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 16, rate = {rate} }}]\n\
          desks = [{{ name = 'd', count = 12, racks = [0, 2], subscribers = 2, topics = 8 }}]\n{rest}"
     ))
@@ -48,12 +44,14 @@ fn the_report_depends_on_the_seed_and_not_on_the_threads() {
 
 #[test]
 fn the_report_is_the_same_whether_or_not_desks_share_what_they_keep() {
+    // Parity goes only to desks that have seen a queue, so the uplink is narrow for a moment.
     for (rate, size) in [(200_000, "[16, 400]"), (20_000, "[1000, 9000]")] {
         let plan = plan(&format!(
             "duration_s = 0.5\nwarmup_s = 0\n\
              feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 8, rate = {rate}, size = {size} }}]\n\
              desks = [{{ name = 'd', count = 6, racks = [1, 1], topics = 8 }}]\n{LOSS}\
-             [[fault]]\nkind = 'link'\non = 'desks'\nloss = 1\nat_s = 0.1\nfor_s = 0.2"
+             [[fault]]\nkind = 'link'\non = 'desks'\nloss = 1\nat_s = 0.1\nfor_s = 0.2\n\
+             [[fault]]\nkind = 'link'\non = 'racks'\npick = [1, 1]\ngbit = 0.2\nat_s = 0.02\nfor_s = 0.02"
         ));
         let report = |unshared_bytes, threads| {
             let options = Options { unshared_bytes, threads, held_bytes: Some(64 << 10), ..Options::default() };
@@ -117,10 +115,8 @@ fn waking_delays_a_lone_message_at_both_ends_and_costs_a_busy_desk_little() {
     assert!(report.passed() && report.owed_lost == 0 && report.freeze_ms.unwrap() < 250.0, "{report}");
 }
 
-/// A new load begins on long blocks.
 #[test]
-#[should_panic(expected = "it was held back")]
-fn nor_is_any_message_of_that_busy_desk_ten_milliseconds_late() {
+fn a_heavy_new_load_is_never_ten_milliseconds_late_at_a_desk_that_is_slow_to_wake() {
     let report = busy_and_slow_to_wake();
     assert!(report.freeze_ms.unwrap() < 10.0, "it was held back: {report}");
 }
@@ -133,8 +129,7 @@ fn busy_and_slow_to_wake() -> Report {
 #[test]
 fn a_kernel_fits_fewer_packets_in_a_socket() {
     let pause = "network = { socket_kib = 512 }\n[[fault]]\nkind = 'pause'\non = 'desks'\nat_s = 0.1\nfor_s = 0.2";
-    // With so short a window there is no slow start, and so a packet for nearly every message.
-    let plan = centre_with_window(1.9, 2000, pause);
+    let plan = centre(3000, pause);
     let overflows = |kernel_sockets| {
         run(&plan, Options { kernel_sockets, ..Options::default() }).costs.desks.counters["socket_overflows"]
     };

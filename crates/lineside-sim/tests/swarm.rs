@@ -138,8 +138,7 @@ fn nor_is_a_path_that_was_shorter_for_one_replay() {
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
-fn nor_is_one_on_which_a_thin_feeds_packets_overtake_each_other() {
+fn a_thin_feed_loses_no_large_message_on_a_path_that_reorders() {
     try_draws(include_str!("found/one_large_message_on_a_reordering_path.toml"), 2000);
 }
 
@@ -216,10 +215,8 @@ fn publishers_that_restart_together_do_not_swamp_their_desks() {
     assert_eq!(report.desks.counters["packets_missed"], 0, "{report}");
 }
 
-/// A new load begins on long blocks.
 #[test]
-#[should_panic(expected = "it was held back")]
-fn nor_is_any_of_their_messages_ten_milliseconds_late() {
+fn publishers_that_restart_together_delay_no_message_by_ten_milliseconds() {
     let outcome = trial(include_str!("found/publishers_that_restart_together_do_not_swamp_their_desks.toml"));
     let report = outcome.unwrap_or_else(|failure| panic!("{failure}"));
     assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 10.0), "it was held back: {report}");

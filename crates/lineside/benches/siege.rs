@@ -163,7 +163,17 @@ fn act_as_desk(naks_per_second: u32, config: &Config, keys: &Keyring, start: Ins
         if let Some(((publisher, token), packet)) = welcomed.zip(newest) {
             // It claims to have seen every repair so far, so that each NAK calls for another.
             let (group, echo, missing) = (packet.group, Duration::from_secs(86_400), List::default());
-            let nak = Nak { token, group, echo, is_repeat: false, can_decode: false, is_of_outage: false, missing };
+            let nak = Nak {
+                token,
+                group,
+                echo,
+                is_repeat: false,
+                can_decode: false,
+                is_of_outage: false,
+                is_scout: false,
+                is_clear: false,
+                missing,
+            };
             let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);
             writer.put(&packet.number);
             let len = writer.finish();

@@ -95,7 +95,13 @@ mod tests {
         for &(group, len, is_parity) in datagrams {
             departures.queue(|slot| {
                 slot.fill(0xff);
-                let lane = LaneHeader { group: Group(group), number: 1, listeners: 1, sent_at: Default::default() };
+                let lane = LaneHeader {
+                    group: Group(group),
+                    number: 1,
+                    listeners: 1,
+                    sent_at: Default::default(),
+                    trail: Default::default(),
+                };
                 if is_parity {
                     Body::Parity(Parity { lane, span: 1, row: 1, symbol: Rest(&[]) }).start(Epoch(1), slot).finish();
                 }

@@ -6,8 +6,8 @@ use super::verdict::Verdict;
 use crate::record::{Fact, Life, Line, Micros, News, Run, SECOND, Scene, Step};
 
 /// The bus's own counters, which are trusted for this and for nothing else but the size of its memory.
-const FEED_COUNTERS: [&str; 5] = ["parity_sent", "repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
-const DESK_COUNTERS: [&str; 3] = ["packets_decoded", "fell_behind", "records_unheld"];
+const FEED_COUNTERS: [&str; 4] = ["repairs_sent", "catch_up_sent", "catch_up_shared", "window_full"];
+const DESK_COUNTERS: [&str; 2] = ["packets_mended", "records_unheld"];
 
 /// A node that is started any later may miss a fault that was planned for it.
 const LATEST_START: Micros = SECOND;
@@ -25,7 +25,7 @@ pub(super) fn count(run: &Run, life: &Life, lines: &[Line<'_>], verdict: &mut Ve
         (Scene::Medley, true) => &FEED_COUNTERS,
         (Scene::Medley, false) => &DESK_COUNTERS,
         (Scene::Crowd | Scene::TightCrowd, true) => &["catch_up_shared"],
-        (Scene::Unicast, true) => &["copies_sent", "packets_split"],
+        (Scene::Unicast, true) => &["copies_sent"],
         _ => &[],
     };
     for &name in counters {

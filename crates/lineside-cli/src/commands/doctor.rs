@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use lineside::Config;
 use lineside::transport::NeighbourTable;
 
-use crate::doctor::{Finding, Verdict, arp, host, lans, neighbours, probe, querier, routes};
+use crate::doctor::{Finding, Verdict, arp, host, lans, link, neighbours, probe, querier, routes};
 use crate::table::show;
 
 #[derive(clap::Args)]
@@ -31,6 +31,9 @@ pub struct Arguments {
     /// How long to wait for each [default: 2s for publishers, 60s for the probe's other end, 130s for a query]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     wait: Option<Duration>,
+    /// The speed of the line to this host, if that is less than its port's
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit: Option<u32>,
     /// Print each finding as one line of JSON
     #[arg(long)]
     json: bool,
@@ -77,6 +80,7 @@ fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding)
             tell(host::groups(config))?;
             host::flooded_groups(config).map(&mut tell).transpose()?;
             let table = NeighbourTable::read();
+            let traffic = link::Traffic::read(&interface.name);
             let mut findings = match arguments.probe {
                 Some(peer) => probe::exchange(pinned, peer, patience(60))?,
                 None => neighbours::listen(pinned, patience(2))?,
@@ -87,6 +91,7 @@ fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding)
                 findings.retain(|it| matches!(it.check, "key" | "version"));
             }
             findings.insert(0, table);
+            findings.push(link::load(&interface.name, traffic, arguments.link_mbit));
             findings.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
         }
         tell(querier::wait_for_query(&interface, arguments.querier.then(|| patience(130))))?;

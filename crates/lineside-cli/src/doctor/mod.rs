@@ -3,6 +3,7 @@
 pub mod arp;
 pub mod host;
 pub mod lans;
+pub mod link;
 pub mod neighbours;
 pub mod paths;
 pub mod probe;

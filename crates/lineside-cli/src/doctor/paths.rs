@@ -13,6 +13,9 @@ use crate::table::desk_label;
 /// A desk that has stopped reporting says nothing about the present.
 const REPORTS_LAST: Duration = Duration::from_millis(2500);
 
+/// More than a healthy path loses by chance.
+const SUSPECT_LOSS_PPM: u32 = 120_000;
+
 pub const NO_MULTICAST: &str = "across routers, raise `ttl` at the publishers above their number, and check multicast \
                                 routing; `lineside doctor --probe` tests one path";
 
@@ -38,12 +41,13 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let drops_long = observer.socket_counters().dropped_oversize > 0
         || observer.publishers().any(|it| max_datagram(it) > config.max_datagram);
     let other_lengths = observer.publishers().filter(|it| max_datagram(it) != config.max_datagram);
-    let lacks_long = |it: &ListenerState| it.needs.has_small_mtu || it.needs.has_tiny_mtu;
-    let lacks_lanes = |it: &ListenerState| it.report.silent_lanes > 0 || it.report.was_forgotten;
+    let is_raised = live().any(|it| max_datagram(it) > Config::default().max_datagram);
+    let may_lack_long = |it: &ListenerState| is_raised && it.report.loss_ppm > SUSPECT_LOSS_PPM;
+    let has_any_length = |it: &ListenerState| !it.report.gets_only_short && !may_lack_long(it);
     let name = &|it: &Sighting| it.name.clone();
     let [multicast, table, querier, mtu, groups] = ["multicast", "table", "querier", "mtu", "groups"].map(Check);
     let one_value = "give `groups` one value on every host";
-    let too_long = "nothing is lost, but each long packet goes twice; lower `max_datagram` to the path's MTU less 28";
+    let too_long = "lower `max_datagram` on every host to the path's MTU less 28";
     let too_narrow = "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
     let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
@@ -73,16 +77,16 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             multicast
                 .warning(format!("no multicast reaches {who}"), format!("unless they rely on `peers`: {NO_MULTICAST}"))
         }),
-        desks(&|it| it.report.silent_lanes > 0 && !lacks_long(it)).map(|who| {
+        desks(&|it| it.report.silent_lanes > 0 && has_any_length(it)).map(|who| {
             let cure = "a switch's or router's table is probably full: lower `groups` on every host until it fits";
             table.failure(format!("heartbeats reach {who}, but some groups keep falling silent"), cure)
         }),
-        desks(&|it| it.report.was_forgotten && !lacks_long(it)).map(|who| {
+        desks(&|it| it.report.was_forgotten && has_any_length(it)).map(|who| {
             let cure = "see that the VLAN has an IGMP querier (`doctor --querier`), and whether a switch has restarted";
             querier.warning(format!("a switch has lately forgotten groups of {who}"), cure)
         }),
         publishers(&|it| it.has_small_mtu && !drops_long, name).map(|who| {
-            mtu.warning(
+            mtu.failure(
                 format!("packets of {} bytes from {who} do not reach this host", largest_packet(config)),
                 too_long,
             )
@@ -93,17 +97,16 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
                 too_narrow,
             )
         }),
-        desks(&|it| it.needs.has_tiny_mtu)
+        desks(&|it| it.report.gets_only_short)
             .map(|who| mtu.failure(format!("only short packets reach {who}, so long messages never will"), too_narrow)),
+        desks(&may_lack_long).map(|who| {
+            let cure = "run `lineside doctor` there: its path's MTU or its `max_datagram` may be below the publishers'";
+            mtu.warning(format!("`max_datagram` is raised, and many packets do not reach {who}"), cure)
+        }),
         some_of(other_lengths.map(|it| format!("{} has {}", it.name, max_datagram(it))), false).map(|who| {
-            let cure = "give `max_datagram` one value on every host: a process drops what is longer than its own";
+            let cure = "give `max_datagram` one value on every host: a process may drop what is longer than its own";
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),
-        desks(&|it| it.needs.has_small_mtu && lacks_lanes(it)).map(|who| {
-            let cure = "run `lineside doctor` there: its `max_datagram` may be below the publishers'; if not, lower `max_datagram` everywhere to the path's MTU less 28";
-            mtu.warning(format!("long packets do not reach {who}, and some of its groups have fallen silent"), cure)
-        }),
-        desks(&|it| it.needs.has_small_mtu && !lacks_lanes(it)).map(|who| mtu.warning(format!("long packets do not reach {who}"), too_long)),
     ];
     findings.into_iter().flatten().chain(lans::findings(config, observer)).collect()
 }

@@ -137,6 +137,10 @@ pub struct Publisher {
     pub topics: u32,
     pub groups: usize,
     pub typical_loss: f64,
+    /// Whether its lanes are at their cheapest price.
+    pub is_cheapest: bool,
+    /// Some of the desks that have asked for that.
+    pub cheapest_for: Vec<SocketAddrV4>,
     /// Those that report to it.
     pub desks: Option<u32>,
     /// The last few that have stopped without a farewell. They may only be paused.
@@ -246,6 +250,8 @@ impl Publisher {
             topics: 0,
             groups: 0,
             typical_loss: 0.0,
+            is_cheapest: false,
+            cheapest_for: Vec::new(),
             desks: None,
             silent_desks: 0,
             window_bytes: None,
@@ -255,6 +261,8 @@ impl Publisher {
     }
 
     fn of(now: &Sighting, before: &[&Sighting], has_twin: bool) -> Self {
+        let is_cheapest = now.is_cheapest && is_live(now);
+        let askers = now.worst_listeners.iter().filter(|it| is_cheapest && it.report.verdict.needs_cheapest());
         let rates = || before.iter().find_map(|before| Rates::between(before.figures?, now.figures?));
         Self {
             name: now.name.clone(),
@@ -273,6 +281,8 @@ impl Publisher {
             topics: now.topic_count - now.snapshot_topics,
             groups: now.streams.values().map(|it| it.route).collect::<BTreeSet<_>>().len(),
             typical_loss: f64::from(now.typical_loss_ppm) / 1e6,
+            is_cheapest,
+            cheapest_for: askers.map(|it| it.address).collect(),
             desks: now.figures.map(|it| it.listeners),
             silent_desks: silent_desks(now),
             window_bytes: now.figures.map(|it| it.window_bytes),

@@ -10,6 +10,9 @@ use super::{Publisher, Rates, Survey, Topic};
 use crate::doctor::paths::NO_MULTICAST;
 use crate::table::{Table, desk_label, short, span};
 
+/// So many desks' names fit on a line.
+const MOST_NAMED: usize = 3;
+
 pub fn headline(bus: &str, survey: &Survey) -> String {
     if survey.publishers.is_empty() {
         return format!(
@@ -26,7 +29,7 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
     let scope = survey.leaves_desks_out.then(|| format!(" (the worst {} of {most} or more)", survey.desks.len()));
     let scope = scope.unwrap_or_default();
     format!(
-        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks{scope}: {} starved, {} behind, {} lossy, {} silent, {} detoured{}",
+        "{bus}: {} of {} publishers live, {} topics, {} msg/s, {}bit/s\nDesks{scope}: {} starved, {} behind, {} lossy, {} silent, {} detoured{}{}",
         survey.publishers.iter().filter(|it| it.state == "live").count(),
         survey.publishers.len(),
         running().map(|it| u64::from(it.topics)).sum::<u64>(),
@@ -37,8 +40,23 @@ pub fn headline(bus: &str, survey: &Survey) -> String {
         desks(DeskState::Lossy),
         desks(DeskState::Silent),
         desks(DeskState::Detoured),
+        price(survey).unwrap_or_default(),
         String::from_iter(findings),
     )
+}
+
+/// A line of its own, if some lanes are at their cheapest price.
+fn price(survey: &Survey) -> Option<String> {
+    let count = survey.publishers.iter().filter(|it| it.is_cheapest).count();
+    let askers =
+        survey.desks.iter().filter(|desk| survey.publishers.iter().any(|it| it.cheapest_for.contains(&desk.address)));
+    let names = Vec::from_iter(askers.map(|desk| desk_label(desk.name.as_ref(), desk.address)));
+    let whom = match names.len() {
+        0 => "desks that have left".to_owned(),
+        1..=MOST_NAMED => names.join(", "),
+        all => format!("{} and {} more", names[..MOST_NAMED].join(", "), all - MOST_NAMED),
+    };
+    (count > 0).then(|| format!("\nCheapest price at {count} of {} publishers, for {whom}", survey.publishers.len()))
 }
 
 pub fn desks(survey: &Survey) -> Table {

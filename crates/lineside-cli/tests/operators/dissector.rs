@@ -61,11 +61,11 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
     let packets = dissect(&file, [
         "udp.payload", "_ws.col.Info", "lineside.malformed", "lineside.epoch", "lineside.topic",
         "lineside.seq", "lineside.payload", "lineside.missing", "lineside.newest", "lineside.address",
-        "lineside.published_ms", "lineside.lease",
+        "lineside.published_ms", "lineside.speed",
     ]);
     assert!(dissect(&file, ["lineside.desk_name"]).iter().any(|[name]| name == "d7"));
     let mut kinds = BTreeSet::new();
-    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, lease] in &packets {
+    for [bytes, info, malformed, epoch, topics, seqs, payloads, missing, newest, addresses, stamps, speed] in &packets {
         let bytes: Vec<_> =
             (0..bytes.len()).step_by(2).map(|at| u8::from_str_radix(&bytes[at..][..2], 16).unwrap()).collect();
         let kind = info.split(' ').next().unwrap();
@@ -83,7 +83,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
             other => {
                 match other {
                     Body::Nak(nak) => assert_eq!(*missing, commas(nak.missing)),
-                    Body::Fetch(fetch) => assert_eq!(*lease, fetch.lease.to_string()),
+                    Body::Fetch(fetch) => assert_eq!(*speed, fetch.speed.thousandths.to_string()),
                     Body::Heartbeat(beat) => assert_eq!(*newest, commas(beat.streams.map(|it| it.newest))),
                     Body::Status(status) => assert_eq!(*addresses, commas(status.listeners.map(|it| *it.address.ip()))),
                     _ => {}
@@ -123,21 +123,20 @@ fn on_the_sending_host_it_separates_datagrams_that_the_kernel_has_yet_to_cut_up(
 
 /// One desk is no crowd, so no other capture here holds a fetch that names shadows.
 #[test]
-fn it_reads_the_shadows_and_the_holes_of_a_fetch() {
+fn it_reads_the_speed_and_the_holes_of_a_fetch() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
-    let (terms, shadows, want) =
-        ([3, 90, 1, 40, 25, 7, 1, 0, 0, 0, 0, 1, 0], [6, 0x85, 8, 3, 0x86, 8, 4], [2, 9, 0, 3, 0]);
-    let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &shadows, &want].concat();
+    let (terms, want) = ([100, 90, 25, 40, 30, 1, 1, 0], [2, 9, 0, 3, 0]);
+    let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &want].concat();
     assert!(matches!(Packet::parse(&fetch).unwrap().body, Body::Fetch(fetch) if fetch.wants.clone().count() == 1));
     let packets = eventually("it is captured", || {
         socket.send_to(&fetch, "127.0.0.1:40000").unwrap();
-        let fields = ["lineside.group", "lineside.seq", "lineside.messages", "lineside.malformed"];
+        let fields = ["lineside.speed", "lineside.seq", "lineside.messages", "lineside.malformed"];
         (file.metadata().ok()?.len() > 1000).then(|| dissect(&file, fields))
     });
-    assert_eq!(packets[0], ["1029,1030", "9", "3", ""]);
+    assert_eq!(packets[0], ["100", "9", "3", ""]);
 }
 
 /// The kinds that no other capture here is sure to hold, and the flags of a NAK, which are rarely set.
@@ -148,17 +147,16 @@ fn it_reads_the_rarer_packets() {
     let _dumpcap = capture(&host, "lo", &file);
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
     let packet = |kind, fields: &[&[u8]]| [&[b'L', VERSION, kind][..], &[7; 8], &fields.concat()].concat();
-    let lane = [5, 30, 2, 100];
+    let lane = [5, 30, 2, 100, 0];
     let packets = [
-        (packet(2, &[&lane, &[0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
+        (packet(2, &[&lane, &[0, 0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
         (packet(3, &[&lane]), "Probe group=5 number=30"),
         (packet(4, &[&lane, &[12, 7, 0xde, 0xad]]), "Parity group=5 number=30 span=12"),
-        (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
-        (packet(0x83, &[&[6, 30, 2, 100]]), "Probe group=6 number=30"),
+        (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
+        (packet(0x83, &[&[6, 30, 2, 100, 0]]), "Probe group=6 number=30"),
         (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
-        (packet(26, &[&[8; 8], &[1, 1]]), "SizeProbe"),
+        (packet(26, &[&[8; 8]]), "SizeProbe"),
         (packet(27, &[&[1], &[0; 9]]), "Filler"),
-        (packet(28, &[&[9, 4, 1, 2], b"hi"]), "Fragment number=9"),
         (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),
     ];
     assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));
@@ -178,12 +176,12 @@ fn it_reads_the_rarer_packets() {
 #[test]
 fn it_knows_every_kind_of_packet_that_the_library_does() {
     let is_known = |&kind: &u8| {
-        let datagram = [&[b'L', VERSION, kind][..], &[0; 8]].concat();
-        Packet::parse(&datagram) != Err(Malformed::Invalid("unknown kind of packet"))
+        let datagram = [&[b'L', VERSION, kind][..], &[0; 9]].concat();
+        !matches!(Packet::parse(&datagram), Err(Malformed::UnknownKind(_)))
     };
     let source = std::fs::read_to_string(DISSECTOR.split_once(':').unwrap().1).unwrap();
-    // The top bit marks a copy.
-    let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{}] = {{ \"", kind & 0x7f)));
+    // The top bit marks a copy, and the next one later fields.
+    let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{}] = {{ \"", kind & 0x3f)));
     assert_eq!(Vec::from_iter(in_dissector), Vec::from_iter((0..=255).filter(is_known)));
 }
 

@@ -161,12 +161,12 @@ fn no_more_groups_are_tried_than_the_usual_number() {
 fn an_mtu_too_small_here_or_on_the_path() {
     let network = Network::with_hosts(2).unwrap();
     let host = network.host(1);
-    host.shell("ip link set eth0 mtu 1400").unwrap();
-    host.shell(examine(host, "").expect("mtu", "failure", "1372 or less")).unwrap();
+    host.shell("ip link set eth0 mtu 1200").unwrap();
+    host.shell(examine(host, "").expect("mtu", "failure", "1172 or less")).unwrap();
     examine(host, "").expect("mtu", "ok", "");
 
-    network.switches().shell("ip link set host1 mtu 1400").unwrap();
-    probe_across(&network).expect("probe in", "failure", "none of 1500 bytes");
+    network.switches().shell("ip link set host1 mtu 1200").unwrap();
+    probe_across(&network).expect("probe in", "failure", "none of 1280 bytes");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod doctor;
 mod files;
 mod formats;
 mod freshness;
+mod full_links;
 mod host_limits;
 mod logs;
 mod members;

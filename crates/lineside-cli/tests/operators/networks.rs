@@ -51,14 +51,12 @@ fn a_desk_whose_multicast_has_failed() {
 #[test]
 fn a_path_with_a_small_mtu() {
     let network = Network::with_hosts(3).unwrap();
-    network.drop_matching(Link::Host(0), Direction::Up, "ip length > 1280").unwrap();
+    network.drop_matching(Link::Host(0), Direction::Up, "ip length > 1260").unwrap();
     let publisher =
         start(network.host(0), &format!("pub news {} --name box --rate 200 --count 60000", "x".repeat(1400)));
     eventually("doctor finds it alone", || {
-        run(network.host(2), "doctor").1.contains("1500 bytes from box do not reach this host").then_some(())
+        run(network.host(2), "doctor").1.contains("1280 bytes from box do not reach this host").then_some(())
     });
-    let desk = listening(network.host(1), "news");
-    is_noticed(&network, &desk, "small_mtu", ["long packets do not reach 10.201.0.2", "lower `max_datagram`"]);
     drop(publisher);
 }
 
@@ -91,7 +89,7 @@ fn a_publisher_with_a_smaller_max_datagram() {
     let network = Network::with_hosts(2).unwrap();
     let _publisher = start(network.host(0), "pub news --name box --set max_datagram=600");
     eventually("doctor says so", || {
-        run(network.host(1), "doctor").1.contains("`max_datagram` is 1472 here, but box has 600").then_some(())
+        run(network.host(1), "doctor").1.contains("`max_datagram` is 1252 here, but box has 600").then_some(())
     });
     assert!(!run(network.host(1), "doctor --set max_datagram=600").1.contains("here, but"));
 }
@@ -101,21 +99,40 @@ fn a_desk_with_a_smaller_max_datagram_is_told_so_and_the_network_is_not_blamed()
     let (host, log) = (lineside_testnet::Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let jumbo = "--interface lo --set max_datagram=8972";
     let _publisher = start(&host, &format!("pub news {} --name box --rate 50 --count 6000 {jumbo}", "x".repeat(8000)));
-    let desk = crate::shell::start_with_log(&host, "sub news --interface lo", log.reopen().unwrap());
+    let mut desk = crate::shell::start_with_log(&host, "sub news --interface lo", log.reopen().unwrap());
+    crate::shell::discard_output(&mut desk);
     eventually("the desk logs it", || {
         std::fs::read_to_string(log.path()).unwrap().contains("longer than this process's `max_datagram`").then_some(())
     });
-    eventually("it has given up on long packets", || (counter(&desk, "small_mtu") > 0).then_some(()));
+    eventually("it fetches the messages", || (counter(&desk, "messages_delivered") > 50).then_some(()));
     for (arguments, words) in
-        [("--interface lo", "is 1472 here, but box has 8972"), (jumbo, "may be below the publishers'")]
+        [("--interface lo", "is 1252 here, but box has 8972"), (jumbo, "may be below the publishers'")]
     {
         let said =
             eventually(words, || Some(run(&host, &format!("doctor {arguments}")).1).filter(|it| it.contains(words)));
         assert!(
-            ["only short packets from", "switch has", "router's table"].iter().all(|blame| !said.contains(blame)),
+            ["only short packets", "switch has", "router's table"].iter().all(|blame| !said.contains(blame)),
             "{said}"
         );
     }
+    assert_eq!(counter(&desk, "messages_lost"), 0);
+}
+
+#[test]
+fn a_tunnel_too_narrow_for_a_raised_max_datagram_loses_nothing_and_is_seen_from_both_ends() {
+    let (network, raised) = (Network::with_hosts(3).unwrap(), "--set max_datagram=1472");
+    network.drop_matching(Link::Host(1), Direction::Down, "ip length > 1280").unwrap();
+    let message = "x".repeat(1300);
+    let _publisher =
+        start(network.host(0), &format!("pub news {message} --name box --rate 200 --count 60000 {raised}"));
+    let desk = listening(network.host(1), &format!("news {raised}"));
+    for (host, words) in
+        [(1, "1500 bytes from box do not reach this host"), (2, "many packets do not reach 10.201.0.2")]
+    {
+        eventually(words, || run(network.host(host), &format!("doctor {raised}")).1.contains(words).then_some(()));
+    }
+    eventually("it fetches the messages", || (counter(&desk, "messages_delivered") > 1000).then_some(()));
+    assert_eq!(counter(&desk, "messages_lost"), 0);
 }
 
 #[test]

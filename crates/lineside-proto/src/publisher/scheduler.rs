@@ -42,7 +42,7 @@ impl Scheduler {
         self.run.is_multiple_of(ONE_IN * ONE_IN)
     }
 
-    /// The same, when the lanes have nothing to send.
+    /// The kinds of answer for when the lanes have nothing to send.
     pub fn after_lanes(&mut self) -> &'static [Answer] {
         self.run = 0;
         &[Answer::Repair, Answer::Reply, Answer::Copy, Answer::CatchUp]

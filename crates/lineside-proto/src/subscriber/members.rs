@@ -38,10 +38,10 @@ pub(super) fn survey(
     let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
     for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
         desk.merger.note_vitals(slot, vitals(now, feed, desk));
-        let (names, streams) = (feed.directory(), feed.streams().all());
+        let (names, streams) = (feed.directory(), feed.streams());
         let topics = (0..names.topic_count()).map(TopicId).take_while(|_| !feed.survey.is_spent());
         for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
-            let lag = feed.survey.lag_of_stream(now, topic, names, streams);
+            let lag = feed.survey.lag_of_stream(now, topic, streams);
             lag.into_iter().for_each(|lag| desk.merger.note_lag(Carrier { slot, topic }, lag, names));
         }
     }

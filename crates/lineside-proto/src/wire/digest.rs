@@ -7,7 +7,7 @@ use super::codec::layout;
 use crate::StreamId;
 
 layout! {
-    /// Says which of a run of streams have moved lately. Only freshness depends on it.
+    /// Says which of a run of streams have moved lately.
     pub struct Digest<'a> {
         /// A stream that is passed over has the `newest` that it had at any time from this uptime on.
         pub since: Duration,

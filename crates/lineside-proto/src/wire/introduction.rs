@@ -1,6 +1,6 @@
 //! The beginning of a heartbeat, and a knock. These are the same in every wire format, so that each can tell who speaks another.
 
-use super::malformed::MAGIC;
+use super::malformed::{EXTENDED, MAGIC};
 use super::{Knock, Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
@@ -29,8 +29,13 @@ impl<'a> Introduction<'a> {
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let &[MAGIC, format, kind, ref rest @ ..] = bytes else { return None };
         let mut reader = Reader(rest);
-        let (Tag(epoch), bus, name) = (reader.get().ok()?, reader.get().ok()?, reader.get().ok()?);
-        let is_one = matches!(kind & !unicast::COPY, HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
+        let Tag(epoch) = reader.get().ok()?;
+        if kind & EXTENDED != 0 {
+            reader.get::<&[u8]>().ok()?;
+        }
+        let (bus, name) = (reader.get().ok()?, reader.get().ok()?);
+        let is_one =
+            matches!(kind & !(unicast::COPY | EXTENDED), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
         is_one.then_some(Self { format, epoch: Epoch(epoch), bus, name })
     }
 }

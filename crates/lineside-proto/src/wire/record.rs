@@ -5,7 +5,7 @@ use super::{Field, Head, Malformed, Reader, Stamp, Writer};
 use crate::{Position, TopicId};
 
 /// The most that any packet spends on headers before its records.
-const PACKET_HEADER_BYTES: usize = 40;
+const PACKET_HEADER_BYTES: usize = 56;
 const RECORD_HEADER_BYTES: usize = 19 + Stamp::MAX_STEP_BYTES;
 
 /// How many bytes of records a packet can carry.
@@ -86,15 +86,6 @@ impl Head {
     /// One that only a stamp can be told from.
     pub(crate) fn of_stamp(stamp: Stamp) -> Self {
         Self { stamp, ..Self::default() }
-    }
-
-    /// The length of its encoding.
-    #[inline]
-    pub(crate) fn bytes_after(self, previous: Self) -> usize {
-        let mut writer = Writer::new(&mut []);
-        writer.previous = previous;
-        writer.put(&self);
-        writer.len()
     }
 
     /// The same topic's next message, whole, which need not be named.

@@ -1,7 +1,8 @@
-//! Packets for subscribers that multicast does not reach, or reaches only in short datagrams.
+//! Packets for subscribers that multicast does not reach, and by which an operator tests a path.
 
 use super::codec::{as_number, layout};
 use super::{Field, Malformed, Reader, Rest, Tag, Writer};
+use crate::settings::{Settings, TUNNEL_DATAGRAM};
 
 /// Sealed, this fits an MTU of 1,280, which every tunnel offers for the sake of IPv6 (RFC 8899, section 5.1.2). Only
 /// datagrams that carry messages are ever longer.
@@ -20,49 +21,32 @@ pub(crate) fn mark_as_copy(datagram: &mut [u8]) {
     datagram[2] |= COPY;
 }
 
+/// The longest answer to a fetch. It fits any tunnel, so a desk that live packets are too long for can still fetch.
+pub(crate) fn catch_up_datagram(settings: &Settings) -> usize {
+    settings.max_datagram.min(if settings.is_keyed { BASE_DATAGRAM } else { TUNNEL_DATAGRAM })
+}
+
 /// The part of a buffer that is sure to pass any path.
 pub(crate) fn base_of(buffer: &mut [u8]) -> &mut [u8] {
     let len = buffer.len().min(BASE_DATAGRAM);
     &mut buffer[..len]
 }
 
-/// What a subscriber's path from a publisher lacks.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Needs {
-    /// Unicast arrives, and multicast does not.
-    pub lacks_multicast: bool,
-    /// The publisher's longest datagrams do not arrive.
-    pub has_small_mtu: bool,
-    /// It lacks multicast, but only that of the control group, so it needs no copies of lanes.
-    pub hears_lanes: bool,
-    /// Not even datagrams of [`BASE_DATAGRAM`] bytes arrive. Only an operator can help that.
-    pub has_tiny_mtu: bool,
+layout! {
+    /// What a subscriber's path from a publisher lacks.
+    #[derive(Copy, Default)]
+    pub struct Needs {
+        /// Unicast arrives, and multicast does not.
+        pub lacks_multicast: bool,
+        /// It lacks multicast, but only that of the control group, so it needs no copies of lanes.
+        pub hears_lanes: bool,
+    }
 }
 
 impl Needs {
     /// Whether the publisher can make up for any of it.
     pub fn call_for_service(self) -> bool {
-        self.lacks_multicast || self.has_small_mtu || self.hears_lanes
-    }
-}
-
-/// The later ones are bits of the second number, since a rare field comes before the first, which must stay a flag.
-impl Field<'_> for Needs {
-    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        match (reader.get()?, reader.get::<u64>()?) {
-            (lacks_multicast, bits @ 0..=7) => {
-                let [has_small_mtu, hears_lanes, has_tiny_mtu] = [1, 2, 4].map(|bit| bits & bit != 0);
-                Ok(Self { lacks_multicast, has_small_mtu, hears_lanes, has_tiny_mtu })
-            }
-            _ => Err(Malformed::Invalid("Needs out of range")),
-        }
-    }
-
-    fn write(&self, writer: &mut Writer<'_>) {
-        writer.put(&self.lacks_multicast);
-        writer.put(
-            &(u64::from(self.has_small_mtu) | u64::from(self.hears_lanes) << 1 | u64::from(self.has_tiny_mtu) << 2),
-        );
+        self.lacks_multicast || self.hears_lanes
     }
 }
 
@@ -108,10 +92,6 @@ layout! {
     pub struct SizeProbe {
         /// From the publisher's welcome.
         pub token: Tag,
-        /// A short filler has come without a long one, so this is more than a guess.
-        pub has_evidence: bool,
-        /// Its sender has seen a queue since its backlog began, so fillers may overflow a link.
-        pub is_queued: bool,
     }
 }
 
@@ -123,25 +103,4 @@ layout! {
         /// Zeros.
         pub padding: Rest<'a>,
     }
-}
-
-layout! {
-    /// A part of a datagram that is too long for the path. All parts but the last are of one length.
-    pub struct Fragment<'a> {
-        /// Counts the datagrams that its sender has split.
-        pub number: u64,
-        /// The length of the whole.
-        pub whole_bytes: u16,
-        /// Which part this is, from 0.
-        pub index: u16,
-        /// How many there are.
-        pub count: u16,
-        /// The part.
-        pub bytes: Rest<'a>,
-    }
-}
-
-impl Fragment<'_> {
-    /// The most that comes before its bytes.
-    pub(crate) const HEADER_BYTES: usize = 25;
 }

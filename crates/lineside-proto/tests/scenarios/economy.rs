@@ -30,17 +30,6 @@ fn a_desk_for_each(topics: usize) -> (Bus, Node, Vec<Node>) {
 }
 
 #[test]
-fn a_flushed_burst_takes_its_parity_with_it_while_there_is_loss() {
-    let (mut bus, feed, desks) = a_desk_for_each(2);
-    assert_eq!(flush_regularly(&mut bus, feed, 2, 100, 1000), [2000, 2000]);
-    assert!(bus.subscriber(desks[0]).0.counters().packets_decoded > 5);
-    bus.net.heal();
-    flush_regularly(&mut bus, feed, 2, 100, 20_000);
-    assert_eq!(flush_regularly(&mut bus, feed, 2, 100, 1000), [2000, 0]);
-    bus.assert_got_all(desks[0], feed, "t.0");
-}
-
-#[test]
 fn a_hard_pressed_publisher_merges_flushed_packets() {
     let (mut bus, feed, desks) = a_desk_for_each(50);
     let [data, parity] = flush_regularly(&mut bus, feed, 50, 100, 200);

@@ -1363,7 +1363,6 @@ fn a_process_that_runs_twice_a_second_keeps_up_with_quick_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "over five seconds late")]
 fn a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_restarts() {
     assert!(follow_quick_restarts_in_fits(8000) < ms(5000), "over five seconds late");
 }

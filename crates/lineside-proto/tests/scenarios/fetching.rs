@@ -108,7 +108,7 @@ fn messages_that_wait_behind_a_large_one_are_not_taken_for_missing_and_dropped()
     bus.run(ms(340));
     bus.net.heal();
     assert_prompt(&mut bus, (feed, desk), "a", ms(450));
-    assert_eq!(bus.subscriber(desk).0.counters().fell_behind, 0);
+    assert_eq!(bus.subscriber(desk).0.counters().records_unheld, 0);
 }
 
 #[test]
@@ -131,8 +131,17 @@ fn loses_nothing_in_fits(seed: u64, every: [u64; 2], loss: f64) -> u64 {
 }
 
 /// If the desk `runs_on`, it is only its application that works in fits.
-fn lag_after_a_cut(seed: u64, [feed_every, desk_every]: [u64; 2], loss: f64, runs_on: bool) -> u64 {
-    let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
+fn lag_after_a_cut(seed: u64, every: [u64; 2], loss: f64, runs_on: bool) -> u64 {
+    lag_of_pair(Bus::seeded(seed).with_pair(), seed, every, loss, runs_on)
+}
+
+fn lag_of_pair(
+    (mut bus, feed, desk): (Bus, Node, Node),
+    seed: u64,
+    [feed_every, desk_every]: [u64; 2],
+    loss: f64,
+    runs_on: bool,
+) -> u64 {
     if desk_every > 200 {
         bus.enlarge_socket(desk);
     }
@@ -182,8 +191,20 @@ fn a_desk_that_polls_once_for_each_frame_catches_up() {
     }
 }
 
-/// Each of its steps looks like a pause.
+/// Each of its steps looks like a pause. A datagram takes three of these messages, so its socket holds 1,026.
 #[test]
+fn a_desk_that_runs_five_times_a_second_catches_up_if_its_socket_holds_a_third_of_a_second() {
+    let (mut bus, feed, desk) = Bus::seeded(0).with_pair();
+    bus.size_socket(desk, 342);
+    let lag = lag_of_pair((bus, feed, desk), 0, [1, 200], 0.02, false);
+    assert!(lag < 3000, "it is still {lag} messages behind");
+    loses_nothing_in_fits(0, [1, 200], 0.02);
+    (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
+}
+
+/// Its socket holds 768 messages, and 600 more are published between its runs.
+#[test]
+#[should_panic(expected = "messages behind, with seed 0")]
 fn a_desk_that_polls_five_times_a_second_catches_up() {
     catches_up_in_fits(0, [1, 200], 0.02);
     (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
@@ -237,4 +258,33 @@ fn what_clocks_drift_apart_in_a_long_pause_is_not_taken_for_a_queue() {
     bus.run(ms(100));
     bus.resume(desk);
     assert_prompt(&mut bus, (feed, desk), "a", ms(1000));
+}
+
+/// At any moment three publishers of the twenty are late, which says nothing of the desk's own path.
+#[test]
+fn publishers_that_are_late_in_turn_do_not_slow_a_desk_that_fetches_from_all() {
+    let mut bus = Bus::new();
+    let feeds = Vec::from_iter((0..20).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    let desk = bus.start_subscriber(">");
+    feeds.iter().for_each(|&feed| bus.keep_publishing(feed, "a", 400, ms(4)));
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(3000));
+    bus.net.heal();
+    let tick = std::rc::Rc::new(std::cell::Cell::new(0));
+    for (phase, &feed) in (0..).step_by(2).zip(&feeds) {
+        // Its delay climbs from 10 ms to 15, for 60 ms of each 400.
+        let tick = tick.clone();
+        bus.net.filter(move |it, _| match (tick.get() + phase) % 40 {
+            step @ ..6 if it.from == feed => Fate::Late(ms(10 + step)),
+            _ => Fate::Arrives,
+        });
+    }
+    for number in 0..600 {
+        tick.set(number);
+        bus.run(ms(10));
+    }
+    bus.stop_publishing();
+    bus.run(ms(100));
+    feeds.iter().for_each(|&feed| bus.assert_got_all(desk, feed, "a"));
 }

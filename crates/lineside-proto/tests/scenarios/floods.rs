@@ -2,13 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use lineside_proto::wire::{Body, List, Locate, Packet, Pressure, Since, Tag};
+use lineside_proto::wire::{Body, List, Locate, Packet, Since, Tag, Verdict};
 use lineside_proto::{Position, Purpose, StreamId};
 
 use crate::harness::siege::{Siege, TICK, stranger};
 use crate::harness::{Bus, Datagram, ms};
 
-/// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for a third, besides
+/// A flood lasts for 2,500 packets. One desk may have a repair for a tenth of them, and all desks for two fifths, besides
 /// what was saved up. The lower bounds show that it was these limits that held the flood back.
 const REPAIRS_FOR_ONE: RangeInclusive<usize> = 2500 / 10..=2500 / 10 + 320;
 const REPAIRS_FOR_ALL: RangeInclusive<usize> = 1000..=2500 / 3 + 512;
@@ -75,35 +75,35 @@ fn one_desk_does_not_decide_the_backoff_of_all() {
     let mut siege = Siege::new(40);
     siege.mad.truncate(1);
     siege.flood(|siege, turn| siege.nak(turn, 1));
-    let spreads = siege.sent.take().into_iter().filter_map(|it| match it.body() {
-        Body::Heartbeat(beat) => Some(beat.spread_percent),
+    let waits = siege.sent.take().into_iter().filter_map(|it| match it.body() {
+        Body::Data(data) => Some(data.patience),
         _ => None,
     });
-    assert!(spreads.min().unwrap() >= 50);
+    assert!(waits.max().unwrap().is_zero());
 }
 
 #[test]
-fn one_host_that_poses_as_many_desks_does_not_decide_the_block_time_of_all() {
-    let [peace, war] = [Pressure::Easy, Pressure::Strained].map(|pressure| {
+fn one_host_that_poses_as_many_desks_does_not_decide_the_price_of_all() {
+    let [peace, war] = [Verdict::Content, Verdict::Congested].map(|verdict| {
         let mut siege = Siege::from_host(40, 2);
         for _ in 0..20 {
             for (poser, token) in siege.mad.clone() {
                 let genuine = siege.hello(token);
                 let Body::Hello(mut hello) = Packet::parse(&genuine).unwrap().body else { unreachable!() };
-                (hello.report.pressure, hello.interests) = (pressure, &[1]);
+                (hello.report.verdict, hello.interests) = (verdict, &[1]);
                 let bytes = siege.encode(Body::Hello(hello), 0..0u64);
                 let (publisher, now) = siege.bus.publisher(siege.feed);
                 publisher.handle_datagram(now, poser.address(), &bytes);
             }
             siege.bus.run(ms(100));
         }
-        let times = siege.sent.take().into_iter().filter_map(|it| match it.body() {
-            Body::Heartbeat(beat) => Some(beat.block_time),
+        let prices = siege.sent.take().into_iter().filter_map(|it| match it.body() {
+            Body::Heartbeat(beat) => Some(beat.is_cheapest),
             _ => None,
         });
-        times.max().unwrap()
+        prices.max().unwrap()
     });
-    assert!(war <= peace, "the posers have set the block time: {war:?} against {peace:?}");
+    assert_eq!([peace, war], [false; 2], "the posers have set the price");
 }
 
 #[test]

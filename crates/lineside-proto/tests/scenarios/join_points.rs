@@ -97,7 +97,7 @@ fn a_publisher_whose_clock_stood_still_does_not_make_later_subscriptions_begin_l
 
 /// The desk learns of it only from the answer to its next hello, which may be a second away.
 #[test]
-fn nor_does_a_subscription_just_after_that_skip_its_first_messages_in_silence() {
+fn a_subscription_just_after_a_publishers_clock_stood_still_skips_nothing_in_silence() {
     for first in ["elsewhere", "route.set"] {
         for (frozen_at, frozen_ms, thawed_ms) in [(2000, 100, 0), (2000, 1500, 0), (2500, 300, 20), (2500, 300, 100)] {
             let mut bus = Bus::new();
@@ -254,6 +254,16 @@ fn assert_misses_nothing((mut bus, [_, desk, publisher]): (Bus, [Node; 3])) {
 #[test]
 fn a_desk_whose_clock_stood_still_misses_nothing_of_a_stream_that_began_meanwhile() {
     assert_misses_nothing(freeze(|_, feed| feed));
+}
+
+/// A digest shows the hole before the desk has had any cause for a hello. The harness checks each age.
+#[test]
+fn a_desk_whose_clock_stood_still_gives_true_ages_to_what_it_fetches_from_a_long_list() {
+    let before = |bus: &mut Bus, feed| {
+        (0..5000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+        bus.run(ms(500));
+    };
+    assert_misses_nothing(freeze_after(before, |_, feed| feed));
 }
 
 #[test]

@@ -155,7 +155,7 @@ fn nor_do_forty_that_are_too_busy_for_one_lane() {
 
 /// Lanes opened by the clock, before their trees stood, and their messages then kept the routers from building any.
 #[test]
-fn nor_do_they_if_the_routers_are_slower_than_their_turns() {
+fn busy_publishers_that_start_together_behind_slow_routers_lose_nothing() {
     let mut bus = Bus::new();
     bus.net.router = Some(Router::slower_by(ms(1)));
     forty_start_together(bus, ms(50), false);
@@ -395,6 +395,23 @@ fn a_forgotten_desk_loses_nothing_and_meets_new_publishers_though_a_neighbour_ho
         }
         run_to_the_end(&mut bus);
         feeds.into_iter().for_each(|feed| bus.assert_got_all(desk, feed, "a"));
+    }
+}
+
+#[test]
+fn a_desk_that_hears_only_the_standby_group_stays_current_with_a_long_list() {
+    let neighbour = |bus: &mut Bus| {
+        let host = std::mem::replace(&mut bus.net.host, 1);
+        let feed = bus.start_publisher("long");
+        (0..5000).for_each(|n| bus.declare(feed, &format!("t.{n}"), &[&format!("t.{n}")]));
+        bus.keep_publishing(feed, "t.2500", 400, ms(2));
+        bus.net.host = host;
+        paused_desk(bus)
+    };
+    for ttl in [1, 3] {
+        let (mut bus, _, desk) = forgotten_beside(neighbour, ttl);
+        bus.run(ms(3000));
+        assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0, "with a ttl of {ttl}");
     }
 }
 

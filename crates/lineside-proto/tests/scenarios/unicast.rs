@@ -1,8 +1,6 @@
 //! Desks that multicast does not reach, or reaches only in short datagrams.
 
-use std::cell::RefCell;
 use std::net::SocketAddrV4;
-use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
@@ -12,9 +10,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
 use crate::harness::siege::Siege;
-use crate::harness::{Bus, Datagram, Fate, Node, Sign, Told, ms, unnamed};
+use crate::harness::{Bus, Fate, Node, Sign, Told, ms, unnamed};
 
-const TUNNEL_BYTES: usize = 1400 - 28;
+const TUNNEL_BYTES: usize = 1280 - 28;
 
 /// All that a desk has been told, but for messages.
 fn notices(bus: &Bus, desk: Node) -> Vec<Told> {
@@ -271,7 +269,7 @@ fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
         siege.encode(Body::Hello(hello), (1..20).map(Group)),
         siege.encode(Body::Knock(Knock::new(bus)), 0..0u64),
         siege.encode(Body::Knock(Knock { bus, padding: Rest(&[]) }), 0..0u64),
-        siege.encode(Body::SizeProbe(SizeProbe { token, has_evidence: true, is_queued: false }), 0..0u64),
+        siege.encode(Body::SizeProbe(SizeProbe { token }), 0..0u64),
     ];
     for (request, is_answered) in requests.iter().zip([true, true, false, false]) {
         siege.sent.take();
@@ -299,91 +297,19 @@ fn an_old_publisher_with_the_longest_name_can_still_greet() {
     bus.assert_got_all(desk, feed, "a");
 }
 
-fn is_fragment(datagram: &Datagram) -> bool {
-    matches!(datagram.body(), Body::Fragment(_))
-}
-
 #[test]
-fn one_desks_tunnel_loses_nothing_and_shrinks_nobody_elses_packets() {
-    let mut bus = Bus::new();
-    let (feed, desks) = crowd(&mut bus, 3);
-    let (desk, others) = (desks[0], &desks[1..]);
-    bus.net.lose(move |it| (it.to == desk || it.from == desk) && it.bytes.len() > TUNNEL_BYTES);
-    bus.net.lose_at_random(0.01);
-    let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
-    bus.keep_publishing(feed, "a", 20_000, ms(20));
-    bus.run(ms(3000));
-    assert_eq!(bus.net.groups_of(desk).len(), 1);
-    assert!(bus.subscriber(desk).0.counters().lag_ms < 100 && split_for_others.borrow().is_empty());
-    assert!(others.iter().all(|&other| notices(&bus, other) == [NewEpoch(feed)]));
-    bus.net.heal();
-    bus.run(ms(1500));
-    finish(&mut bus, feed, &desks);
-    let of_path = notices(&bus, desk).into_iter().filter(|told| matches!(told, Unicast(_) | Multicast(_)));
-    assert_eq!(Vec::from_iter(of_path), [Unicast(feed), Multicast(feed)]);
-    assert!(bus.net.groups_of(desk).len() > 1);
-    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
-}
-
-/// The holes that the tunnel itself had made were taken for harm done by its copies.
-#[test]
-fn nor_does_a_tunnel_whose_delay_swings() {
-    for seed in 0..8 {
-        let mut bus = Bus::seeded(seed);
-        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
-        let (desk, delay) = (desks[0], std::rc::Rc::new(std::cell::Cell::new(Duration::ZERO)));
-        let late_by = delay.clone();
-        bus.net.lose(move |it| it.to == desk && it.bytes.len() > TUNNEL_BYTES);
-        bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
-        let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
-        bus.keep_publishing(feed, "a", 200, ms(20));
-        bus.keep_publishing(feed, "a", 2500, ms(20));
-        // A queue fills and drains.
-        let steps = 10 + 5 * seed;
-        for step in 0..800 {
-            delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
-            bus.run(ms(10));
-        }
-        bus.run(ms(2000));
-        finish(&mut bus, feed, &desks);
-        assert!(split_for_others.borrow().is_empty(), "the others' packets are split with seed {seed}");
-    }
-}
-
-#[test]
-fn nor_does_it_when_its_copies_would_exceed_the_budget() {
-    let mut bus = Bus::new();
-    bus.settings.unicast_budget = 1 << 20;
-    let (feed, desks) = crowd(&mut bus, 3);
-    let desk = desks[0];
-    bus.net.lose(move |it| it.to == desk && it.bytes.len() > TUNNEL_BYTES);
-    let split_for_others = bus.net.record(move |it| it.to != desk && is_fragment(it));
-    bus.keep_publishing(feed, "a", 20_000, ms(20));
-    bus.run(ms(3000));
-    assert!(split_for_others.borrow().is_empty(), "the others' packets are split");
-    finish(&mut bus, feed, &desks);
-    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
-}
-
-#[test]
-fn a_tunnel_before_most_desks_or_too_many_splits_the_multicast_while_it_lasts() {
-    for (behind_it, unicast_budget) in [(9, 32 << 20), (2, 1 << 20)] {
+fn the_smallest_tunnel_before_one_desk_or_all_costs_them_nothing() {
+    for behind_it in [1, 9] {
         let mut bus = Bus::new();
-        bus.settings.unicast_budget = unicast_budget;
         let (feed, desks) = crowd(&mut bus, 9);
         let narrow = desks[..behind_it].to_vec();
-        bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > TUNNEL_BYTES);
+        bus.net.lose(move |it| (narrow.contains(&it.to) || narrow.contains(&it.from)) && it.bytes.len() > TUNNEL_BYTES);
+        let dear = bus.net.record(|it| matches!(it.purpose, Purpose::Copy | Purpose::CatchUp | Purpose::Repair));
         bus.keep_publishing(feed, "a", 20_000, ms(20));
-        bus.run(ms(2000));
-        let dear = bus.net.record(|it| matches!(it.purpose, Purpose::Copy | Purpose::CatchUp));
-        bus.run(ms(2000));
-        assert_eq!(dear.borrow().len(), 0);
-        bus.net.heal();
-        bus.run(ms(1500));
-        let fragments = bus.net.record(is_fragment);
-        bus.run(ms(500));
+        bus.run(ms(3000));
         finish(&mut bus, feed, &desks);
-        assert!(fragments.borrow().is_empty());
+        assert_eq!(dear.borrow().len(), 0);
+        assert!(desks.iter().all(|&desk| notices(&bus, desk) == [NewEpoch(feed)]));
     }
 }
 
@@ -427,78 +353,6 @@ fn the_names_and_heartbeats_of_thousands_of_topics_reach_a_peer_through_the_smal
     bus.run(ms(3000));
     busy().for_each(|topic| bus.assert_got_all(desk, feed, topic));
     assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
-}
-
-/// In a queue that is kept full, a long packet seldom finds room, and a longer one more seldom still.
-#[test]
-fn a_full_queue_is_not_taken_for_a_small_mtu() {
-    let mut bus = Bus::new();
-    let (feed, _) = crowd(&mut bus, 20);
-    bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::CatchUp));
-    bus.net.filter(|it, rng| {
-        let room = -250.0 * (1.0 - rng.random::<f64>()).ln();
-        if it.bytes.len() as f64 > 1000.0 + room { Fate::Lost } else { Fate::Arrives }
-    });
-    bus.run(ms(8000));
-    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
-}
-
-/// `top`, and `doctor` on any other host, know only what the desk reports.
-#[test]
-fn a_desk_whose_mtu_is_below_the_base_says_so() {
-    let (mut bus, feed, _) = Bus::pair();
-    bus.net.lose(|it| it.bytes.len() > 1000);
-    let reports = reports_of_a_tiny_mtu(&mut bus);
-    bus.try_publish(feed, "a", 1400).unwrap();
-    bus.run(ms(8000));
-    assert!(!reports.borrow().is_empty(), "no report tells of its path");
-    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
-
-    // It goes on saying so once the message has expired, and until the path is mended.
-    for is_mended in [false, true] {
-        if is_mended {
-            bus.net.heal();
-        }
-        bus.run(ms(if is_mended { 1500 } else { 10_000 }));
-        let reports = reports_of_a_tiny_mtu(&mut bus);
-        bus.run(ms(2000));
-        assert_eq!(reports.borrow().is_empty(), is_mended);
-    }
-}
-
-fn reports_of_a_tiny_mtu(bus: &mut Bus) -> Rc<RefCell<Vec<Datagram>>> {
-    bus.net.record(|it| matches!(it.body(), Body::Hello(hello) if hello.needs.has_tiny_mtu))
-}
-
-#[test]
-fn a_desk_whose_probes_go_unanswered_for_another_reason_does_not() {
-    let no_unicast: fn(&Datagram) -> bool =
-        |it| matches!(it.body(), Body::Welcome(_) | Body::SizeProbe(_) | Body::Fetch(_));
-    let passed_over: fn(&Datagram) -> bool = |it| matches!(it.body(), Body::SizeProbe(_) | Body::Fetch(_));
-    for (is_lost, bytes) in [(no_unicast, 100), (passed_over, 1300)] {
-        let (mut bus, feed, _) = Bus::pair();
-        bus.keep_publishing(feed, "a", bytes, ms(700));
-        bus.run(ms(1000));
-        let (reports, probes) =
-            (reports_of_a_tiny_mtu(&mut bus), bus.net.record(|it| matches!(it.body(), Body::SizeProbe(_))));
-        bus.net.lose(move |it| is_lost(it) || matches!(it.purpose, Purpose::Repair | Purpose::Parity));
-        bus.net.lose_next(1, Purpose::Data);
-        bus.run(ms(9000));
-        assert!(reports.borrow().is_empty(), "with messages of {bytes} bytes");
-        assert!(probes.borrow().len() > 16, "{} probes", probes.borrow().len());
-    }
-}
-
-#[test]
-fn heavy_loss_is_not_taken_for_a_small_mtu() {
-    let mut bus = Bus::new();
-    let (feed, desks) = crowd(&mut bus, 3);
-    bus.net.lose_at_random(0.25);
-    bus.net.lose(|it| matches!(it.purpose, Purpose::Repair | Purpose::CatchUp));
-    let probes = bus.net.record(|it| matches!(it.body(), Body::SizeProbe(_)));
-    bus.run(ms(8000));
-    assert!((desks.len()..20 * desks.len()).contains(&probes.borrow().len()));
-    assert_eq!(bus.publisher(feed).0.counters().packets_split, 0);
 }
 
 fn busy_pair(has_copies: bool) -> (Bus, Node, Node) {
@@ -941,44 +795,6 @@ fn a_tunnel_is_found_though_the_backlog_shrinks_by_expiring() {
     assert_eq!(bus.settled(desk, feed, "a"), 1..=1000);
     let account = bus.account(desk, feed, "a");
     assert!(matches!(account.last(), Some(Got(_, last)) if *last.start() <= 50), "{account:?}");
-}
-
-/// Datagrams of nearly the longest size go on coming, as they would through a full link.
-#[test]
-fn a_path_that_is_only_a_few_bytes_too_narrow_is_found_within_a_second() {
-    let (mut bus, feed, desk) = Bus::pair();
-    bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1458 - 28);
-    let nearly_full = bus.net.record(move |it| it.to == desk && it.bytes.len() > 1424);
-    for turn in 0..500 {
-        bus.try_publish(feed, "b", 1390 + turn % 13).unwrap();
-        if turn % 50 == 0 {
-            bus.try_publish(feed, "a", 3000).unwrap();
-        }
-        bus.run(ms(10));
-    }
-    assert!(!nearly_full.borrow().is_empty());
-    finish(&mut bus, feed, &[desk]);
-    assert!(bus.worst_latency(desk) < ms(1000), "{:?}", bus.worst_latency(desk));
-}
-
-/// Its losses make them all strained, and a publisher whose desks are strained is sparing with fillers.
-#[test]
-fn a_tunnel_before_a_hundred_desks_is_soon_found_by_all() {
-    let mut bus = Bus::new();
-    let (feed, desks) = (bus.start_publisher("feed"), Vec::from_iter((0..100).map(|_| bus.start_subscriber(">"))));
-    bus.keep_publishing(feed, "a", 3000, ms(20));
-    bus.keep_publishing(feed, "a", 100, ms(2));
-    bus.run(ms(500));
-    bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES || matches!(it.body(), Body::SizeProbe(_)));
-    while bus.publisher(feed).0.counters().block_time_us < 64_000 && bus.now() < ms(3000) {
-        bus.run(ms(50));
-    }
-    bus.net.heal();
-    bus.net.lose(|it| it.bytes.len() > TUNNEL_BYTES);
-    bus.run(ms(1000));
-    assert_eq!(bus.publisher(feed).0.counters().small_mtu, 100);
-    bus.run(ms(500));
-    finish(&mut bus, feed, &desks);
 }
 
 /// A desk that polls once a second has 72 peers of 16 ports. All are down but the last, whose publisher is at this one.

@@ -192,6 +192,11 @@ fn a_full_window_refuses_messages_and_keeps_those_it_took() {
     bus.net.cut(desk);
     let refusal = std::iter::repeat_with(|| bus.try_publish(feed, "a", 1000)).find_map(Result::err);
     assert_eq!(refusal, Some(Error::WindowFull { limit_bytes: 1 << 20 }));
+    // Their window begins when the pacer has let them out.
+    assert!((0..100).any(|_| {
+        bus.run(ms(1));
+        bus.publisher(feed).0.unsent_bytes() == 0
+    }));
     bus.run(ms(9000));
     assert!(bus.try_publish(feed, "a", 1000).is_err());
     assert!(bus.publisher(feed).0.memory_bytes() <= 1 << 20);

@@ -1,7 +1,5 @@
 //! One life of a publishing application, and the thread that sends for it. They share a core.
 
-use std::time::Duration;
-
 use lineside_check::PublisherRecord;
 use lineside_proto::{Group, Membership, Publisher, Settings, TopicId};
 use lineside_state::{Change, DEFAULT_STATE_BYTES, Keeper};
@@ -76,7 +74,6 @@ impl Feed {
         if !std::mem::replace(&mut self.has_joined, true) {
             io.change_membership(Membership::Join(Group::CONTROL));
         }
-        let busy_before = io.cpu.busy;
         io.receive(&mut self.publisher, |nak| shared_losses.count_nak(nak));
         let copied = if io.may_go_on() { self.keeper.tend(io.cpu.instant(), &mut self.publisher) } else { 0 };
         io.cpu.charge(copied as Nanos * io.cpu.message);
@@ -93,7 +90,6 @@ impl Feed {
         while let Some(reminder) = self.publisher.poll_membership() {
             io.change_membership(reminder);
         }
-        self.publisher.note_work(Duration::from_nanos((io.cpu.busy - busy_before) as u64));
         let deadline = self.publisher.next_deadline().min(self.keeper.next_deadline(&self.publisher));
         io.cpu.wake_for(deadline).min(self.next_publish()).min(self.completes_at())
     }

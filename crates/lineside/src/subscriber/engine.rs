@@ -271,9 +271,7 @@ impl Sockets for Turn<'_> {
         if self.link.under_other_keys() > under_other_keys {
             protocol.note_other_key();
         }
-        let began_at = std::mem::replace(&mut self.now, clock::now());
-        // An application that spins on an empty socket has time to spare.
-        protocol.note_work(if self.received > 0 { self.now - began_at } else { Duration::ZERO });
+        self.now = clock::now();
         let overflowed = self.link.transport.overflow_drops() - overflow_drops;
         Ok(Received { drained_at: (self.received < BATCH).then_some(self.looked_at), overflowed })
     }

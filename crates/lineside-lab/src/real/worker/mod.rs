@@ -115,7 +115,7 @@ impl Worker {
         let mut config = Config {
             window: Duration::from_nanos(self.plan.window as u64),
             groups: network.group_budget(),
-            max_datagram: network.max_datagram(),
+            max_datagram: network.max_datagram().min(Config::default().max_datagram),
             socket_buffer_bytes: (network.socket_kib * 1024.0) as usize,
             ..Config::load()?
         };

@@ -53,8 +53,8 @@ impl Rations {
     }
 
     /// One that has used up its ration goes only as fast as it earns more.
-    pub fn limit(&self, peer: SocketAddrV4, lease: f64) -> f64 {
-        if self.left.get(&peer).is_some_and(|&left| left < 0.0) { lease.min(self.bytes_per_second) } else { lease }
+    pub fn limit(&self, peer: SocketAddrV4, asked: f64) -> f64 {
+        if self.left.get(&peer).is_some_and(|&left| left < 0.0) { asked.min(self.bytes_per_second) } else { asked }
     }
 }
 

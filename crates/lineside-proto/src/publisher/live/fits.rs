@@ -1,4 +1,4 @@
-//! The time that a publisher loses between fits, which the throttle makes up for while it runs.
+//! The time that a publisher loses between fits, which the pacer makes up for while it runs.
 //!
 //! It goes by the last few fits and not by the last alone. A short wait for a core can cut one in two, and would
 //! otherwise wipe out what a long stop had left owing, or have all of the next stop's messages sent at once.

@@ -11,9 +11,6 @@ use crate::time::ms;
 /// A port or a core that is two thirds busy can take this with room to spare. A wait of 55 ms is made up in 165.
 const SPEED: f64 = 4.0 / 3.0;
 
-/// Once listeners are strained, the room is needed for what they have lost.
-const EASED_SPEED: f64 = 1.1;
-
 /// Lanes open within this. What is older than that waited for a process that was stopped, and need not wait again.
 const LONGEST_HOLD: Duration = ms(60);
 
@@ -21,24 +18,16 @@ const LONGEST_HOLD: Duration = ms(60);
 pub(super) struct Opening {
     opens_at: Instant,
     first_published_at: Option<Instant>,
-    speed: f64,
 }
 
 impl Opening {
     pub fn new(opens_at: Instant) -> Self {
-        Self { opens_at, first_published_at: None, speed: SPEED }
-    }
-
-    pub fn ease(&mut self, now: Instant) {
-        if let Some(first) = &mut self.first_published_at {
-            *first += (now - self.opens_at).mul_f64(self.speed);
-            (self.opens_at, self.speed) = (self.opens_at.max(now), EASED_SPEED);
-        }
+        Self { opens_at, first_published_at: None }
     }
 
     /// When the next message in order of publication may go, or `None` if the lanes have caught up for good.
     pub fn release_at(&mut self, published_at: Instant) -> Option<Instant> {
         let first = *self.first_published_at.get_or_insert(published_at.max(self.opens_at - LONGEST_HOLD));
-        Some(self.opens_at + (published_at - first).div_f64(self.speed)).filter(|&at| at > published_at)
+        Some(self.opens_at + (published_at - first).div_f64(SPEED)).filter(|&at| at > published_at)
     }
 }

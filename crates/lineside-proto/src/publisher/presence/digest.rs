@@ -1,9 +1,12 @@
-//! Keeps quiet topics current when there are so many streams that heartbeats take several beats to list them all.
+//! Says how far each stream has got, when there are too many for every heartbeat to list them all.
 //!
 //! After each beat it lists only the streams that have moved lately. Its size follows how many are busy.
 
 use std::time::Duration;
 
+use crate::publisher::live::Playhead;
+use crate::publisher::window::Window;
+use crate::stream_set::StreamSet;
 use crate::time::ms;
 use crate::wire::{self, Body, List, Move};
 use crate::{Epoch, StreamId};
@@ -18,12 +21,19 @@ const PAGES_PER_BEAT: u8 = 16;
 pub struct Digest {
     /// Of each stream: its newest message at the last look, and the uptime at which that was first seen.
     seen: Vec<(u64, Duration)>,
+    /// Those that have had a message lately, or have one waiting to be sent.
+    stirred: StreamSet,
     next_stream: usize,
     pages_left: u8,
 }
 
 impl Digest {
-    /// A beat has ended, and was not enough to list every stream.
+    #[inline]
+    pub fn note_message(&mut self, stream: StreamId) {
+        self.stirred.insert(stream);
+    }
+
+    /// A beat has ended.
     pub fn begin(&mut self) {
         self.pages_left = PAGES_PER_BEAT;
     }
@@ -32,34 +42,36 @@ impl Digest {
         self.pages_left > 0
     }
 
-    /// `newest` is as in a heartbeat, and counts every message published before `sent_until`. Returns the length.
+    /// The playhead has passed every message published before `sent_until`. Returns the length.
     pub fn write_page(
         &mut self,
         epoch: Epoch,
         (uptime, sent_until): (Duration, Duration),
-        stream_count: usize,
-        newest: impl Fn(StreamId) -> u64,
+        window: &Window,
+        playhead: &Playhead,
         buffer: &mut [u8],
     ) -> usize {
-        self.seen.resize(stream_count, (0, Duration::ZERO));
+        self.seen.resize(window.stream_count(), (0, Duration::ZERO));
         let (since, first_stream) = (uptime.saturating_sub(LOOKS_BACK), StreamId(self.next_stream as u32));
         let page = wire::Digest { since, until: sent_until, first_stream, moves: List::default() };
         let mut writer = Body::Digest(page).start(epoch, buffer);
-        let mut still = 0;
-        for (index, seen) in self.seen.iter_mut().enumerate().skip(self.next_stream) {
-            let newest = newest(StreamId(index as u32));
+        // The last is always listed, since a page says nothing beyond its list.
+        let (last, mut calmed) = (StreamId(window.stream_count() as u32 - 1), Vec::new());
+        self.stirred.insert(last);
+        for stream in self.stirred.iter().skip_while(|&stream| stream < first_stream) {
+            let (seen, newest) = (&mut self.seen[stream.index()], playhead.newest(stream));
             if newest != seen.0 {
                 *seen = (newest, uptime);
             }
-            // The last is always listed, since a page says nothing beyond its list.
-            if seen.1 <= since && index + 1 < stream_count {
-                still += 1;
-            } else if writer.try_put(&Move { still: std::mem::take(&mut still), newest }) {
-                self.next_stream = (index + 1) % stream_count;
+            if seen.1 <= since && stream != last {
+                calmed.extend((newest == window.newest(stream)).then_some(stream));
+            } else if writer.try_put(&Move { still: (stream.index() - self.next_stream) as u16, newest }) {
+                self.next_stream = (stream.index() + 1) % window.stream_count();
             } else {
                 break;
             }
         }
+        calmed.into_iter().for_each(|stream| _ = self.stirred.remove(stream));
         self.pages_left = if self.next_stream == 0 { 0 } else { self.pages_left - 1 };
         writer.finish()
     }

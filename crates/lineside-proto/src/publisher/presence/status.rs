@@ -2,12 +2,13 @@
 //!
 //! One datagram cannot list a thousand, and need not: a desk in trouble is among the worst of some publisher's.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use crate::budget::Budget;
 use crate::publisher::audience::Audience;
 use crate::time::ms;
-use crate::wire::{Figures, ListenerState};
+use crate::wire::{Figures, ListenerState, Verdict};
 use crate::{Instant, PublisherCounters, Settings};
 
 /// Enough for fifty observers. More slow only each other.
@@ -30,10 +31,24 @@ impl StatusCache {
     }
 
     /// The list for one answer, worst first, or `None` if too many have asked.
-    pub fn issue(&mut self, now: Instant, audience: &Audience) -> Option<Vec<ListenerState>> {
+    ///
+    /// A listener that the cheapest price is for stays *congested* here, even if that price has cured it.
+    pub fn issue(
+        &mut self,
+        now: Instant,
+        audience: &Audience,
+        is_cheapest_for: impl Fn(SocketAddrV4) -> bool,
+    ) -> Option<Vec<ListenerState>> {
         self.budget.try_spend(now).then(|| {
             if now >= self.stale_at {
-                (self.worst, self.stale_at) = (worst_of(audience.states(now).collect()), now + FRESH_FOR);
+                let mut listeners = Vec::from_iter(audience.states(now));
+                for it in listeners
+                    .iter_mut()
+                    .filter(|it| it.report.verdict == Verdict::Content && is_cheapest_for(it.address))
+                {
+                    it.report.verdict = Verdict::Congested;
+                }
+                (self.worst, self.stale_at) = (worst_of(listeners), now + FRESH_FOR);
             }
             self.worst.clone()
         })
@@ -78,8 +93,9 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
 
 /// A bit for each, the gravest highest.
 fn network_troubles(ListenerState { report, needs, .. }: &ListenerState) -> u32 {
-    let grave = [report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups, needs.has_tiny_mtu];
-    let troubles = grave.into_iter().chain([report.was_forgotten, needs.has_small_mtu, needs.lacks_multicast]);
+    let grave = [report.gets_only_short, report.unheard_hosts > 0, report.silent_lanes > 0, report.has_other_groups];
+    let troubles =
+        grave.into_iter().chain([report.was_forgotten, needs.lacks_multicast, report.verdict.needs_cheapest()]);
     troubles.fold(0, |bits, has_it| bits << 1 | u32::from(has_it))
 }
 
@@ -96,7 +112,7 @@ fn ranking(listeners: &[ListenerState], measure: impl Fn(&ListenerState) -> u32)
 
 #[cfg(test)]
 mod tests {
-    use std::net::{Ipv4Addr, SocketAddrV4};
+    use std::net::Ipv4Addr;
 
     use super::*;
     use crate::wire::Report;

@@ -5,15 +5,15 @@
 use std::time::Duration;
 
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::subscriber::streams::Stream;
+use crate::subscriber::streams::{Stream, Streams};
 use crate::tuning::LANES_FIRST;
-use crate::{Instant, Position};
+use crate::{Instant, Position, StreamId};
 
 #[derive(Debug, Default)]
 pub(super) struct Overdue {
-    /// For each stream, how far it was known to go at the last mark, and at the one before.
-    latest: Vec<Position>,
-    earlier: Vec<Position>,
+    /// For each stream that was awake, how far it was known to go at the last mark, and at the one before.
+    latest: Vec<(StreamId, Position)>,
+    earlier: Vec<(StreamId, Position)>,
     marked_at: Instant,
     patience: Duration,
     gave_up_at: Instant,
@@ -26,7 +26,7 @@ impl Overdue {
     }
 
     /// Lanes get `patience` to fill a hole, and for some up to twice as long.
-    pub fn review(&mut self, now: Instant, streams: &[Stream], patience: Duration) {
+    pub fn review(&mut self, now: Instant, streams: &Streams, patience: Duration) {
         // What a lane has given up on comes to light stream by stream, and by the next heartbeat at the latest.
         self.patience = if now < self.gave_up_at + HEARTBEAT_INTERVAL + LANES_FIRST { patience / 4 } else { patience };
         if now >= self.deadline() {
@@ -35,7 +35,7 @@ impl Overdue {
     }
 
     /// Makes every hole overdue, and says whether it did. A desk whose lanes keep giving up still waits.
-    pub fn give_up_on_lanes(&mut self, now: Instant, streams: &[Stream]) -> bool {
+    pub fn give_up_on_lanes(&mut self, now: Instant, streams: &Streams) -> bool {
         let is_allowed = now >= self.gave_up_at + LANES_FIRST;
         if is_allowed {
             self.gave_up_at = now;
@@ -46,14 +46,15 @@ impl Overdue {
     }
 
     /// The stream's holes before this are overdue.
-    pub fn until(&self, index: usize, stream: &Stream) -> Position {
-        self.earlier.get(index).map_or(stream.dropped_until(), |&mark| mark.max(stream.dropped_until()))
+    pub fn until(&self, id: StreamId, stream: &Stream) -> Position {
+        let place = self.earlier.binary_search_by_key(&id, |mark| mark.0);
+        place.map_or(stream.dropped_until(), |place| self.earlier[place].1.max(stream.dropped_until()))
     }
 
-    fn mark(&mut self, now: Instant, streams: &[Stream]) {
+    fn mark(&mut self, now: Instant, streams: &Streams) {
         std::mem::swap(&mut self.earlier, &mut self.latest);
         self.latest.clear();
-        self.latest.extend(streams.iter().map(Stream::due));
+        self.latest.extend(streams.awake().map(|(id, stream)| (id, stream.due())));
         self.marked_at = now;
     }
 }

@@ -1,10 +1,13 @@
-//! Asks one publisher for the names that it has declared and we lack.
+//! Asks one publisher for the names that it has declared and we lack. Any lookup also has it list all its streams once.
 
 use std::time::Duration;
 
-use super::Retry;
+use super::{Contact, Retry};
 use crate::Instant;
 use crate::wire::{Catalog, Lookup, Tag};
+
+/// Every desk hears the list that one has asked for, so none need ask often.
+const LIST_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub struct NameLookup {
@@ -13,13 +16,28 @@ pub struct NameLookup {
     /// The first name that is worth asking for.
     first_topic: u32,
     request: Retry,
+    list_due_at: Instant,
+    next_list_at: Instant,
 }
 
 impl NameLookup {
-    pub const IDLE: Self = Self { declared: 0, first_topic: 0, request: Retry::IDLE };
+    pub const IDLE: Self = Self {
+        declared: 0,
+        first_topic: 0,
+        request: Retry::IDLE,
+        list_due_at: Instant::NEVER,
+        next_list_at: Instant::from_nanos(0),
+    };
 
     pub fn deadline(&self) -> Instant {
-        self.request.due_at()
+        self.request.due_at().min(self.list_due_at)
+    }
+
+    /// Asks although it may lack no name.
+    pub fn ask_for_list(&mut self, now: Instant) {
+        if self.deadline() == Instant::NEVER && now >= self.next_list_at {
+            self.list_due_at = now;
+        }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -51,9 +69,15 @@ impl NameLookup {
         }
     }
 
-    pub fn poll(&mut self, now: Instant, token: Tag, answer_time: Duration) -> Option<Lookup> {
+    pub fn poll(&mut self, now: Instant, token: Tag, contact: &Contact) -> Option<Lookup> {
         (now >= self.deadline()).then(|| {
-            self.request.sent_in_haste(now, answer_time);
+            self.list_due_at = Instant::NEVER;
+            self.next_list_at = now + LIST_AGAIN_AFTER.max(contact.way_back.spacing());
+            if now < self.request.due_at() {
+                return Lookup { token, first_topic: self.declared };
+            }
+            self.request.sent_in_haste(now, contact.answer_time());
+            self.request.put_off(now + contact.way_back.spacing());
             Lookup { token, first_topic: self.first_topic }
         })
     }

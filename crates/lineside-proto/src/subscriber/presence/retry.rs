@@ -50,6 +50,10 @@ impl Retry {
         }
     }
 
+    pub fn put_off(&mut self, until: Instant) {
+        self.due_at = self.due_at.max(until);
+    }
+
     /// The request has gone, and its answer should take about so long.
     pub fn sent(&mut self, now: Instant, expected: Duration) {
         let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);

@@ -74,7 +74,7 @@ impl Run {
 #[derive(Debug)]
 pub struct Hold {
     limit_bytes: usize,
-    /// What comes from all feeds while one loss is mended.
+    /// What comes from all feeds, live and fetched, while one loss is mended.
     pub mending_bytes: usize,
     held_bytes: usize,
     assembling_bytes: usize,

@@ -3,6 +3,7 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
+//! `listings` say until when each stream's end is known.
 //! The streams of a feed's members pass through a `merge` on their way.
 
 mod assembly;
@@ -16,6 +17,7 @@ mod forgotten;
 mod heads;
 mod hold;
 mod inbox;
+mod listings;
 mod locator;
 mod merge;
 mod reorder_buffer;

@@ -167,6 +167,19 @@ impl Stream {
         self.next >= self.known && self.interest == Interest::Following && self.rewind.is_none()
     }
 
+    /// Whether it has passed this message, and has nothing to ask, fetch, put together or let go of.
+    #[inline]
+    pub fn has_had_all(&self, newest: u64) -> bool {
+        self.is_settled() && self.next.seq > newest && self.next.piece == 0 && self.bounds.parting_count() == 0
+    }
+
+    /// The application has had all that was published before this uptime, which ends with this message.
+    #[cold]
+    pub fn end_rest(&mut self, (until, newest): (Duration, u64)) {
+        self.progress.note_claim(until, newest, self.next.seq);
+        self.progress.update(self.next.seq);
+    }
+
     /// Whether it has something to ask, and only for subscriptions that began after this time.
     pub fn asks_only_after(&self, time: Instant) -> bool {
         self.question().is_some_and(|join| join.since > time)

@@ -198,7 +198,11 @@ impl Bus {
 
     /// As with the default `socket_buffer_bytes`, if the kernel grants it.
     pub fn enlarge_socket(&mut self, node: Node) {
-        self.processes[node.0].socket_datagrams = 10_000;
+        self.size_socket(node, 10_000);
+    }
+
+    pub fn size_socket(&mut self, node: Node, datagrams: usize) {
+        self.processes[node.0].socket_datagrams = datagrams;
     }
 
     /// Makes a process's clock gain so many parts in a million.

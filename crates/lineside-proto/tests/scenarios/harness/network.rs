@@ -109,6 +109,18 @@ impl Network {
         self.filter(move |_, rng| if rng.random_bool(share) { Fate::Lost } else { Fate::Arrives });
     }
 
+    /// Delays a publisher's packets by a queue that fills and drains twice a second. Desks then ask for parity, and not for unicast.
+    pub fn queue_from(&mut self, feed: Node) {
+        let mut uptime = Duration::ZERO;
+        self.filter(move |datagram, _| {
+            if let Body::Data(data) = datagram.body() {
+                uptime = data.lane.sent_at;
+            }
+            let wait = Duration::from_micros((uptime.as_micros() as u64 % 500_000).abs_diff(250_000) / 5);
+            if datagram.from == feed { Fate::Late(wait) } else { Fate::Arrives }
+        });
+    }
+
     pub fn cut(&mut self, node: Node) {
         self.lose(move |datagram| datagram.from == node || datagram.to == node);
     }

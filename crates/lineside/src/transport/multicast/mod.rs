@@ -144,7 +144,7 @@ impl Multicast {
             may_be_away: false,
             is_one_of_two: false,
             standby: config.protocol_settings().standby_group(),
-            inbox: Inbox::new(config.max_datagram),
+            inbox: Inbox::new(config.max_datagram.max(libc::ETH_DATA_LEN as usize - IP_AND_UDP_HEADER_BYTES)),
             outbox: Outbox::new(&to_groups),
             marking: Marking::new(config),
             egress: Egress::default(),

@@ -190,7 +190,7 @@ impl World {
             6 => (self.net.filter(|_, rng| Fate::Late(ms(rng.random_range(0..40)))), "jitter"),
             7 => (self.net.filter(|_, rng| Fate::Repeated(ms(rng.random_range(0..3000)))), "repeats"),
             8 => (self.net.lose(move |it| it.is_multicast && (it.to == node || it.from == node)), "no multicast"),
-            9 => (self.net.lose(move |it| it.bytes.len() > 1250 && (it.to == node || it.from == node)), "small MTU"),
+            9 => (self.net.lose(move |it| it.bytes.len() > 1252 && (it.to == node || it.from == node)), "small MTU"),
             10 => (self.net.lose(move |it| (it.to == node || it.from == node) && is_heartbeat(it)), "no heartbeats"),
             11 => (self.net.lose(|it| matches!(it.body(), Body::Catalog(_))), "no names"),
             12 => (self.net.lose_at_random(0.02), "some loss"),

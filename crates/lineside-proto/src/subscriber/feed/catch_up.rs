@@ -1,0 +1,199 @@
+//! A feed's backlog, and the fetches that pay it.
+
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::subscriber::catch_up::{self, Signs};
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::Standing;
+use crate::time::ms;
+use crate::tuning::{LANES_FIRST, ROUND_TRIPS_IN_HOLD, STEP};
+use crate::wire::{Body, Tag};
+use crate::{Instant, Position, TopicId, TopicKind};
+
+/// A debt of this part of the window would begin to expire during a slow start.
+const AT_THE_EDGE: f64 = 0.9;
+
+/// A closed life in a row of several is asked this often, and so many times, for what it owes.
+const FETCH_AHEAD_EVERY: Duration = ms(100);
+const FETCHES_AHEAD: u32 = 8;
+
+/// That is, if it owes no more than this, or the desk seldom polls.
+const MOST_FETCHED_AHEAD: f64 = 256_000.0;
+
+/// Lanes that bring nothing for this long, to a desk without multicast, are not being copied for it.
+const NO_COPIES_AFTER: Duration = ms(250);
+
+impl Feed {
+    /// Works out what it is owed, and how busy it is.
+    pub(super) fn reckon_debt(&mut self) {
+        if self.is_over() || self.survey.is_pinned() {
+            return;
+        }
+        #[cfg(test)]
+        {
+            self.reckonings += 1;
+        }
+        self.backlog = self.streams.backlog().messages;
+        self.catch_up.wanted_rate = self.streams.messages_per_second() * self.message_bytes;
+        self.catch_up.whole_rate = self.bytes_per_second();
+    }
+
+    /// Ends a step for its path, and tells the desk's controller of it. One that cannot be fetched from has no say.
+    pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
+        self.reckon_debt();
+        self.catch_up.depth = self.calm.depth();
+        self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
+        if self.catch_up.review_delay(now, &desk.controller, signs) {
+            self.calm.start_afresh(now);
+            self.grew_longer_at = Some(now);
+        }
+        self.calm.jitter = self.catch_up.delay.disorder;
+        self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
+        self.contact.way_back.allow_for(self.catch_up.delay.disorder);
+        if (self.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
+            || (desk.controller.has_widened() && self.contact.way_back.is_full())
+        {
+            self.contact.measure_afresh(now);
+            self.lookup.ask_again(now);
+            self.locator.ask_again(now);
+        }
+        if !self.is_over() && !self.liveness.is_silent() {
+            self.catch_up.add_signs(
+                now,
+                (desk.controller.step(), self.contact.round_trip()),
+                self.backlog as f64 * self.message_bytes,
+                signs,
+            );
+        }
+    }
+
+    /// The queue that `add_signs` found, if it is being fetched from.
+    pub fn queue(&self) -> Option<catch_up::Queue> {
+        self.catch_up.queue().filter(|_| !self.is_over() && !self.liveness.is_silent())
+    }
+
+    pub fn is_on_shadows(&self) -> bool {
+        self.catch_up.is_on_shadows()
+    }
+
+    /// What it sends while a loss is mended.
+    pub fn mending_bytes(&self) -> f64 {
+        let time = if self.is_stale() { Duration::ZERO } else { self.contact.round_trip() * ROUND_TRIPS_IN_HOLD };
+        self.catch_up.wanted_rate * time.as_secs_f64()
+    }
+
+    /// Of all its messages, wanted or not.
+    pub fn bytes_per_second(&self) -> f64 {
+        self.streams.routes().total_rate() * self.message_bytes
+    }
+
+    pub fn want_snapshot(&mut self, now: Instant, topic: TopicId, since: Option<u64>, desk: &mut Desk) {
+        if self.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
+            self.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
+            self.wake_at = now;
+        }
+    }
+
+    /// It is one of a row of lives that take turns. If it has closed and owes no backlog, that is asked for now, and held
+    /// until its turn. Otherwise a desk would spend two round trips on each.
+    pub fn fetch_ahead(&mut self, now: Instant, desk: &Desk) {
+        let is_due = now >= self.fetch_ahead.due_at()
+            && (desk.controller.runs_in_fits() || self.fetch_ahead.attempts() < FETCHES_AHEAD);
+        if !is_due || !self.liveness.is_leaving() || self.catch_up.is_fetching() {
+            return;
+        }
+        let owed = self.streams.lacking_ahead(&self.contact).map(|(_, it)| it.unheard_of() - it.next().seq);
+        let bytes = owed.fold(0, u64::saturating_add) as f64 * self.message_bytes;
+        if bytes > 0.0
+            && (desk.controller.runs_in_fits() || bytes <= MOST_FETCHED_AHEAD)
+            && desk.hold.bytes() < desk.hold.limit_bytes() / 4
+        {
+            (self.is_fetch_ahead_due, self.wake_at) = (true, now);
+            self.fetch_ahead.sent(now, FETCH_AHEAD_EVERY / 2);
+        }
+    }
+
+    pub(super) fn review_catch_up(&mut self, now: Instant, desk: &mut Desk) {
+        self.catch_up.review(now, &desk.controller);
+        self.lanes.is_hopeless = desk.controller.is_hopeless(now);
+        if !self.catch_up.is_on_shadows() {
+            self.shadows.leave_all(&mut desk.groups);
+        }
+        self.shadows.leave_by(now, &mut desk.groups);
+        let has_verdict = self.review_price(now, desk);
+        let has_news =
+            self.lanes.leave_by(now, &mut desk.groups) || (self.is_cheapest && desk.width.get() != self.width);
+        if has_verdict || (has_news && !self.contact.reports_seldom()) {
+            self.contact.report_soon(now);
+        }
+        self.wake_at = self.wake_at.min(self.catch_up.deadline()).min(self.contact.hello_due_at());
+    }
+
+    pub(super) fn write_fetch_ahead(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> usize {
+        let lacking = Vec::from_iter(self.streams.lacking_ahead(&self.contact).map(|(id, it)| (id, it.due())));
+        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
+        (fetch.can_share, fetch.interval) = (false, FETCH_AHEAD_EVERY);
+        let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
+        _ = catch_up::wants(&lacking, self.streams.all()).all(|want| writer.try_put(&want));
+        writer.finish()
+    }
+
+    pub(super) fn poll_fetch(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> Option<usize> {
+        if now < self.catch_up.deadline() {
+            return None;
+        }
+        let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.backoff.delay) * 4).min(STEP * 2);
+        // Where any packet may be held up, a second try is better than a wait for the first.
+        let patience =
+            answer_time + self.lanes.longest_backoff().filter(|_| !self.backoff.reorders).unwrap_or_default();
+        let was_fetching = self.catch_up.is_fetching();
+        let mut lacking = self.catch_up.poll(
+            now,
+            &self.streams,
+            if desk.controller.runs_in_fits() { Duration::ZERO } else { patience },
+        );
+        // A desk that gets no copies will lack what has been published since the heartbeat, too.
+        let lanes_heard = || self.lanes.iter().map(|lane| lane.newest_sent_at()).max().unwrap_or_default();
+        if self.path.needs().lacks_multicast && self.catch_up.latest.saturating_sub(lanes_heard()) > NO_COPIES_AFTER {
+            lacking.iter_mut().for_each(|(_, until)| *until = Position::END);
+        }
+        // A request takes a round trip of the window, and any change of speed another.
+        let round_trip = self.contact.last_trip;
+        let is_new = !was_fetching || self.catch_up.fetching_for(now) + STEP * 4 < round_trip;
+        if is_new && !lacking.is_empty() && !self.is_cheapest {
+            self.reckon_debt();
+            let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
+            if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) + in_transit > AT_THE_EDGE {
+                desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
+            }
+        }
+        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.is_cheapest {
+            desk.controller.make_up_for_stops(now, self.catch_up.delay.mean_wait);
+        }
+        let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
+        let mut shadows: Vec<_> = shadows.filter(|&shadow| desk.groups.can_join_as_shadow(shadow)).collect();
+        let has_shadows = !shadows.is_empty();
+        shadows.retain(|_| self.catch_up.is_on_shadows());
+        self.shadows.tune_to(now, shadows, true, &mut desk.groups);
+        // A last, empty fetch gives its share to the others.
+        if lacking.is_empty() && !was_fetching {
+            return None;
+        }
+        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
+        fetch.can_share &= has_shadows;
+        fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
+        if desk.controller.runs_in_fits() {
+            (fetch.can_share, fetch.interval) = (false, self.catch_up.interval_in_fits);
+        }
+        let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
+        let most = self.catch_up.most_holes().max(lacking.len());
+        if catch_up::wants(&lacking, self.streams.all()).take(most).take_while(|want| writer.try_put(want)).count()
+            < lacking.len()
+        {
+            self.catch_up.go_on_soon(now, &desk.controller);
+        }
+        self.catch_up.last_bytes = writer.finish();
+        Some(self.catch_up.last_bytes)
+    }
+}

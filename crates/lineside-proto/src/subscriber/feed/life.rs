@@ -1,0 +1,169 @@
+//! An epoch's turn among those of its name, and its end.
+
+use std::time::Duration;
+
+use super::parts::{CLOCK_HELLOS, Feed};
+use crate::Instant;
+use crate::subscriber::catch_up::CatchUp;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::{END_COUNTED_WITHIN, Standing, Voice};
+use crate::subscriber::streams::{GRACE, Remains, Subscriptions};
+use crate::time::ms;
+
+/// One that has missed its turn gets this long to name its topics and list their ends. Then its notices are open.
+const LISTED_WITHIN: Duration = ms(250);
+
+impl Feed {
+    /// A desk that missed an epoch's birth may have missed the one before, which still lingers and should go first.
+    pub fn is_waiting_for_elders(&self) -> bool {
+        self.elders.are_awaited() || self.may_follow_freeze.is_some()
+    }
+
+    /// Whether it has answered, and has neither been replaced nor said that it would be gone by now.
+    pub fn should_be_heard(&self, now: Instant) -> bool {
+        self.contact.token().is_some() && self.standing != Standing::Superseded && !self.liveness.has_left(now)
+    }
+
+    /// Whether it can tell of no more ends. If it has left or been replaced, the other witnesses get a moment to.
+    pub fn is_past_asking(&self, now: Instant) -> bool {
+        self.liveness.has_expired(now) || (!self.should_be_heard(now) && self.liveness.quiet() > END_COUNTED_WITHIN)
+    }
+
+    pub fn voice(&self, heard_until: Instant) -> Voice {
+        let (host, has_answered) = (*self.contact.address.ip(), self.contact.token().is_some());
+        Voice { host, has_answered, found_at: self.found_at, heard_until }
+    }
+
+    /// False only of an epoch that closed before anything that is wanted of it.
+    pub fn may_owe(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
+        self.closed_at.is_none_or(|closed_at| {
+            self.streams.may_owe(closed_at, &self.contact) || self.may_owe_unnamed(now, subscriptions)
+        })
+    }
+
+    /// Even with no message, one that is complete owes a watcher the news of which topics are no more.
+    pub fn needs_a_turn(&self, now: Instant, desk: &Desk) -> bool {
+        let has_list = desk.has_watcher && self.state.is_some_and(|it| it.complete_topics.is_some());
+        self.may_owe(now, &desk.subscriptions) || (has_list && self.is_reached(now, &desk.subscriptions))
+    }
+
+    pub(super) fn is_reached(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
+        let reaches = |back| self.closed_at.is_none_or(|closed_at| closed_at >= self.contact.uptime_before(now, back));
+        subscriptions.reach(now).is_some_and(reaches)
+    }
+
+    /// If it was taken for dead, and a later subscription has been told nothing of it: a time before that began.
+    pub fn given_up_before_a_subscription(&self) -> Option<Instant> {
+        (self.standing == Standing::Superseded && self.subscribed_at >= self.untold_since).then_some(self.untold_since)
+    }
+
+    /// Whether such a one has answered since, and lately. Only a heartbeat can let it back in.
+    pub fn lives_on_unheard(&self, now: Instant) -> bool {
+        self.given_up_before_a_subscription().is_some_and(|at| self.contact.alive_until() > at)
+            && !self.liveness.is_leaving()
+            && now - self.contact.heard_at() < self.liveness.window()
+    }
+
+    /// Whether it has answered, and is still heard or has had its close.
+    pub fn is_found(&self) -> bool {
+        let is_shut_out = self.given_up_before_a_subscription().is_some() && !self.liveness.is_leaving();
+        let is_heard = self.path.reception.is_answering() && !is_shut_out;
+        self.contact.token().is_some() && (self.standing == Standing::Closed || is_heard)
+    }
+
+    /// A successor waits for it. If rewinds keep putting its end off, any further ones are named and not delivered.
+    pub fn give_way(&mut self, now: Instant, desk: &Desk) {
+        let is_put_off = self.put_off_since.is_some_and(|since| now - since > GRACE);
+        let is_kept_by_watcher = desk.has_watcher && self.state.is_some();
+        if is_put_off && self.is_announced() && self.liveness.is_leaving() && !is_kept_by_watcher {
+            self.streams.asks_until = self.served_until();
+        }
+    }
+
+    /// Another epoch of its name has been alive at the same time.
+    pub fn note_twin(&mut self, now: Instant, desk: &mut Desk) {
+        if !std::mem::replace(&mut self.notices.has_twin, true) {
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// Lets its messages through.
+    pub fn make_current(&mut self, now: Instant, desk: &mut Desk) {
+        self.standing = Standing::Current;
+        // One that was taken for dead is back, and its open notice no longer stands in for `Behind`.
+        self.notices.has_told_of_unnamed &= self.liveness.is_silent();
+        self.streams.needs_tuning = true;
+        self.follow_up(now, desk);
+    }
+
+    /// Whether it has closed, and has either given all that was asked of it or left.
+    pub fn may_end(&self, now: Instant) -> bool {
+        let has_all = || self.streams.are_complete(self.served_until()) && !self.may_lack_wanted_names();
+        let is_done = || self.snapshots.is_empty() && self.is_clock_checked() && has_all();
+        self.liveness.is_leaving() && self.standing == Standing::Current && (is_done() || self.liveness.has_left(now))
+    }
+
+    /// Whether it may, and no watcher has the last word on that.
+    pub fn is_done(&self, now: Instant, desk: &Desk) -> bool {
+        self.may_end(now) && !(desk.has_watcher && self.state.is_some())
+    }
+
+    /// For one that has closed and missed its turn: whether to wait a little longer for what exact notices need.
+    pub fn awaits_its_list(&mut self, now: Instant) -> bool {
+        let is_listed = !self.may_lack_wanted_names() && self.streams.have_final_ends();
+        !is_listed && now < *self.listed_by.get_or_insert(now + LISTED_WITHIN)
+    }
+
+    /// Settles every stream for good.
+    pub fn end(&mut self, now: Instant, desk: &mut Desk) {
+        if self.standing == Standing::Current {
+            self.give_up_on_clock(now, desk);
+            self.snapshots.end(&mut self.streams, &mut desk.sink());
+            let close = (self.closed_at.unwrap_or(Duration::MAX), self.served_until());
+            self.streams.end(
+                &self.contact,
+                desk.subscriptions.first_join(),
+                self.liveness.is_leaving().then_some(close),
+                &mut desk.sink(),
+            );
+            self.give_up_unnamed(now, desk);
+            if self.liveness.is_leaving() {
+                self.notices.tell_of_close(&mut desk.inbox);
+            }
+        } else if self.standing == Standing::Pending && self.may_owe(now, &desk.subscriptions) {
+            self.notices.has_missed_its_turn = true;
+            self.streams.forgo(self.closed_at, &self.contact, &mut desk.sink());
+            self.give_up_unnamed(now, desk);
+        }
+        self.standing = if self.liveness.is_leaving() { Standing::Closed } else { Standing::Superseded };
+        (self.untold_since, self.listed_by) = (now, None);
+        (self.ended_at, self.catch_up) = (now, CatchUp::new(now));
+        self.streams.drop_held(&mut desk.hold);
+        self.lanes.leave_all(&mut desk.groups);
+        self.shadows.leave_all(&mut desk.groups);
+    }
+
+    /// Gives back what it holds of the desk's, and says what it takes to go on from here without repeating anything.
+    pub fn discard(mut self, desk: &mut Desk) -> Remains {
+        self.streams.release(&mut desk.hold, &mut desk.topic_room);
+        let is_closed = self.standing == Standing::Closed;
+        let lingering = self.liveness.leaves_at().filter(|_| is_closed).map(|at| (self.name, at));
+        Remains { is_closed, lingering, notices: self.notices, cursors: self.streams.cursors() }
+    }
+
+    /// It has been known before, and was forgotten for want of room.
+    pub fn resume(&mut self, remains: &Remains) {
+        self.notices.resume(&remains.notices);
+        self.streams.former_cursors = remains.cursors.clone();
+    }
+
+    /// Whether it is heard and answers nothing, not even a hello, while its successor does.
+    pub fn is_deaf_beside(&mut self, now: Instant, successor: &Self) -> bool {
+        let is_ignoring_us = self.contact.unanswered_hellos() > CLOCK_HELLOS;
+        let expired_for = self.request_timeout.expired_for().filter(|_| is_ignoring_us);
+        if expired_for.is_some_and(|time| successor.contact.has_answered_since(now - time)) {
+            self.request_timeout.note_successors_answer();
+        }
+        is_ignoring_us && self.request_timeout.is_hopeless(self.liveness.window().min(successor.liveness.window()))
+    }
+}

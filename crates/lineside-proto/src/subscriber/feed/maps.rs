@@ -1,0 +1,53 @@
+//! The groups that a feed needs, and whether its multicast arrives.
+
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::Instant;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::mapping::{Groups, Listening};
+
+impl Feed {
+    /// For how long its multicast has been missing, if it is worth a knock.
+    pub fn lacks_multicast_for(&self, now: Instant) -> Option<Duration> {
+        self.path.reception.lacking_for().filter(|_| self.is_worth_a_knock(now))
+    }
+
+    /// One that has closed and lingers still shows whether multicast would bring its successor.
+    pub(super) fn is_worth_a_knock(&self, now: Instant) -> bool {
+        if self.is_over() { self.should_be_heard(now) } else { self.contact.token().is_some() }
+    }
+
+    pub fn remind_of_control(&self, now: Instant, groups: &mut Groups) {
+        groups.remind_of_all(now, &[], self.lanes.source, self.is_routed);
+    }
+
+    pub(super) fn review_path(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
+        let before = self.path.needs();
+        if self.path.review(listened, self.liveness.window()) {
+            let needs = self.path.needs();
+            if needs.lacks_multicast && !before.lacks_multicast && self.contact.token().is_some() && !self.is_over() {
+                desk.groups.remind_of_all(now, self.lanes.groups(), self.lanes.source, self.is_routed);
+            }
+            self.contact.report_soon(now);
+            self.has_stirred = true;
+            self.follow_up(now, desk);
+        }
+        if self.is_worth_a_knock(now) && self.path.reception.is_knock_due() {
+            self.wake_at = now;
+        }
+    }
+
+    pub(super) fn cure_silent_lanes(&mut self, now: Instant, desk: &mut Desk) {
+        let used_after = self.streams.routes().used_after(self.lanes.groups());
+        let lanes = Vec::from_iter(self.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
+            group: lane.group,
+            heard_at: if self.path.reception.lacks_only_lanes() { self.found_at } else { lane.heard_at() },
+            used_after: self.contact.time_of(uptime),
+        }));
+        if let Some(cure) = self.silent_lanes.review(now, &lanes) {
+            desk.counters.times_forgotten += u64::from(cure.is_forgotten);
+            desk.groups.cure(&cure, self.lanes.source, self.is_routed);
+        }
+    }
+}

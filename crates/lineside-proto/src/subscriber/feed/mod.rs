@@ -1,0 +1,15 @@
+//! One epoch of one publisher, as a subscriber sees it. It only connects the parts that deal with that epoch.
+
+mod catch_up;
+mod dispatch;
+mod life;
+mod live;
+mod maps;
+mod parts;
+mod pulses;
+mod requests;
+mod review;
+mod subscriptions;
+mod unnamed;
+
+pub(super) use parts::Feed;

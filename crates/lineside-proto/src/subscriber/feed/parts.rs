@@ -1,0 +1,243 @@
+//! The parts that deal with one epoch, and what can be read from them.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use compact_str::CompactString;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::subscriber::catch_up::CatchUp;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Vote};
+use crate::subscriber::mapping::SilentLanes;
+use crate::subscriber::path::Path;
+use crate::subscriber::presence::{
+    Contact, Directory, EarlyNames, Elders, EndsRead, Liveness, NameLookup, RequestTimeout, Retry, Standing,
+};
+use crate::subscriber::streams::{EpochNotices, Locator, SnapshotRequests, Streams, Survey};
+use crate::wire::{Heartbeat, StateSummary, Tag, Width};
+use crate::{Epoch, Instant, Source};
+
+/// Those of about 200 ms.
+pub(super) const CLOCK_HELLOS: u32 = 6;
+
+#[derive(Debug)]
+pub(in crate::subscriber) struct Feed {
+    pub epoch: Epoch,
+    pub name: CompactString,
+    pub name_hash: u128,
+    pub standing: Standing,
+    pub found_at: Instant,
+    /// Since when its heartbeats have come with hardly a break.
+    pub steady_since: Instant,
+    pub answered_at: Instant,
+    pub(super) subscribed_at: Instant,
+    /// The same, of the subscriptions that could be owed something of it.
+    pub(super) joined_at: Instant,
+    /// When a rewind first reached it after its close.
+    pub(super) put_off_since: Option<Instant>,
+    /// Present while it waits to hear whether our own clock has stood still since this time.
+    pub may_follow_freeze: Option<Instant>,
+    pub elders: Elders,
+    /// The uptime by which it had published its last message, once it has sent that.
+    pub(super) closed_at: Option<Duration>,
+    /// Once it has been unheard for a window, when to look again for streams that need an open notice.
+    pub(super) leaves_open_at: Instant,
+    /// How old its first heartbeat was, by its own date.
+    pub apparent_age: Duration,
+    /// Under a key, the second of its birth by its own wall clock.
+    pub born_on: Option<u64>,
+    /// The birth of the latest life of its name that closed and left without answering.
+    pub name_taken_at: Instant,
+    pub ended_at: Instant,
+    /// Once it is over, subscriptions from then on have been told nothing of it.
+    pub(super) untold_since: Instant,
+    /// Present while rewinds that came after its end wait for their notices.
+    pub(super) forgoes_at: Option<Instant>,
+    /// Present while it has missed its turn, and waits to be named exactly.
+    pub(super) listed_by: Option<Instant>,
+    pub contact: Contact,
+    pub liveness: Liveness,
+    pub survey: Survey,
+    pub path: Path,
+    pub(super) bus: Tag,
+    pub state: Option<StateSummary>,
+    pub state_topics: u32,
+    pub snapshots: SnapshotRequests,
+    pub ends_read: EndsRead,
+    /// Something has come during its silence, so it is worth a hello.
+    pub(super) has_stirred: bool,
+    /// A heartbeat's later pages are followed up together, since that goes through every stream.
+    pub(super) has_later_pages: bool,
+    #[cfg(test)]
+    pub follow_ups: usize,
+    #[cfg(test)]
+    pub reckonings: usize,
+    #[cfg(test)]
+    pub reviews: usize,
+    /// Whether we want something of it, and it is in a hurry.
+    pub is_hurried: bool,
+    /// Messages known to exist that have not arrived, as of the last step.
+    pub backlog: u64,
+    pub(super) message_bytes: f64,
+    pub(super) notices: EpochNotices,
+    pub(super) early_names: EarlyNames,
+    pub(super) streams: Streams,
+    pub(super) lanes: Lanes,
+    pub silent_lanes: SilentLanes,
+    pub(super) is_routed: bool,
+    pub(super) is_merged: bool,
+    /// Its last heartbeat waited in a long queue before it reached the socket.
+    pub(super) came_late: bool,
+    /// Its lanes are at their cheapest price.
+    pub(super) is_cheapest: bool,
+    pub(super) vote: Vote,
+    /// When a delay was last found to be the length of the path.
+    pub(super) grew_longer_at: Option<Instant>,
+    /// What this publisher was last told.
+    pub(super) width: Width,
+    pub has_other_groups: bool,
+    pub(super) tuned_at: Instant,
+    pub(super) shadows: Lanes,
+    pub(super) backoff: Backoff,
+    /// The latest uptime seen by multicast.
+    pub(super) multicast_echo: Duration,
+    pub(super) calm: Calm,
+    /// By the publisher's uptime.
+    pub(super) last_gap_at: Duration,
+    pub(super) silent_until: Duration,
+    pub(super) loss: LossMeter,
+    pub(super) catch_up: CatchUp,
+    pub(super) fetch_ahead: Retry,
+    pub(super) is_fetch_ahead_due: bool,
+    pub(super) request_timeout: RequestTimeout,
+    pub(super) lookup: NameLookup,
+    pub(super) locator: Locator,
+    pub(super) wake_at: Instant,
+}
+
+impl Feed {
+    pub fn new(
+        now: Instant,
+        slot: usize,
+        epoch: Epoch,
+        beat: &Heartbeat<'_>,
+        address: SocketAddrV4,
+        desk: &mut Desk,
+    ) -> Self {
+        Self {
+            epoch,
+            name: beat.name.into(),
+            name_hash: xxh3_128(beat.name.as_bytes()),
+            standing: Standing::Pending,
+            found_at: now,
+            steady_since: now,
+            answered_at: now,
+            subscribed_at: Instant::default(),
+            joined_at: Instant::default(),
+            put_off_since: None,
+            may_follow_freeze: None,
+            elders: Elders::new(now),
+            closed_at: None,
+            leaves_open_at: now,
+            apparent_age: Duration::ZERO,
+            born_on: beat.born_on.0,
+            name_taken_at: Instant::default(),
+            ended_at: Instant::NEVER,
+            untold_since: Instant::NEVER,
+            forgoes_at: None,
+            listed_by: None,
+            contact: Contact::new(now, desk.came_at, address, beat.uptime, &mut desk.rng),
+            liveness: Liveness::new(desk.came_at),
+            survey: Survey::default(),
+            path: Path::default(),
+            bus: beat.bus,
+            state: None,
+            state_topics: 0,
+            snapshots: SnapshotRequests::new(),
+            ends_read: EndsRead::default(),
+            has_stirred: false,
+            has_later_pages: false,
+            #[cfg(test)]
+            follow_ups: 0,
+            #[cfg(test)]
+            reckonings: 0,
+            #[cfg(test)]
+            reviews: 0,
+            is_hurried: false,
+            backlog: 0,
+            message_bytes: 0.0,
+            notices: EpochNotices::new(slot),
+            early_names: EarlyNames::default(),
+            streams: Streams::new(slot),
+            lanes: Lanes::new(*address.ip()),
+            silent_lanes: SilentLanes::default(),
+            is_routed: beat.is_routed(),
+            is_merged: false,
+            came_late: false,
+            is_cheapest: false,
+            vote: Vote::default(),
+            grew_longer_at: None,
+            width: Width::default(),
+            has_other_groups: beat.groups != desk.groups.limit(),
+            tuned_at: now,
+            shadows: Lanes::new(*address.ip()),
+            backoff: Backoff::default(),
+            multicast_echo: Duration::ZERO,
+            calm: Calm::new(now),
+            last_gap_at: Duration::ZERO,
+            silent_until: Duration::ZERO,
+            loss: LossMeter::default(),
+            catch_up: CatchUp::new(now),
+            fetch_ahead: Retry::at(now),
+            is_fetch_ahead_due: false,
+            request_timeout: RequestTimeout::default(),
+            lookup: NameLookup::IDLE,
+            locator: Locator::new(&mut desk.rng),
+            wake_at: now,
+        }
+    }
+
+    #[inline]
+    pub fn source(&self) -> Source<'_> {
+        Source { publisher: &self.name, epoch: self.epoch }
+    }
+
+    #[inline]
+    pub fn directory(&self) -> &Directory {
+        &self.streams.directory
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+
+    pub fn may_lack_wanted_names(&self) -> bool {
+        self.streams.name_scan.may_lack_wanted(self.directory().topic_count(), self.lookup.declared)
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.standing, Standing::Superseded | Standing::Closed)
+    }
+
+    pub fn lingers(&self, now: Instant) -> bool {
+        self.liveness.leaves_at().is_some_and(|at| now <= at)
+    }
+
+    pub fn is_announced(&self) -> bool {
+        self.notices.is_announced()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.wake_at
+    }
+
+    pub(super) fn lacks_names(&self) -> bool {
+        self.directory().topic_count() < self.lookup.declared
+    }
+
+    /// Whether its topics may have moved on without us.
+    pub fn is_stale(&self) -> bool {
+        self.liveness.is_silent() || self.request_timeout.has_expired()
+    }
+}

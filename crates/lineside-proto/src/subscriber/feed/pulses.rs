@@ -1,0 +1,202 @@
+//! A feed's heartbeats, welcomes and names, and what they call for.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::Instant;
+use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER, SHORT_LIST};
+use crate::subscriber::catch_up::Channel;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
+use crate::subscriber::streams::Clocks;
+use crate::time::ms;
+use crate::wire::{Catalog, Digest, Heartbeat, Record, Welcome};
+
+/// The lanes that are wanted are worked out afresh this often, since a stream can cease to be wanted at any time.
+const RETUNE_INTERVAL: Duration = ms(200);
+
+/// The pages of one beat follow each other sooner than this.
+const ONE_BEAT: std::time::Duration = ms(4);
+
+impl Feed {
+    pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
+        self.hear_time(now - desk.idle_wait, beat.uptime, Channel::Lanes);
+        let is_list_long = self.streams.all().len() > SHORT_LIST;
+        let begins_beat = if is_list_long {
+            beat.uptime > self.liveness.beat_uptime + ONE_BEAT
+        } else {
+            beat.first_stream.index() == 0
+        };
+        if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
+            self.steady_since = now;
+        }
+        if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
+            self.locator.early.note_heartbeat();
+        }
+        self.contact.hear_from(from, beat.uptime, &mut desk.rng);
+        let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
+        self.check_clock(now);
+        if self.survey.clock.notice_stop(now, beat.uptime, self.contact.round_trip()) {
+            self.contact.report_soon(now);
+        }
+        if self.standing == Standing::Current && !self.liveness.is_silent() {
+            self.notices.has_told_of_unnamed = false;
+        }
+        // That it is back comes before whatever it has to say.
+        self.tell(desk);
+        self.survey.hear(beat, &mut self.streams);
+        // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
+        if !self.is_over() && self.state.is_none_or(|state| state.complete_topics.is_none()) {
+            self.state = beat.state.0.or(self.state);
+        }
+        // Also of one that was taken for dead, which may be let back in before its next heartbeat.
+        let has_more_topics = beat.topics > self.lookup.declared;
+        if has_more_topics {
+            (self.lookup.declared, self.state_topics) = (beat.topics, beat.state_topics());
+        }
+        if !is_recent {
+            if !self.is_over() && (self.streams.learn_of_past(beat) || has_more_topics) {
+                self.follow_up(now, desk);
+            }
+            return;
+        }
+        self.closed_at = self.closed_at.or(beat.closed_at.0.filter(|_| beat.leaving_in.is_some()));
+        if !self.is_over() {
+            self.lanes.linger = beat.linger.min(ms(100));
+            (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);
+            self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
+            if begins_beat {
+                self.catch_up.hear_heartbeat(now, beat);
+                self.contact.pace_reports(beat.is_cheapest, beat.audience, self.catch_up.whole_rate);
+                let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
+                if beat.stopped_for.0.is_some() {
+                    self.contact.way_back.note_stop();
+                }
+                self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
+                self.catch_up.spacing = self.contact.way_back.spacing();
+            }
+            self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
+            self.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
+            let is_wanted = self.streams.wanted().next().is_some();
+            self.is_hurried = beat.is_hurried && is_wanted;
+            let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+            self.streams.learn_states(beat, clocks, &mut desk.sink());
+        }
+        if begins_beat {
+            self.follow_up(now, desk);
+        } else {
+            (self.has_later_pages, self.wake_at) = (true, now);
+        }
+    }
+
+    /// All that is known of a silent publisher expires together, so a digest must add nothing younger to that.
+    pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>, desk: &Desk) {
+        if self.liveness.is_silent() {
+            return;
+        }
+        self.liveness.note_records(now, desk.came_at);
+        if self.streams.hear_digest(digest) {
+            self.lookup.ask_for_list(now);
+        }
+        (self.has_later_pages, self.wake_at) = (true, now);
+    }
+
+    /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
+    pub(super) fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
+        let (is_first, was_slow) = (self.contact.token().is_none(), self.contact.was_slow_once());
+        if self.contact.accept(now, welcome, &mut desk.rng) {
+            self.contact.hear(now, welcome.uptime);
+            self.contact.allow_for_wait(now, desk.came_at, welcome.uptime);
+            self.liveness.note_welcome(welcome.uptime);
+            if let Some(after) = self.contact.was_misled_after.take() {
+                self.begin_again(after, desk);
+            }
+            if is_first {
+                self.answered_at = now;
+                desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
+                self.await_elders(now, desk);
+            }
+            self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
+            if self.survey.clock.is_loose() {
+                self.contact.report_soon(now);
+            }
+            self.path.hear_service(welcome.service);
+            self.backoff.round_trip = self.contact.round_trip();
+            self.catch_up.spacing = self.contact.way_back.spacing();
+            std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
+            if was_slow && self.contact.round_trip() < HELD_UP {
+                self.lookup.ask_again(now);
+                self.locator.ask_again(now);
+            }
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// An elder that closed before the subscriptions began owes them nothing, and is not waited for.
+    fn await_elders(&mut self, now: Instant, desk: &Desk) {
+        self.elders.begin(self.contact.round_trip(), self.found_at);
+        let reach = desk.subscriptions.reach(now);
+        if !self.liveness.has_closed() && reach.is_none_or(|back| !self.contact.uptime_before(now, back).is_zero()) {
+            return;
+        }
+        let rewinds_at_start = self.found_at - desk.started_at < MEET_ALL_WITHIN && reach > Some(now - desk.started_at);
+        let has_missed_birth = self.contact.uptime_at(self.found_at) >= NEWCOMER;
+        let follows_a_cut = desk.hears_again_at.is_some_and(|at| self.found_at - at < MEET_ALL_WITHIN);
+        if has_missed_birth || rewinds_at_start || follows_a_cut {
+            self.elders.await_heartbeats(now, self.found_at);
+        }
+        if !self.path.reception.has_had_multicast() {
+            self.elders.await_sweep();
+        }
+    }
+
+    pub(super) fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
+        let (subscriptions, topic_room, mut sink) = desk.for_names();
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        if self.contact.token().is_none() {
+            self.early_names.keep(page);
+        } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
+            self.lookup.note_page(now, page, self.contact.answer_time());
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// Does whatever the latest change of state calls for.
+    pub(super) fn follow_up(&mut self, now: Instant, desk: &mut Desk) {
+        #[cfg(test)]
+        {
+            self.follow_ups += 1;
+        }
+        self.wake_at = now;
+        if self.is_over() {
+            return;
+        }
+        let kept = self.directory().topic_count();
+        let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.lookup.declared);
+        self.lookup.ask_from(next_name, now.max(self.contact.named_by()));
+        if self.standing != Standing::Current {
+            return;
+        }
+        self.tell(desk);
+        self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
+        self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
+        self.streams.finish_partings(&mut desk.hold);
+        self.locator.reconsider(now, &self.streams);
+        if self.streams.have_holes() {
+            self.catch_up.wake(now);
+        }
+    }
+
+    pub(super) fn tell(&mut self, desk: &mut Desk) {
+        if self.standing == Standing::Current {
+            let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
+            let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
+            let is_silent = is_shut_out || self.is_stale();
+            if self.notices.has_told_of_silence() && !is_silent {
+                self.streams.withdraw_open_notices();
+            }
+            self.notices.tell(is_wanted, is_silent, self.path.service(), &mut desk.inbox);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Chooses and writes a feed's next request to its publisher.
+
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::live::Workbench;
+use crate::subscriber::presence::Standing;
+use crate::time::ms;
+use crate::wire::{Body, Rare, Recall, Report};
+use crate::{Instant, Purpose, Transmit, peers};
+
+/// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
+const SIGHTED_FOR: Duration = ms(2000);
+
+/// Longer than any wait for a turn among other desks.
+const UNANSWERED_FOR: Duration = Duration::from_secs(2);
+
+impl Feed {
+    pub(super) fn report_needs(&mut self, now: Instant) {
+        if self.path.needs().call_for_service() {
+            self.contact.report_soon(now);
+            (self.has_stirred, self.wake_at) = (true, now);
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
+        if std::mem::take(&mut self.has_later_pages) {
+            self.follow_up(now, desk);
+        }
+        if self.path.reception.poll_knock() && self.is_worth_a_knock(now) {
+            return Some(peers::knock(self.bus, self.contact.address, buffer));
+        }
+        if let Some((first, token)) = self.ends_read.poll(now).zip(self.contact.token()) {
+            let since = desk.subscriptions.spans().map(|(join, _)| join.since).fold(self.found_at, Instant::min);
+            let recall = Body::Recall(Recall { token, first, since: self.contact.uptime_before(since, SIGHTED_FOR) });
+            return Some(Transmit::unicast(
+                self.contact.address,
+                recall.start(self.epoch, buffer).finish(),
+                Purpose::Control,
+            ));
+        }
+        // Asking a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
+        self.wake_at = Instant::NEVER;
+        let has_stirred = std::mem::take(&mut self.has_stirred);
+        if self.is_over()
+            && self.forgoes_at.is_some()
+            && let Some(len) = self.locator.poll(
+                now,
+                self.epoch,
+                &self.contact,
+                &self.streams,
+                (desk.topic_room, self.closed_at),
+                buffer,
+            )
+        {
+            self.wake_at = now;
+            return Some(Transmit::unicast(self.contact.address, len, Purpose::Control));
+        }
+        // Without multicast, only copies of its heartbeats can name a successor on another host.
+        if self.standing == Standing::Closed && self.lacks_multicast_for(now).is_none() {
+            return None;
+        }
+        if !self.liveness.is_within_reach(now) {
+            // A desk that needs copies will hear nothing more until it has asked for them.
+            let is_due =
+                now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
+            let hello = (has_stirred && is_due).then(|| self.write_hello(now, desk, buffer));
+            return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
+        }
+        let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
+        self.wake_at = self.contact.hello_due_at();
+        if self.contact.token().is_some() && !self.is_over() {
+            let deadlines = [
+                self.lanes.deadline(),
+                self.shadows.deadline(),
+                self.catch_up.deadline(),
+                self.lookup.deadline(),
+                self.locator.deadline(),
+                self.snapshots.deadline(),
+            ];
+            self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
+        }
+        request.map(|(len, purpose)| Transmit::unicast(self.contact.address, len, purpose))
+    }
+
+    fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
+        if !self.is_over() && std::mem::take(&mut self.streams.needs_tuning) {
+            let mut groups = self.streams.lanes_wanted();
+            groups.retain(|&group| desk.groups.is_lane(group));
+            self.tuned_at = now;
+            let skips_past = self.streams.routes().is_moving();
+            let has_joined = self.lanes.tune_to(now, groups, skips_past, &mut desk.groups);
+            let has_given_up_waiting = self.is_routed && self.lanes.await_trees(&self.streams.routes().lanes_in_use());
+            if has_joined || has_given_up_waiting {
+                self.contact.report_soon(now);
+            }
+        }
+        if now >= self.contact.hello_due_at() {
+            return Some((self.write_hello(now, desk, buffer), Purpose::Control));
+        }
+        if self.contact.token().is_none() && !self.contact.way_back.is_rationed() {
+            let (whom, subscriptions) = ((self.epoch, self.lookup.declared), &desk.subscriptions);
+            return Some((self.locator.poll_early(now, whom, &self.contact, subscriptions, buffer)?, Purpose::Control));
+        }
+        let token = self.contact.token().filter(|_| !self.is_over())?;
+        let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
+        let nak = [&mut self.lanes, &mut self.shadows].into_iter().find_map(|lanes| {
+            lanes.poll_nak(now, (epoch, token, self.multicast_echo), self.contact.way_back.has_room(now), bench, buffer)
+        });
+        if std::mem::take(&mut self.lanes.is_unanswered) {
+            self.contact.try_way_back(now);
+            // Unicast repair may itself be filling a link that gives no other sign for a while.
+            if !desk.controller.is_lossy_by_nature() && !self.backoff.reorders {
+                self.calm.note_trouble(now, &mut desk.rng);
+            }
+        }
+        if let Some(len) = nak {
+            return Some((len, Purpose::Nak));
+        }
+        if self.lanes.have_given_up() | self.shadows.have_given_up() {
+            self.catch_up.give_up_on_lanes(now, &self.streams);
+        }
+        if let Some(lookup) = self.lookup.poll(now, token, &self.contact) {
+            return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
+        }
+        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
+        {
+            return Some((len, Purpose::Control));
+        }
+        if let Some(len) = self.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
+            return Some((len, Purpose::Control));
+        }
+        if std::mem::take(&mut self.is_fetch_ahead_due) {
+            return Some((self.write_fetch_ahead(now, token, desk, buffer), Purpose::Fetch));
+        }
+        Some((self.poll_fetch(now, token, desk, buffer)?, Purpose::Fetch))
+    }
+
+    pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        let len = Body::Hello(self.contact.farewell()?).start(self.epoch, buffer).finish();
+        Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
+    }
+
+    fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
+        self.width = desk.width.get();
+        let report = Report {
+            loss_ppm: self.loss.report(),
+            round_trip: self.contact.round_trip(),
+            backlog: self.backlog,
+            verdict: self.vote.get(),
+            width: self.width,
+            behind_by: desk.behind_by,
+            silent_lanes: self.silent_lanes.count() as u16,
+            unheard_hosts: desk.counters.unheard_hosts as u16,
+            has_other_groups: self.has_other_groups,
+            was_forgotten: desk.groups.was_forgotten(now),
+            gets_only_short: self.gets_only_short_packets(),
+            is_rationed: self.contact.way_back.is_full(),
+            is_seldom: self.contact.reports_seldom(),
+            name: Rare(desk.name),
+        };
+        // A lost hello is only chance while NAKs get through.
+        let loss = if self.lanes.are_answered(now) { 1.0 } else { desk.controller.loss() };
+        let interests = self.streams.interests(buffer.len() / 4);
+        let mut writer =
+            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, loss)).start(self.epoch, buffer);
+        _ = self.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
+        writer.finish()
+    }
+
+    /// Whether its hellos are answered and its fetches are not, with nothing else to explain that.
+    fn gets_only_short_packets(&self) -> bool {
+        let is_answered = |since| self.contact.has_answered_since(since + UNANSWERED_FOR);
+        self.catch_up.unanswered_since().is_some_and(is_answered) && !(self.has_queue() || self.liveness.is_silent())
+    }
+}

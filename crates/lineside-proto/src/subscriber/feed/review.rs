@@ -1,0 +1,135 @@
+//! The regular look at a feed's silence and lag.
+
+use std::time::Duration;
+
+use super::parts::{CLOCK_HELLOS, Feed};
+use crate::Instant;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::freshness::Monitor;
+use crate::subscriber::presence::{Listened, Standing};
+use crate::subscriber::streams::Waiting;
+use crate::tuning::STANDING_QUEUE;
+
+impl Feed {
+    /// The regular look at silence and backlog. We have been listening for `listened` since the last.
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
+        let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
+        self.liveness.review(now, listened, read, &self.contact);
+        (self.contact.reviewed_at, self.contact.read_until) = (now, read.until);
+        if self.liveness.is_silent() {
+            self.contact.fall_back(&mut desk.rng);
+        }
+        self.elders.review(now, read.until);
+        self.review_path(now, read.length, desk);
+        if self.forgoes_at.is_some_and(|at| now >= at) {
+            self.forgo_rewinds(desk);
+        }
+        if self.is_over() {
+            return;
+        }
+        let (uptime, is_silent) = (self.contact.uptime_at(now), self.liveness.is_silent());
+        self.snapshots.review(
+            now,
+            uptime,
+            (is_silent, self.catch_up.is_on_shadows()),
+            &mut self.streams,
+            &mut desk.sink(),
+        );
+        self.wake_at = self.wake_at.min(self.snapshots.deadline());
+        if self.liveness.is_leaving() && self.contact.unanswered_hellos() > CLOCK_HELLOS {
+            self.give_up_on_clock(now, desk);
+        }
+        if self.is_done(now, desk) {
+            return self.end(now, desk);
+        }
+        if self.standing == Standing::Current && !self.liveness.has_expired(now) {
+            (self.leaves_open_at, self.notices.has_told_of_unnamed) = (now, false);
+        }
+        if self.standing == Standing::Current && self.liveness.has_expired(now) {
+            if now >= self.leaves_open_at {
+                self.leave_open(now, desk);
+            }
+            // The dead make room for the living. A heartbeat would tune it again.
+            if !desk.groups.has_lane_room() {
+                self.lanes.leave_all(&mut desk.groups);
+                self.shadows.leave_all(&mut desk.groups);
+            }
+        } else if self.standing == Standing::Current {
+            // What was sent before its first answer cannot be waiting in the socket, since we were on none of its lanes.
+            let edge = self.contact.uptime_at(now).saturating_sub(self.liveness.window());
+            let edge = if is_silent { Some(edge) } else { self.liveness.answered_ahead_at().map(|it| it.min(edge)) };
+            edge.into_iter().for_each(|edge| self.streams.expire_before(edge, &mut desk.sink()));
+        }
+        if self.liveness.is_silent() && !was_silent {
+            self.streams.abandon_assemblies(&mut desk.hold);
+        }
+        // Only heartbeats say what has expired, so lanes that crowd them out of a queue give way until the next comes.
+        let is_full = self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss();
+        if is_silent && is_full && self.is_being_heard(now) {
+            self.lanes.leave_all(&mut desk.groups);
+        }
+        let is_fetching = self.catch_up.is_fetching() && self.streams.have_holes();
+        let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
+        self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
+        if self.request_timeout.has_expired() && desk.hold.is_crowded() {
+            self.streams.abandon_stuck_assemblies(&mut desk.hold);
+        }
+        if self.silent_lanes.is_due(now) {
+            self.cure_silent_lanes(now, desk);
+        }
+        #[cfg(test)]
+        {
+            self.reviews += self.streams.awake().take(1).count();
+        }
+        let has_resumed = self.streams.resume_parked(&mut desk.hold);
+        self.review_catch_up(now, desk);
+        if has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// Nothing that it sent before can be repaired now. But it may be only cut off, so it does not end, and stays behind.
+    fn leave_open(&mut self, now: Instant, desk: &mut Desk) {
+        self.tell(desk);
+        self.give_up_on_clock(now, desk);
+        let (heard_at, edge) = (self.liveness.beat_came_at, now - self.liveness.window());
+        let is_all_named =
+            self.streams.expire(&self.contact, desk.subscriptions.first_join(), heard_at, edge, &mut desk.sink());
+        self.streams.finish_partings(&mut desk.hold);
+        self.leaves_open_at = if is_all_named { Instant::NEVER } else { now };
+        self.give_up_unnamed(now, desk);
+    }
+
+    /// Must be shown what waits first on each of its topics, in order, before a survey.
+    pub fn note_waiting(&mut self, waiting: Waiting) {
+        self.survey.note_waiting(waiting, &mut self.streams);
+    }
+
+    /// Shows the monitor how far the application lags on each of its topics.
+    pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
+        if self.is_over() && self.survey.is_spent() {
+            return;
+        }
+        if self.survey.is_pinned() {
+            return self.survey.pinned_lag(now).into_iter().for_each(|lag| _ = monitor.weigh(lag));
+        }
+        self.survey.update(now, self.is_over(), &mut self.streams);
+        let (unnamed, notices) =
+            (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
+        desk.counters.behind_notices += self.survey.report(now, &self.streams, unnamed, (monitor, notices));
+        if self.is_long_dead(now) && unnamed.is_none() {
+            self.reckon_debt();
+            self.survey.pin(now, &self.streams, monitor);
+        }
+    }
+
+    /// Whether it has had all its open notices, and only a datagram, a subscription or its end can change its streams.
+    pub fn is_long_dead(&self, now: Instant) -> bool {
+        self.standing == Standing::Current && self.leaves_open_at == Instant::NEVER && self.liveness.has_expired(now)
+    }
+
+    /// The worst lag of the wanted topics that match.
+    pub fn lag_of(&self, now: Instant, pattern: &str) -> Option<Duration> {
+        self.survey.worst_lag(now, pattern, &self.streams)
+    }
+}

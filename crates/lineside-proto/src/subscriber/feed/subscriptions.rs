@@ -1,0 +1,171 @@
+//! Where subscriptions begin and end in a feed.
+
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::{Freeze, Standing};
+use crate::subscriber::streams::{Clocks, GRACE, JoinPoint, QueuedEvent, Stream, Subscriptions};
+use crate::time::ms;
+use crate::wire::{End, Located};
+use crate::{Instant, TopicKind};
+
+/// A life whose end has been told gets this long to say how far a rewind reaches. Then all of its window is named.
+const LOCATED_WITHIN: Duration = ms(75);
+
+impl Feed {
+    /// Whether a life that this publisher has seen end could have published what a subscription since `after` was owed.
+    pub fn was_owed(&self, end: &End<'_>, after: Instant, subscriptions: &Subscriptions) -> bool {
+        let [born_at, closed_at] = [end.lived, end.lingered].map(|time| end.gone_by.saturating_sub(time));
+        subscriptions.spans().filter(|(join, _)| join.since >= after).any(|(join, ended_at)| {
+            let since = self.contact.uptime_at(join.since);
+            since <= end.gone_by
+                && since.saturating_sub(join.rewind) <= closed_at
+                && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
+        })
+    }
+
+    /// A subscription with this pattern has begun.
+    pub fn subscribe(&mut self, now: Instant, pattern: &str, join: JoinPoint, desk: &mut Desk) {
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        self.streams.finish_partings(&mut desk.hold);
+        self.streams.subscribe(pattern, join, clocks, &desk.subscriptions);
+        self.subscribed_at = now;
+        let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
+        let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
+        if !self.liveness.has_closed() || (!join.rewind.is_zero() && reaches() && has_match()) {
+            self.joined_at = now;
+            self.put_off_since = self.put_off_since.or(self.liveness.has_closed().then_some(now));
+            self.streams.asks_until = self.streams.asks_until.max(now);
+        }
+        self.check_clock(now);
+        if self.leaves_open_at == Instant::NEVER {
+            self.leaves_open_at = now + self.liveness.window();
+        }
+        // A rewind reaches one that has closed for as long as it lingers. But it has only one turn.
+        if self.is_over() && self.liveness.is_leaving() && !self.liveness.has_left(now) {
+            self.reach_behind_end(now, desk);
+        }
+        if self.streams.needs_tuning || self.lacks_names() {
+            self.follow_up(now, desk);
+        }
+    }
+
+    fn reaches_close(&self, join: JoinPoint) -> bool {
+        self.closed_at.is_none_or(|closed_at| join.start(&self.contact).uptime() <= closed_at)
+    }
+
+    /// Once it has closed, its end does not wait for subscriptions after this time.
+    pub(super) fn served_until(&self) -> Instant {
+        self.joined_at.max(self.liveness.closed_by.unwrap_or(Instant::NEVER))
+    }
+
+    /// A subscription has turned out to begin before its end. It is delivered if it has yet to have its turn, and else named.
+    fn reach_behind_end(&mut self, now: Instant, desk: &mut Desk) {
+        if self.standing == Standing::Superseded || !self.notices.is_untold() {
+            self.name_what_is_owed(now, desk);
+        } else if self.may_owe(now, &desk.subscriptions) {
+            self.standing = Standing::Pending;
+        }
+    }
+
+    /// It lingers, and can have no further turn. Tells the subscriptions since its end what they cannot have.
+    pub fn name_what_is_owed(&mut self, now: Instant, desk: &mut Desk) {
+        if let Some(closed_at) = self.closed_at.filter(|_| self.standing == Standing::Superseded) {
+            self.streams.leave_unstarted_open(closed_at, &self.contact, &mut desk.sink());
+        }
+        if self.streams.all().iter().any(Stream::is_rewinding) {
+            self.forgoes_at.get_or_insert(now + LOCATED_WITHIN);
+            self.locator.ask_now(now);
+            self.wake_at = now;
+        }
+        let since = std::mem::replace(&mut self.untold_since, now + Duration::from_nanos(1));
+        if self.may_lack_wanted_names()
+            && desk.subscriptions.spans().any(|(join, _)| join.since >= since && self.reaches_close(join))
+            && desk.subscriptions.select_more_than(self.directory(), since)
+        {
+            self.notices.has_told_of_unnamed = false;
+            self.tell_of_unnamed(desk);
+        }
+    }
+
+    /// One request may not hold all of them, so each answer draws the next.
+    pub(super) fn name_located_rewinds(&mut self, now: Instant, located: &Located<'_>, desk: &mut Desk) {
+        let (closed_at, answers) = (self.closed_at.unwrap_or(Duration::MAX), self.locator.answers(located));
+        answers.iter().for_each(|(start, asked)| self.streams.forgo_rewind(start, *asked, closed_at, &mut desk.sink()));
+        if !self.streams.all().iter().any(|stream| stream.rewinds_to(closed_at)) {
+            self.forgoes_at = None;
+        } else if !answers.is_empty() {
+            (self.forgoes_at, self.wake_at) = (Some(now + LOCATED_WITHIN), now);
+            self.locator.ask_now(now);
+        }
+    }
+
+    /// Names the rewinds that came after its end, and have had no answer.
+    pub(super) fn forgo_rewinds(&mut self, desk: &mut Desk) {
+        if self.forgoes_at.take().is_some() && self.is_over() {
+            self.streams.forgo_rewinds(self.closed_at.unwrap_or(Duration::MAX), &mut desk.sink());
+        }
+    }
+
+    /// A subscription with this pattern has ended.
+    pub fn unsubscribe(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
+        self.forgo_rewinds(desk);
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
+        let is_closed = self.standing == Standing::Closed;
+        self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
+        if self.streams.needs_tuning || self.lacks_names() {
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// The desk's clock has been found to have stood still. If this has first answered since, it may have been joined late.
+    pub fn allow_for_freeze(&mut self, now: Instant, freeze: Freeze, desk: &mut Desk) {
+        if self.contact.token().is_some() && self.answered_at > freeze.after && self.contact.allow_for(freeze) {
+            self.begin_again(Instant::default(), desk);
+            if self.is_over() {
+                self.reach_behind_end(now, desk);
+            }
+            self.follow_up(now, desk);
+        }
+    }
+
+    /// Whether the latest subscription begins no later than its call, even if the publisher's clock has stood still.
+    pub(super) fn is_clock_checked(&self) -> bool {
+        self.contact.is_checked_since(self.joined_at)
+    }
+
+    /// An answer shows that, and is not left to the next report if there is a sign of it or little time.
+    pub(super) fn check_clock(&mut self, now: Instant) {
+        if (self.contact.seems_frozen || self.liveness.is_leaving()) && !self.is_clock_checked() && !self.is_over() {
+            self.contact.report_soon(now);
+        }
+    }
+
+    /// It is ending and has not answered, so the subscriptions go back for what they may have skipped.
+    pub(super) fn give_up_on_clock(&mut self, now: Instant, desk: &Desk) {
+        if self.contact.seems_frozen && !self.is_clock_checked() {
+            let after = self.contact.assume_frozen(now);
+            self.begin_again(after, desk);
+        }
+    }
+
+    /// The subscriptions since this time were turned into uptimes that may be too late.
+    pub(super) fn begin_again(&mut self, after: Instant, desk: &Desk) {
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        self.streams.begin_again(after, clocks, &desk.subscriptions);
+        self.locator.disbelieve_answers();
+    }
+
+    /// Whether a waiting event stays after a subscription has ended. A message must be wanted, or old enough to be owed.
+    pub fn keeps(&mut self, now: Instant, event: &QueuedEvent, is_spared: bool) -> bool {
+        let is_kept = is_spared
+            || !matches!(*event, QueuedEvent::Message { topic, stamp, .. }
+            if self.directory().kind(topic) != TopicKind::Snapshots
+                && !self.directory().is_wanted(topic)
+                && self.survey.clock.age(now, stamp.uptime()) <= GRACE);
+        self.streams.note_withdrawal(event, is_kept);
+        is_kept
+    }
+}

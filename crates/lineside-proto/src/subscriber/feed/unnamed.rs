@@ -1,0 +1,80 @@
+//! The topics that a feed may have, and whose names have not come.
+
+use std::time::Duration;
+
+use super::parts::Feed;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::{Lived, Standing};
+use crate::subscriber::streams::Subscriptions;
+use crate::{Instant, topic};
+
+impl Feed {
+    /// Whether it has topics whose names have not come, and lived while something was subscribed to.
+    pub(super) fn may_owe_unnamed(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
+        self.may_lack_wanted_names() && self.is_reached(now, subscriptions)
+    }
+
+    /// The same, or it may have declared one unheard that has been wanted at some time since `since`.
+    fn may_have_unnamed(&self, now: Instant, since: Instant, subscriptions: &Subscriptions) -> bool {
+        // One that can declare no more counts until it is taken for dead, since its silence may be a cut.
+        let is_in_doubt = self.directory().may_grow() || !self.liveness.has_expired(now);
+        self.may_owe_unnamed(now, subscriptions)
+            || (!self.liveness.has_closed() && is_in_doubt && subscriptions.select_more_than(self.directory(), since))
+    }
+
+    pub fn has_told_of_unnamed(&self) -> bool {
+        self.notices.has_told_of_unnamed
+    }
+
+    /// Gives the open notice for the topics that it may have had, and that were never named here.
+    pub fn give_up_unnamed(&mut self, now: Instant, desk: &mut Desk) {
+        // Its last heartbeat may have waited in the socket for any time.
+        let listed_at = self.contact.time_of(self.survey.listed_until(&self.streams)).min(self.liveness.beat_came_at);
+        if self.may_have_unnamed(now, listed_at, &desk.subscriptions) {
+            self.tell_of_unnamed(desk);
+        }
+    }
+
+    pub(super) fn tell_of_unnamed(&mut self, desk: &mut Desk) {
+        self.notices.has_told_of_unnamed |= self.survey.is_merged && desk.merger.stands_in_for(&self.name);
+        if self.notices.tell_of_unnamed(&mut desk.inbox) {
+            desk.counters.loss_notices += 1;
+            self.list_unnamed_state(desk);
+        }
+    }
+
+    fn list_unnamed_state(&self, desk: &mut Desk) {
+        if self.state_topics > 0 && self.may_lack_wanted_names() {
+            desk.unnamed_state.add(self.source(), Lived::BornBy(self.contact.born_by()));
+        }
+    }
+
+    /// While it is unheard and has no successor it may be only cut off, so each new subscription that could want one of
+    /// its unnamed topics gets the notice for those too.
+    pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
+        let may_be_unnamed = || topic::has_wildcard(pattern) || self.directory().topics_matching(pattern).is_empty();
+        if self.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
+            desk.tell_of_missed(self.source());
+            self.list_unnamed_state(desk);
+        }
+    }
+
+    /// How long it may have had a wanted topic that is not known here, if that `matters`. It counts until the
+    /// application has had the notice for such topics.
+    pub fn lag_of_unnamed(
+        &self,
+        now: Instant,
+        matters: impl FnOnce(Duration) -> bool,
+        subscriptions: &Subscriptions,
+    ) -> Option<Duration> {
+        let lag = match self.contact.token() {
+            Some(_) => self.survey.clock.age(now, self.survey.listed_until(&self.streams)),
+            None => self.contact.uptime_at(now),
+        };
+        let is_in_doubt = || {
+            let is_settled = self.is_over() || self.notices.has_told_of_unnamed;
+            self.survey.is_unnamed_waiting || (!is_settled && self.may_have_unnamed(now, now, subscriptions))
+        };
+        (matters(lag) && is_in_doubt()).then(|| Some(lag.min(subscriptions.owed_for(now)?)))?
+    }
+}

@@ -1,0 +1,134 @@
+//! A bus whose `max_datagram` has been raised, and paths that do not carry so much.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Fate, Node, ms};
+
+const ETHERNET: usize = 1500 - 28;
+const JUMBO: usize = 9000 - 28;
+const SMALLEST_TUNNEL: usize = 1280 - 28;
+
+/// A busy feed of short messages, with large ones among them.
+fn busy_bus(mut bus: Bus, max_datagram: usize, desks: usize) -> (Bus, Node, Vec<Node>) {
+    bus.settings.max_datagram = max_datagram;
+    let (feed, desks) = (bus.start_publisher("feed"), (0..desks).map(|_| bus.start_subscriber(">")).collect());
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    bus.keep_publishing(feed, "a", 300, Duration::from_micros(250));
+    bus.keep_publishing(feed, "a", 20_000, ms(20));
+    bus.run(ms(1500));
+    (bus, feed, desks)
+}
+
+/// Every desk has had every message within a second, and none was told that the publisher was silent.
+#[track_caller]
+fn assert_all_served(bus: &mut Bus, feed: Node, desks: &[Node]) {
+    bus.stop_publishing();
+    bus.run(ms(500));
+    for &desk in desks {
+        bus.assert_got_all(desk, feed, "a");
+        assert!(!bus.story_of(desk, feed).contains(&Silent(feed)), "{desk:?} called it silent");
+        assert!(bus.worst_latency(desk) < ms(1000), "{desk:?} waited {:?}", bus.worst_latency(desk));
+    }
+}
+
+#[test]
+fn a_desk_that_long_packets_do_not_reach_loses_nothing_and_delays_no_other() {
+    for max_datagram in [ETHERNET, JUMBO] {
+        let (mut bus, feed, desks) = busy_bus(Bus::new(), max_datagram, 3);
+        let desk = desks[0];
+        bus.net.lose(move |it| (it.to == desk || it.from == desk) && it.bytes.len() > SMALLEST_TUNNEL);
+        bus.net.lose_at_random(0.01);
+        let long = bus.net.record(move |it| it.to != desk && it.bytes.len() > SMALLEST_TUNNEL);
+        bus.run(ms(12_000));
+        assert!(long.borrow().len() > 100, "only {} packets were long", long.borrow().len());
+        assert_all_served(&mut bus, feed, &desks);
+        assert!(desks[1..].iter().all(|&other| bus.worst_latency(other) < ms(250)));
+    }
+}
+
+#[test]
+fn desks_behind_a_tunnel_lose_nothing_though_the_feed_exceeds_the_unicast_budget() {
+    for (behind_it, all) in [(1, 3), (2, 9)] {
+        let mut bus = Bus::new();
+        bus.settings.unicast_budget = 1 << 20;
+        let (mut bus, feed, desks) = busy_bus(bus, ETHERNET, all);
+        let narrow = desks[..behind_it].to_vec();
+        bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > SMALLEST_TUNNEL);
+        bus.run(ms(3000));
+        assert_all_served(&mut bus, feed, &desks);
+    }
+}
+
+#[test]
+fn a_tunnel_before_several_desks_or_a_hundred_loses_nothing() {
+    for (max_datagram, behind_it, all) in
+        [(ETHERNET, 2, 9), (ETHERNET, 9, 9), (JUMBO, 2, 9), (JUMBO, 9, 9), (ETHERNET, 100, 100)]
+    {
+        let (mut bus, feed, desks) = busy_bus(Bus::new(), max_datagram, all);
+        let narrow = desks[..behind_it].to_vec();
+        bus.net.lose(move |it| narrow.contains(&it.to) && it.bytes.len() > SMALLEST_TUNNEL);
+        bus.run(ms(4000));
+        assert_all_served(&mut bus, feed, &desks);
+    }
+}
+
+#[test]
+fn a_tunnel_whose_delay_swings_leaves_no_desk_behind() {
+    assert_current_through_swinging_tunnel(Bus::new().settings.max_datagram);
+}
+
+/// Heavy loss beside a queue is taken for a full link, so the desk fetches at its least speed.
+#[test]
+#[should_panic(expected = "the desk was left behind")]
+fn a_tunnel_whose_delay_swings_leaves_no_desk_behind_though_max_datagram_is_too_long_for_it() {
+    assert_current_through_swinging_tunnel(ETHERNET);
+}
+
+fn assert_current_through_swinging_tunnel(max_datagram: usize) {
+    for seed in 0..8 {
+        let mut bus = Bus::seeded(seed);
+        bus.settings.max_datagram = max_datagram;
+        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
+        let (desk, delay) = (desks[0], Rc::new(Cell::new(Duration::ZERO)));
+        let late_by = delay.clone();
+        bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1400 - 28);
+        bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
+        bus.keep_publishing(feed, "a", 200, ms(20));
+        bus.keep_publishing(feed, "a", 2500, ms(20));
+        // A queue fills and drains.
+        let steps = 10 + 5 * seed;
+        for step in 0..800 {
+            delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
+            bus.run(ms(10));
+        }
+        bus.run(ms(2000));
+        bus.stop_publishing();
+        bus.run(ms(500));
+        assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"), "the desk was left behind");
+        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    }
+}
+
+#[test]
+fn a_path_that_is_only_a_few_bytes_too_narrow_costs_under_a_second() {
+    let mut bus = Bus::new();
+    bus.settings.max_datagram = ETHERNET;
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(250));
+    let too_long = bus.net.record(move |it| it.to == desk && it.bytes.len() > 1458 - 28);
+    bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1458 - 28);
+    for turn in 0..500 {
+        bus.try_publish(feed, "b", 1390 + turn % 13).unwrap();
+        if turn % 50 == 0 {
+            bus.try_publish(feed, "a", 3000).unwrap();
+        }
+        bus.run(ms(10));
+    }
+    assert!(!too_long.borrow().is_empty());
+    assert_all_served(&mut bus, feed, &[desk]);
+}
