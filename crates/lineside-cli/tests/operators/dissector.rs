@@ -128,7 +128,7 @@ fn it_reads_the_speed_and_the_holes_of_a_fetch() {
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
-    let (terms, want) = ([100, 90, 25, 40, 30, 1, 1, 0], [2, 9, 0, 3, 0]);
+    let (terms, want) = ([100, 90, 25, 30, 1, 1, 0], [2, 9, 0, 3, 0]);
     let fetch = [&[b'L', VERSION, 32][..], &[7; 16], &terms, &want].concat();
     assert!(matches!(Packet::parse(&fetch).unwrap().body, Body::Fetch(fetch) if fetch.wants.clone().count() == 1));
     let packets = eventually("it is captured", || {
