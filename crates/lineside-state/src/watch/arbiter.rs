@@ -1,16 +1,18 @@
 //! Which value to give for a key, where several publishers keep one topic.
 //!
-//! Nothing orders two publishers' changes, so this goes by what the desk has seen. While they agree there is nothing to
+//! No numbers order two publishers' changes, so this goes by their `dates`. While they agree there is nothing to
 //! decide. The first to change a key is shown until they agree again. If it stops being live, another takes over only
-//! with a value that the desk did not see it overtake. So a lookup does not go back, and no name decides.
+//! with a value that is known to have been published later. So a lookup does not go back, and no name decides.
 
 use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::Instant;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::dates::{Dates, Span};
 use super::stream::Stream;
 
 /// When a desk's link blinks, its publishers go stale and come back up to a heartbeat apart. That is no reason to hand over.
@@ -29,12 +31,16 @@ pub(super) enum Arrival {
 }
 
 /// A key on which the members differ. To have deleted it is to differ, but never to have had it is not.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Contest {
     /// The member whose value, or delete, is given. None if that has left and taken the key with it.
     shown: Option<usize>,
+    /// When that was published.
+    date: Span,
     /// The members that have changed the key since that one did.
     heirs: Vec<usize>,
+    /// Those that may have. While they differ nothing is live, though they be dead.
+    rivals: Vec<usize>,
     /// Those that have the value that is given, or was until its delete. The first of them to change it is shown next.
     agreeing: Vec<usize>,
     /// Those that still have a value from which another has moved on.
@@ -46,6 +52,7 @@ pub(super) struct Arbiter {
     /// The slots of the streams that a lookup chooses among.
     members: Vec<usize>,
     contests: IndexMap<CompactString, Contest>,
+    dates: FxHashMap<usize, Dates>,
     /// The members that were live when that last held steady.
     live: Vec<usize>,
     /// Those that were live at the last review, and since when.
@@ -59,11 +66,14 @@ impl Arbiter {
         if self.members.len() < before.len() {
             self.live.retain(|slot| members.contains(slot));
             self.lately_live.0.retain(|slot| members.contains(slot));
+            self.dates.retain(|slot, _| members.contains(slot));
             self.settle_all(streams);
         }
         for slot in members.into_iter().filter(|slot| !before.contains(slot)) {
             self.members.push(slot);
-            streams[slot].replica.values().keys().for_each(|key| self.note(slot, key, Arrival::Snapshot, streams));
+            self.dates.insert(slot, Dates::default());
+            let arrival = (Arrival::Snapshot, Span { from: streams[slot].born_at, until: streams[slot].changed_by });
+            streams[slot].replica.values().keys().for_each(|key| self.note(slot, key, arrival, streams));
         }
     }
 
@@ -74,6 +84,7 @@ impl Arbiter {
             let agrees = |it: &Stream| it.value(key).is_some() && it.value(key) == streams[slot].value(key);
             contest.shown = self.members.iter().copied().find(|&other| other != slot && agrees(&streams[other]));
             if is_let_go {
+                contest.date = Span::default();
                 contest.overtaken.clear();
             }
         }
@@ -84,20 +95,24 @@ impl Arbiter {
     }
 
     /// A member's key has just changed.
-    pub fn note(&mut self, slot: usize, key: &str, arrival: Arrival, streams: &Slab<Stream>) {
-        let Self { members, contests, live, .. } = self;
-        if !members.contains(&slot) {
-            return;
-        }
+    pub fn note(&mut self, slot: usize, key: &str, (arrival, date): (Arrival, Span), streams: &Slab<Stream>) {
+        let Self { members, contests, live, dates, .. } = self;
+        let Some(own) = dates.get_mut(&slot) else { return };
+        let keys = streams[slot].replica.values();
+        own.prune(keys.len() + contests.len(), |key| keys.contains_key(key) || contests.contains_key(key));
+        own.set(key, date);
         let has_value = |slot: usize| streams[slot].value(key).is_some();
         let index = match contests.get_index_of(key) {
             Some(index) => index,
             None => {
-                let differs =
-                    |&&other: &&usize| has_value(other) && streams[other].value(key) != streams[slot].value(key);
-                let Some(&other) = members.iter().find(differs) else { return };
+                let differing = members.iter().filter(|&&it| streams[it].value(key) != streams[slot].value(key));
+                let dated = differing.filter_map(|&other| Some((other, dates[&other].of(key)?)));
+                let contenders = dated.filter(|&(other, theirs)| has_value(other) || !date.follows(theirs));
+                let Some((other, date)) = contenders.max_by_key(|&(it, date)| (has_value(it), date.until)) else {
+                    return;
+                };
                 let agreeing = Vec::from_iter(members.iter().copied().filter(|&it| it == slot || has_value(it)));
-                let contest = Contest { shown: Some(other), heirs: Vec::new(), agreeing, overtaken: Vec::new() };
+                let contest = Contest { shown: Some(other), date, agreeing, ..Contest::default() };
                 contests.insert_full(key.into(), contest).0
             }
         };
@@ -106,17 +121,22 @@ impl Arbiter {
         let is_deleted = !contest.shown.is_some_and(has_value);
         let is_first = matches!(arrival, Arrival::Change | Arrival::Missed) && contest.agreeing.contains(&slot);
         contest.agreeing.retain(|&other| other != slot);
-        contest.overtaken.retain(|&other| other != slot);
-        if contest.shown == Some(slot) || if is_deleted { is_recent } else { is_first } {
+        let (is_later, is_earlier) = (date.follows(contest.date), date.precedes(contest.date));
+        contest.overtaken.retain(|&other| other != slot || is_earlier);
+        if contest.shown == Some(slot) || (is_later && if is_deleted { is_recent } else { is_first }) {
+            let may_be_later = |other: &usize| dates[other].of(key).is_some_and(|it| !date.follows(it));
+            let is_later = |other: &usize| dates[other].of(key).is_some_and(|it| date.precedes(it));
+            contest.rivals.retain(|other| *other != slot && may_be_later(other));
+            contest.heirs.retain(is_later);
             if has_value(slot) {
                 contest.overtaken.append(&mut contest.agreeing);
             }
-            contest.shown = Some(slot);
-            contest.heirs.clear();
-        } else if !contest.heirs.contains(&slot) {
-            contest.heirs.push(slot);
+            (contest.shown, contest.date) = (Some(slot), date);
+        } else {
+            contest.heirs.extend((is_later && !contest.heirs.contains(&slot)).then_some(slot));
+            contest.rivals.extend((!is_earlier && !contest.rivals.contains(&slot)).then_some(slot));
         }
-        if !contest.settle(key, members, live, streams) {
+        if !contest.settle(key, (members, live), dates, streams) {
             contests.swap_remove_index(index);
         }
     }
@@ -146,27 +166,35 @@ impl Arbiter {
         agreeing.min_by_key(|&slot| !is_live(&streams[slot]))
     }
 
-    /// Whether a live member says otherwise than this stream, or its value is known to have been overtaken.
+    /// Whether a live member says otherwise than this stream, or its value may have been overtaken.
     pub fn disputes(&self, slot: usize, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> bool {
         let (contest, value) = (self.contests.get(key), streams[slot].value(key));
         self.members.iter().filter(|&&other| streams[other].value(key) != value).any(|&other| {
             let has_spoken = streams[other].value(key).is_some() || contest.is_some_and(|it| it.heirs.contains(&other));
-            contest.is_some_and(|it| it.shown == Some(other)) || (has_spoken && is_live(&streams[other]))
+            contest.is_some_and(|it| it.shown == Some(other) || it.rivals.contains(&other))
+                || (has_spoken && is_live(&streams[other]))
         })
     }
 
     fn settle_all(&mut self, streams: &Slab<Stream>) {
-        self.contests.retain(|key, contest| contest.settle(key, &self.members, &self.live, streams));
+        self.contests.retain(|key, contest| contest.settle(key, (&self.members, &self.live), &self.dates, streams));
         self.contests.shrink_to(2 * self.contests.len());
     }
 }
 
 impl Contest {
     /// Hands the key over if that is due, and says whether the members still differ.
-    fn settle(&mut self, key: &str, members: &[usize], live: &[usize], streams: &Slab<Stream>) -> bool {
+    fn settle(
+        &mut self,
+        key: &str,
+        (members, live): (&[usize], &[usize]),
+        dates: &FxHashMap<usize, Dates>,
+        streams: &Slab<Stream>,
+    ) -> bool {
         let value = |slot: usize| streams[slot].value(key);
         let holders = || members.iter().copied().filter(|&slot| value(slot).is_some());
         self.heirs.retain(|slot| members.contains(slot));
+        self.rivals.retain(|slot| members.contains(slot));
         if holders().next().is_none() {
             return false;
         }
@@ -184,15 +212,29 @@ impl Contest {
         };
         // Those that spoke before the new one cannot succeed it.
         if let Some(place) = self.heirs.iter().position(|&slot| Some(slot) == self.shown) {
-            self.heirs.drain(..=place);
+            let earlier = self.heirs.drain(..=place);
+            self.date = dates[&earlier.as_slice()[place]].of(key).unwrap_or(self.date);
+            let of = |slot: &usize| dates[slot].of(key).unwrap_or_default();
+            self.rivals.retain(|slot| !earlier.as_slice().contains(slot) || !self.date.follows(of(slot)));
+            self.rivals.retain(|slot| Some(*slot) != self.shown && !of(slot).precedes(self.date));
+            drop(earlier);
+            self.heirs.retain(|slot| of(slot).follows(self.date));
         }
         if let Some(shown) = self.shown.and_then(value) {
             self.agreeing.clear();
             self.agreeing.extend(holders().filter(|&slot| value(slot) == Some(shown)));
             self.overtaken.retain(|slot| !self.agreeing.contains(slot));
+            // Of those that agree, the last to say so is shown, lest another's older changes replay its past.
+            let dated = self.agreeing.iter().filter_map(|&slot| Some((Some(slot), dates[&slot].of(key)?)));
+            (self.shown, self.date) = dated
+                .filter(|it| self.date.precedes(it.1))
+                .max_by_key(|it| it.1.from)
+                .unwrap_or((self.shown, self.date));
         }
         self.agreeing.retain(|slot| members.contains(slot));
         self.overtaken.retain(|slot| members.contains(slot));
-        holders().chain(self.heirs.iter().copied()).any(|slot| value(slot) != self.shown.and_then(value))
+        holders()
+            .chain(self.heirs.iter().chain(&self.rivals).copied())
+            .any(|slot| value(slot) != self.shown.and_then(value))
     }
 }

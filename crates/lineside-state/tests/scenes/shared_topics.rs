@@ -359,3 +359,86 @@ fn follow_a_count_through_faults(seed: u64) {
 fn a_count_never_falls_though_its_feeds_hang_die_and_restart_and_the_desk_is_cut_off() {
     (0..40).for_each(follow_a_count_through_faults);
 }
+
+#[test]
+fn an_older_value_that_a_cut_held_up_does_not_succeed_a_newer_one() {
+    // After the longer cut it comes in a snapshot.
+    for (names, cut_ms) in NAMES.into_iter().flat_map(|names| [(names, 500), (names, 5000)]) {
+        let (mut bus, [hung, moving], desk) = pair(1, names);
+        bus.nodes[hung].is_cut = true;
+        [hung, moving].into_iter().for_each(|feed| bus.put(feed, TOPIC, "N17", "caution"));
+        bus.run(100);
+        bus.put(moving, TOPIC, "N17", "danger");
+        bus.run(cut_ms);
+        bus.heal(hung);
+        assert_eq!(looks(&mut bus, desk, 2000), ["danger live", "danger disputed"]);
+        bus.kill(moving);
+        assert_eq!(looks(&mut bus, desk, 3000), ["danger disputed"]);
+        bus.put(hung, TOPIC, "N17", "clear");
+        assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), "clear live");
+    }
+}
+
+#[test]
+fn of_two_changes_that_cannot_be_ordered_neither_is_live_whichever_publisher_dies() {
+    for (names, victim) in NAMES.into_iter().flat_map(|names| [(names, 0), (names, 1)]) {
+        let (mut bus, feeds, desk) = pair(1, names);
+        bus.nodes[desk].is_cut = true;
+        feeds.into_iter().zip(["caution", "danger"]).for_each(|(feed, aspect)| bus.put(feed, TOPIC, "N17", aspect));
+        bus.run(5000);
+        bus.heal(desk);
+        bus.run(2000);
+        let shown = look(&bus, desk);
+        bus.kill(feeds[victim]);
+        assert!(shown.ends_with("disputed") && looks(&mut bus, desk, 3000) == [shown.as_str()], "{shown}");
+        bus.desk(desk).watches.forget(names[victim]);
+        assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), ["danger live", "caution live"][victim]);
+    }
+}
+
+/// Feeds of one source hang and die, and they and the desk are cut off for up to two windows.
+fn follow_a_count_through_cuts_of_feeds(seed: u64) {
+    let (mut bus, names) = (Bus::new(seed), &["feed-b", "feed-a", "feed-c"][..2 + seed as usize % 2]);
+    let mut feeds = Vec::from_iter(names.iter().map(|name| Some(start_feed(&mut bus, name, "0"))));
+    let (desk, mut is_hung) = (bus.start_desk(Pace::Every), [false; 3]);
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    let (mut count, mut highest, mut story) = (0, 0, Vec::new());
+    for _ in 0..30 {
+        let (which, action) = (bus.dice.usize(..names.len()), bus.dice.u8(..11));
+        match (action, feeds[which]) {
+            (0..2, None) => {
+                (feeds[which], is_hung[which]) = (Some(start_feed(&mut bus, names[which], &count.to_string())), false);
+            }
+            (0, Some(feed)) => (_, feeds[which]) = (bus.kill(feed), None),
+            (1, Some(_)) => is_hung[which] = true,
+            (2, _) => bus.nodes[desk].is_cut = true,
+            (3..5, _) => bus.heal(desk),
+            (5, Some(feed)) => bus.nodes[feed].is_cut = true,
+            (6..8, Some(feed)) => bus.heal(feed),
+            _ => {
+                count += 1;
+                let running = feeds.iter().zip(is_hung).filter_map(|(feed, is_hung)| feed.filter(|_| !is_hung));
+                running.for_each(|feed| bus.put(feed, TOPIC, "N17", &count.to_string()));
+            }
+        }
+        let millis = [10, 100, 700, 4000][bus.dice.usize(..4)];
+        story.push((action, which, count, millis));
+        for _ in 0..millis / 5 {
+            bus.run(5);
+            let (shown, is_live) = bus.get(desk, TOPIC, "N17").map(|it| (it.0.parse().unwrap(), it.1)).unwrap();
+            assert!(shown >= highest, "seed {seed}: {} after {highest}: {story:?}", look(&bus, desk));
+            highest = shown;
+            let (now, it) = (bus.now(), bus.desk(desk));
+            let held = it.watches.entries(now, &it.subscriber, TOPIC);
+            let counts = held.map(|it| String::from_utf8_lossy(it.value).parse::<u64>().unwrap());
+            let newest = counts.max();
+            assert!(!is_live || Some(shown) >= newest, "seed {seed}: {shown} is live beside {newest:?}: {story:?}");
+        }
+    }
+}
+
+#[test]
+fn a_count_neither_falls_nor_is_live_beside_a_later_change_though_its_feeds_move_and_hang_within_cuts() {
+    crate::members::for_seeds(0..40, follow_a_count_through_cuts_of_feeds);
+}
