@@ -43,7 +43,7 @@ impl<'a> Batch<'a> {
     /// The same events, with every age, and freshness, as of this call. It spares a reading of the clock for each message.
     ///
     /// No `Behind` can follow among these, so there are only as many as the application has shown that it can take in time,
-    /// and at first 8. The rest stays queued. Messages that are too old already have had their `Behind`, and are never
+    /// and at first one. The rest stays queued. Messages that are too old already have had their `Behind`, and are never
     /// held back.
     pub fn all_at_once(self) -> impl ExactSizeIterator<Item = Event<'a>> {
         let now = clock::now();
