@@ -18,6 +18,7 @@ mod herds;
 mod invariants;
 mod isolation;
 mod join_points;
+mod limits;
 mod long_lists;
 mod memory;
 mod names;

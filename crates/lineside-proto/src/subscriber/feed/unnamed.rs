@@ -59,6 +59,12 @@ impl Feed {
         }
     }
 
+    /// How long its latest heartbeat was on its way, if it has answered and is heard.
+    pub fn transit_time(&self) -> Option<Duration> {
+        let is_known = self.contact.token().is_some() && !self.liveness.is_silent() && !self.is_over();
+        is_known.then(|| self.survey.clock.age(self.contact.heard_at(), self.contact.uptime()))
+    }
+
     /// How long it may have had a wanted topic that is not known here, if that `matters`. It counts until the
     /// application has had the notice for such topics.
     pub fn lag_of_unnamed(
@@ -69,7 +75,7 @@ impl Feed {
     ) -> Option<Duration> {
         let lag = match self.contact.token() {
             Some(_) => self.survey.clock.age(now, self.survey.listed_until(&self.streams)),
-            None => self.contact.uptime_at(now),
+            None => self.contact.uptime_at(now).max(now - self.survey.likely_birth),
         };
         let is_in_doubt = || {
             let is_settled = self.is_over() || self.notices.has_told_of_unnamed;
