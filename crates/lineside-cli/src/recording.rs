@@ -79,8 +79,9 @@ pub fn read<T>(text: &[u8], visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> 
     serde_json::from_slice::<Line<'_>>(text)?.visit(text, &mut Vec::new(), visit)
 }
 
-pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool) -> io::Result<()> {
-    writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}}}"#, at.as_micros())
+pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_off: bool) -> io::Result<()> {
+    let cut = if was_cut_off { r#","cut_off":true"# } else { "" };
+    writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
 }
 
 /// How a recording ends.
@@ -88,6 +89,8 @@ pub enum End {
     /// Or the reader stopped before it.
     Whole,
     Behind(Duration),
+    /// The recorder's host was off the network while it heard no publisher.
+    CutOff,
     CutShort,
 }
 
@@ -121,7 +124,11 @@ impl Recording {
             };
             let cue = Cue { at: Duration::from_micros(line.at_us), line: text.number };
             if line.event == "end" {
-                return Ok(if line.behind { End::Behind(cue.at) } else { End::Whole });
+                return Ok(match (line.cut_off, line.behind) {
+                    (true, _) => End::CutOff,
+                    (_, true) => End::Behind(cue.at),
+                    _ => End::Whole,
+                });
             }
             if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
                 return Ok(End::Whole);
@@ -156,6 +163,8 @@ struct Line<'a> {
     cause: Option<&'a str>,
     #[serde(default)]
     behind: bool,
+    #[serde(default)]
+    cut_off: bool,
 }
 
 impl Line<'_> {

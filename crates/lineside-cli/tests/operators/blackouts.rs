@@ -4,12 +4,18 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use lineside_testnet::{Link, Network};
+use serde_json::Value;
 
-use crate::shell::{counter, eventually, feed, finish, run, start};
+use crate::shell::{counter, eventually, feed, finish, parse_lines, run, start};
 
 /// Both commands run on host 1, and hear a publisher from before and one from after what happens `meanwhile`. That is given
 /// a way to start the second.
 fn codes(meanwhile: impl FnOnce(&Network, &mut dyn FnMut())) -> [i32; 2] {
+    codes_and_tape(meanwhile).0
+}
+
+/// The same, with what was recorded. `replay` must give the code that `record` did.
+fn codes_and_tape(meanwhile: impl FnOnce(&Network, &mut dyn FnMut())) -> ([i32; 2], Vec<Value>) {
     let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
     let record = format!("record {} news", directory.path().join("tape").display());
     let desks = ["sub news", &record].map(|it| start(network.host(1), &format!("{it} --timeout 2min")));
@@ -34,10 +40,13 @@ fn codes(meanwhile: impl FnOnce(&Network, &mut dyn FnMut())) -> [i32; 2] {
         until("messages_delivered", 2);
         close(second);
     }
-    desks.map(|mut desk| {
+    let codes = desks.map(|mut desk| {
         desk.terminate().unwrap();
         finish(desk).0
-    })
+    });
+    let tape = directory.path().join("tape");
+    assert_eq!(run(network.host(1), &format!("replay {}", tape.display())).0, codes[1]);
+    (codes, parse_lines(&std::fs::read_to_string(tape).unwrap()))
 }
 
 #[test]
@@ -72,4 +81,20 @@ fn a_cut_further_off_gives_3_if_the_next_publisher_is_heard_long_after_its_birth
         network.heal(Link::Host(1)).unwrap();
     });
     assert_eq!(codes, [3, 3]);
+}
+
+/// The host sees just what it does on a quiet bus, so the codes are the same.
+#[test]
+fn a_cut_further_off_that_hides_a_whole_publisher_is_recorded_as_a_blackout() {
+    let (codes, tape) = codes_and_tape(|network, publish| {
+        network.cut(Link::Host(0)).unwrap();
+        run(network.host(0), "pub news danger");
+        sleep(Duration::from_secs(1));
+        network.heal(Link::Host(0)).unwrap();
+        publish();
+        sleep(Duration::from_secs(1));
+    });
+    let mut later = tape.iter().skip_while(|it| it["event"] != "message");
+    assert!(later.any(|it| it["event"] == "blackout" && it["length_us"].as_u64() >= Some(1_000_000)), "{tape:?}");
+    assert_eq!(codes, [0, 0]);
 }
