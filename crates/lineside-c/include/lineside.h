@@ -579,7 +579,8 @@ void lineside_map_close(struct lineside_map *map);
 /**
  * Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
  * `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
- * member of the feed `name`, and must use the calls that end in _numbered.
+ * member of the feed `name`, and must use the calls that end in _numbered. A member's publishing does not count, since
+ * that may be of a backlog: it must call lineside_alive() whenever it is level with its source.
  */
 enum lineside_status lineside_publisher_open_as(const struct lineside_config *config,
                                                 const char *name,
@@ -594,7 +595,7 @@ enum lineside_status lineside_publisher_open_as(const struct lineside_config *co
 enum lineside_status lineside_alive(const struct lineside_publisher *publisher);
 
 /**
- * Makes its topics stale at once, until it next publishes or calls lineside_alive().
+ * Makes its topics stale at once, until it next calls lineside_alive() or, if it is no member, publishes.
  */
 enum lineside_status lineside_source_gone(const struct lineside_publisher *publisher);
 
@@ -973,7 +974,7 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
  * Stores the events that wait, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is
  * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
  * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so batches
- * begin with 8 events and grow if you are quick. More may wait even if `count` is less than `capacity`.
+ * begin with one event and grow if you are quick. More may wait even if `count` is less than `capacity`.
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {

@@ -13,7 +13,8 @@ use crate::status::{Status, guard};
 
 /// Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
 /// `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
-/// member of the feed `name`, and must use the calls that end in _numbered.
+/// member of the feed `name`, and must use the calls that end in _numbered. A member's publishing does not count, since
+/// that may be of a backlog: it must call lineside_alive() whenever it is level with its source.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_publisher_open_as(
     config: Option<&Config>,
@@ -40,7 +41,7 @@ pub unsafe extern "C" fn lineside_alive(publisher: Option<&Publisher>) -> Status
     guard(|| Ok(required("publisher", publisher)?.0.alive()?))
 }
 
-/// Makes its topics stale at once, until it next publishes or calls lineside_alive().
+/// Makes its topics stale at once, until it next calls lineside_alive() or, if it is no member, publishes.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_source_gone(publisher: Option<&Publisher>) -> Status {
     guard(|| Ok(required("publisher", publisher)?.0.source_gone()?))

@@ -77,16 +77,26 @@ pub struct Input<'a> {
     file: File,
     interrupt: &'a Interrupt,
     check: &'a dyn Fn() -> lineside::Result<()>,
+    on_drained: &'a dyn Fn(),
+    has_read: bool,
 }
 
 impl<'a> Input<'a> {
-    pub fn standard(interrupt: &'a Interrupt) -> io::Result<Self> {
-        Ok(Self { file: File::from(io::stdin().as_fd().try_clone_to_owned()?), interrupt, check: &|| Ok(()) })
+    /// It calls `on_drained` whenever its reader has used up some input, and no more is waiting.
+    pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
+        let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+        Ok(Self { file, interrupt, check: &|| Ok(()), on_drained, has_read: false })
     }
 
     /// While nothing comes, it calls `check` now and then, and fails if that does.
     pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
         Self { check, ..self }
+    }
+
+    fn note_read(&mut self, bytes: usize) {
+        if std::mem::replace(&mut self.has_read, bytes > 0) && bytes == 0 {
+            (self.on_drained)();
+        }
     }
 }
 
@@ -94,9 +104,11 @@ impl Read for Input<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while !self.interrupt.is_requested() {
             let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)];
-            match ppoll(&mut watched, Some(Interrupt::CHECK_INTERVAL.into()), None) {
+            let wait = if self.has_read { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
+            match ppoll(&mut watched, Some(wait.into()), None) {
+                Ok(0) if self.has_read => self.note_read(0),
                 Ok(0) | Err(Errno::EINTR) => (self.check)().map_err(io::Error::other)?,
-                Ok(_) => return self.file.read(buffer),
+                Ok(_) => return self.file.read(buffer).inspect(|&bytes| self.note_read(bytes)),
                 Err(error) => return Err(error.into()),
             }
         }

@@ -1,5 +1,6 @@
 //! The options by which `pub` and `put` promise signs of life, or are members of a feed.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,9 +12,12 @@ pub struct RoleOptions {
     /// that the source is alive, and a line of `-` that it has gone
     #[arg(long, value_name = "MEMBER", requires_all = ["name", "alive_within"])]
     member: Option<String>,
-    /// Desks take the topic for stale whenever there has been no input for this long
+    /// Desks take the topic for stale whenever there has been no input for this long, or a member has not caught up
+    /// with its input in that time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     alive_within: Option<Duration>,
+    #[arg(skip)]
+    is_source_gone: Cell<bool>,
 }
 
 impl RoleOptions {
@@ -25,20 +29,21 @@ impl RoleOptions {
         self.member.is_some()
     }
 
-    /// For a command that waits, and not for its source. Returns for how long it may.
+    /// For a command that has published all that it has been given. Returns for how long it may then wait.
     pub fn say_alive(&self, publisher: &Publisher) -> Duration {
         self.alive_within.map_or(Duration::MAX, |time| {
             // A publisher that cannot send says so at its next use.
-            _ = publisher.alive();
+            _ = (!self.is_source_gone.get()).then(|| publisher.alive());
             time / 4
         })
     }
 
     /// A line's number, if this is a member, and the rest of it. There is none if it only told of the source.
     pub fn read<'a>(&self, publisher: &Publisher, line: &'a [u8]) -> Result<Option<(Option<u64>, &'a [u8])>> {
+        self.is_source_gone.set(self.is_member() && line == b"-");
         match line {
             _ if !self.is_member() => Ok(Some((None, line))),
-            b"" => Ok(publisher.alive().map(|()| None)?),
+            b"" => Ok(None),
             b"-" => Ok(publisher.source_gone().map(|()| None)?),
             _ => {
                 let mut parts = line.splitn(2, |&byte| byte == b' ' || byte == b'\t');

@@ -59,6 +59,9 @@ fn be_member(name: &str, rate: u64) {
                 millis += 1;
                 publisher.numbered(millis).put(clock, "ms", &millis.to_le_bytes()).unwrap();
             }
+            if next.is_multiple_of(rate / 100) && due() - next < rate / 100 {
+                publisher.alive().unwrap();
+            }
         }
     }
 }

@@ -95,20 +95,29 @@ impl Feed<'_> {
     fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
         while self.sent < count && !self.interrupt.is_requested() {
             self.send(None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
+            self.role.say_alive(self.publisher);
         }
         Ok(())
     }
 
     fn copy_whole_input(&mut self) -> Result<()> {
         let (mut input, mut message) =
-            (Input::standard(self.interrupt)?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
+            (Input::standard(self.interrupt, &|| ())?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
         input.read_to_end(&mut message).context("cannot read standard input")?;
-        if self.interrupt.is_requested() { Ok(()) } else { self.send_input(None, &message) }
+        if !self.interrupt.is_requested() {
+            self.send_input(None, &message)?;
+            self.role.say_alive(self.publisher);
+        }
+        Ok(())
     }
 
     fn copy_lines(&mut self, count: u64) -> Result<()> {
-        let mut lines =
-            Lines::new(BufReader::with_capacity(1 << 16, Input::standard(self.interrupt)?), MAX_MESSAGE_BYTES);
+        let Self { role, publisher, .. } = *self;
+        let say_alive = || _ = role.say_alive(publisher);
+        let mut lines = Lines::new(
+            BufReader::with_capacity(1 << 16, Input::standard(self.interrupt, &say_alive)?),
+            MAX_MESSAGE_BYTES,
+        );
         while self.sent < count {
             let asked_at = Instant::now();
             let line = lines.next().context("cannot read standard input as lines")?;

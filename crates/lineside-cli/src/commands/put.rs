@@ -77,6 +77,7 @@ fn keep(
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
+    arguments.role.say_alive(publisher);
     // State that no desk can reach must end, so that it can be started again. The old address has a window to return.
     let sound_at = Cell::new(Instant::now());
     let check = || match publisher.check() {
@@ -88,7 +89,9 @@ fn keep(
         Err(error) => Err(error),
     };
     if arguments.follow {
-        let mut lines = Lines::new(BufReader::new(Input::standard(&interrupt)?.checking(&check)), MAX_MESSAGE_BYTES);
+        let say_alive = || _ = arguments.role.say_alive(publisher);
+        let input = Input::standard(&interrupt, &say_alive)?.checking(&check);
+        let mut lines = Lines::new(BufReader::new(input), MAX_MESSAGE_BYTES);
         // An interrupted read may have returned part of a line.
         while let Some(line) =
             lines.next().context("cannot follow standard input")?.filter(|_| !interrupt.is_requested())
@@ -97,9 +100,6 @@ fn keep(
             let read = arguments.role.read(publisher, line.bytes).with_context(|| format!("line {number}"))?;
             let Some((given, bytes)) = read else { continue };
             let edit = Edit::parse(bytes).with_context(|| format!("line {number}"))?;
-            if edit.is_none() {
-                arguments.role.say_alive(publisher);
-            }
             ensure!(line.has_newline, "line {number} has no newline, so it may be cut short, and was not applied");
             edit.iter()
                 .try_for_each(|edit| edit.apply(publisher, topic, given))

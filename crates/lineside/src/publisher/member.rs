@@ -18,6 +18,8 @@ use crate::Result;
 /// let publisher = Publisher::open_as(&Config::load()?, "interlocking", role)?;
 /// let alarms = publisher.declare("alarm.north")?;
 /// publisher.numbered(17).publish(alarms, b"points failed")?;
+/// // Whenever the source has nothing more to give:
+/// publisher.alive()?;
 /// # Ok::<(), lineside::Error>(())
 /// ```
 #[derive(Debug, Clone, Copy, Default)]
@@ -41,9 +43,11 @@ impl<'a> Role<'a> {
         Self { member: None, alive_within: Some(time) }
     }
 
-    /// One of several publishers of the same source, which desks see as one. It makes the promise of
-    /// [`alive_within`](Self::alive_within), and [numbers](Publisher::numbered) all that it publishes. Its own name on
-    /// the bus is the feed's, a `/` and `member`.
+    /// One of several publishers of the same source, which desks see as one. It [numbers](Publisher::numbered) all that it
+    /// publishes. Its own name on the bus is the feed's, a `/` and `member`.
+    ///
+    /// It must be level with its source at least every `alive_within`, and [say so](Publisher::alive). Publishing does
+    /// not count, since that may be of a backlog.
     pub fn member(member: &'a str, alive_within: Duration) -> Self {
         Self { member: Some(member), alive_within: Some(alive_within) }
     }
@@ -87,8 +91,8 @@ impl Publisher {
         })
     }
 
-    /// Makes its topics stale at once, until it next publishes or [says that it is alive](Self::alive). It fails unless
-    /// the [`Role`] promises signs of life.
+    /// Makes its topics stale at once, until it next [says that it is alive](Self::alive) or, if it is no member,
+    /// publishes. It fails unless the [`Role`] promises signs of life.
     pub fn source_gone(&self) -> Result<()> {
         self.engine()?.change(|protocol, _, now| protocol.note_source_gone(now))
     }

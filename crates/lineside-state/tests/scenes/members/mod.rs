@@ -361,3 +361,58 @@ fn a_returning_members_old_changes_do_not_put_a_plain_subscriber_behind() {
         subscriber.consume_events(usize::MAX);
     }
 }
+
+#[test]
+fn a_lone_member_that_publishes_a_backlog_is_stale_until_it_is_level_with_its_source() {
+    let mut world = World::new(1, 2);
+    (world.members[0].has_backlog, world.members[0].lag_ms) = (true, 1400);
+    world.run(2000);
+    world.kill(1);
+    world.run(WITHIN_MS);
+    let before = world.messages;
+    for _ in 0..300 {
+        world.run(10);
+        let now = world.bus.now();
+        assert!(world.bus.desk(world.desk).subscriber.freshness(now, MESSAGES).unwrap().is_behind);
+        assert!(!world.is_live(0) && !world.is_live(1));
+    }
+    assert!(world.messages > before + 300);
+    (world.members[0].has_backlog, world.members[0].lag_ms) = (false, 0);
+    world.run(500);
+    assert_ends_current(&mut world);
+    assert!(!world.take_notices().iter().any(|it| it.contains(" of alarm")));
+}
+
+#[test]
+fn a_desk_that_follows_only_state_has_no_spare_in_a_member_that_publishes_a_backlog() {
+    let mut world = World::new(1, 2);
+    let (desk, now) = (world.bus.start_desk(Pace::Every), world.bus.now());
+    world.bus.desk(desk).leave_unread();
+    world.bus.desk(desk).subscriber.subscribe(now, STATE, Duration::ZERO).unwrap();
+    let is_back_within = |world: &mut World, millis: u64| {
+        (0..millis / 10).any(|_| {
+            world.run(10);
+            let (now, subscriber) = (world.bus.now(), &mut world.bus.desk(desk).subscriber);
+            let is_back = subscriber.events(now).any(|it| matches!(it, Event::SpareBack(_)));
+            subscriber.consume_events(usize::MAX);
+            is_back
+        })
+    };
+    (world.members[0].has_backlog, world.members[0].lag_ms) = (true, 900);
+    assert!(!is_back_within(&mut world, 3000));
+    (world.members[0].has_backlog, world.members[0].lag_ms) = (false, 0);
+    assert!(is_back_within(&mut world, 1000));
+}
+
+#[test]
+fn a_gap_waits_for_a_member_that_is_working_through_its_backlog() {
+    let mut world = World::new(1, 2);
+    (world.members[0].has_backlog, world.members[0].lag_ms, world.may_differ) = (true, 1000, true);
+    world.run(1500);
+    world.kill(1);
+    world.run(200);
+    world.start(1, 0);
+    world.run(2000);
+    assert_ends_current(&mut world);
+    assert_eq!(world.messages, world.made_at.len() as u64);
+}

@@ -32,6 +32,8 @@ pub struct Member {
     pub is_hung: bool,
     /// How long after the source it publishes.
     pub lag_ms: u64,
+    /// It knows that this is a backlog, and so does not say that it is alive.
+    pub has_backlog: bool,
     pub next: u64,
     /// It garbles this number.
     pub wrong_about: u64,
@@ -180,8 +182,10 @@ impl World {
             self.change(node, number, (key, wrong.or(value)));
             self.members[index].next = number + 1;
         }
-        self.bus.feed(node).publisher.note_alive(now);
-        self.members[index].alive_ms = self.bus.ms;
+        if !self.members[index].has_backlog {
+            self.bus.feed(node).publisher.note_alive(now);
+            self.members[index].alive_ms = self.bus.ms;
+        }
     }
 
     fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {

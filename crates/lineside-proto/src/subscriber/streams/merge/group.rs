@@ -113,6 +113,7 @@ impl Group {
             self.meet(id, carrier, (number, payload), members, out);
         }
         let (now, may_alarm) = (self.reviewed_at, self.alarms.0 < ALARMS_PER_SECOND);
+        members[carrier.slot].brought_at = now;
         let (topic, mut tell) = self.teller(id, members, out);
         let is_old = topic.is_old(number);
         let track = topic.track(carrier);

@@ -7,6 +7,8 @@ use compact_str::CompactString;
 
 use crate::{Epoch, Instant, Source};
 
+const HUNG_AFTER: Duration = Duration::from_millis(250);
+
 /// How a member stood at the last survey.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Vitals {
@@ -34,6 +36,8 @@ pub struct Member {
     pub vitals: Vitals,
     /// When it was last seen not to be live, or to be behind the feed on some topic.
     pub trailed_at: Instant,
+    /// The last review before its latest message.
+    pub brought_at: Instant,
     /// By its own number for a topic, the group's.
     pub topics: Vec<Option<u16>>,
     /// It has brought a message in the feed's present epoch.
@@ -53,10 +57,16 @@ impl Member {
             born_at,
             vitals,
             trailed_at: born_at,
+            brought_at: born_at,
             topics,
             has_brought_any,
             is_retired,
         }
+    }
+
+    /// Whether it has broken its pledge, and is not merely working through a backlog.
+    pub fn is_hung(&self, now: Instant) -> bool {
+        self.vitals.lapse.is_some() && now - self.brought_at >= HUNG_AFTER
     }
 }
 

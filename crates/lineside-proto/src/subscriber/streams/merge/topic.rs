@@ -126,7 +126,8 @@ impl Topic {
                 lag.is_some_and(|lag| (now - lag).max(*born_at) < missing_by)
             };
             // One that has stopped, and is still heard, has given all that it has.
-            let has_stopped = vitals.lapse.is_some() && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
+            let has_stopped =
+                members[slot].is_hung(now) && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
             let is_short = track.and_then(|it| it.reached).map_or_else(may_have_begun, |reached| reached < number);
             is_short && !vitals.is_gone && !has_stopped
         })
@@ -153,7 +154,7 @@ impl Topic {
             };
             if witnesses.clone().any(has_outlasted) {
                 self.tracks[index].doubt = None;
-            } else if witnesses.all(|(_, it)| it.vitals.is_gone || it.vitals.lapse.is_some()) {
+            } else if witnesses.all(|(_, it)| it.vitals.is_gone || it.is_hung(now)) {
                 unsettled = Some((carrier, cause));
             }
         }

@@ -75,7 +75,8 @@ public final class Publisher implements AutoCloseable {
      *
      * @param feed the name that they share
      * @param member its own name among them
-     * @param aliveWithin it is not live unless it publishes or calls {@link #alive} so often: 100 ms to a day
+     * @param aliveWithin it is not live unless it is level with its source so often, and calls {@link #alive} then: 100
+     *     ms to a day
      * @param config the settings
      * @throws IOException if the sockets cannot be set up
      */
@@ -148,7 +149,7 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
-    /** Makes its topics stale at once, until it next publishes or calls {@link #alive}. */
+    /** Makes its topics stale at once, until it next calls {@link #alive} or, if it is no member, publishes. */
     public void sourceGone() {
         long address = handle.acquire();
         try {
