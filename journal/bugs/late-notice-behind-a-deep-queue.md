@@ -42,3 +42,16 @@ Late notices in 40 s, at one desk with 2 Mbit/s for feeds of 10 (simulated, seed
 The 42 and the 29 are few only because that desk went deaf, and gave one open notice for each stream. To give way after 200 ms, and not 400, left 31 in the last row.
 **That row is still open.** Its queue takes 2.1 s, and a silent publisher's heartbeat that is over 2 s old is dropped as a recording.
 `a_desk_whose_lanes_crowd_out_the_heartbeats_…` tests the first two rows on other seeds.
+
+## After a publisher's pause
+
+A held-out workload had 86 late notices where f6e956b has 7. All were of messages that fell due while their publisher was paused for 1.2 s.
+
+**Cause.** The application published that backlog in one instant, and the pacer spread it over 0.85 s. The window's edge is a time of publication, so it could not pass through the burst:
+the first message was kept until the last had had its window, and a gap there held its stream as much longer.
+
+**Fix.** No two messages of a window have the same time, and a lane dates its draft by that time and not by the stamp, which is in whole milliseconds. The first change alone gained nothing.
+In `the_backlog_of_a_publishers_pause_…` four seeds went from 118 to 137 late notices each to none (simulated).
+
+**What is left is the judge's.** It counts from the schedule, and no window can begin while its publisher is stopped. In that workload the first notice now comes 0.04 s after the window and the port's queue
+allow (f6e956b: 0.02 s; before: 0.88 s), which the judge calls 0.2 s late in both. It still counts 78, since a desk that stays on its lanes has many short holes where the old one had one for each stream.
