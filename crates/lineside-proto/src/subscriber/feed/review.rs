@@ -6,9 +6,9 @@ use super::parts::{CLOCK_HELLOS, Feed};
 use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
-use crate::subscriber::presence::{Listened, Standing};
+use crate::subscriber::presence::{Listened, SILENT_AFTER, Standing};
 use crate::subscriber::streams::Waiting;
-use crate::tuning::STANDING_QUEUE;
+use crate::tuning::{STANDING_QUEUE, STEP};
 
 impl Feed {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
@@ -63,11 +63,7 @@ impl Feed {
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);
         }
-        // Only heartbeats say what has expired, so lanes that crowd them out of a queue give way until the next comes.
-        let is_full = self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss();
-        if is_silent && is_full && self.is_being_heard(now) {
-            self.lanes.leave_all(&mut desk.groups);
-        }
+        self.make_room_for_heartbeats(now, desk);
         let is_fetching = self.catch_up.is_fetching() && self.streams.have_holes();
         let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
         self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
@@ -85,6 +81,23 @@ impl Feed {
         self.review_catch_up(now, desk);
         if has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
             self.follow_up(now, desk);
+        }
+    }
+
+    /// Only heartbeats say what has expired. If a full path crowds out any page of them, the lanes of all feeds give way
+    /// for a few beats.
+    fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
+        let is_full = desk.controller.is_hopeless(now)
+            || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss());
+        let is_unlisted = || {
+            self.liveness.is_silent() || self.multicast_echo.saturating_sub(self.streams.listed_until()) > SILENT_AFTER
+        };
+        if is_full && is_unlisted() && self.is_being_heard(now) {
+            desk.makes_room_until = now + STEP * 2;
+        }
+        if now < desk.makes_room_until {
+            self.lanes.leave_all(&mut desk.groups);
+            self.tuned_at = now;
         }
     }
 
