@@ -47,6 +47,7 @@ impl Feed {
         if self.catch_up.review_delay(now, &desk.controller, signs) {
             self.calm.start_afresh(now);
             self.grew_longer_at = Some(now);
+            self.contact.way_back.note_longer_route();
         }
         self.calm.jitter = self.catch_up.delay.disorder;
         self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;

@@ -153,6 +153,11 @@ impl WayBack {
         self.spacing = self.probe.take().map_or(self.spacing, |it| it.spacing_before);
     }
 
+    /// The route from the publisher has grown longer, so what kept the last hellos is likely to have been no queue either.
+    pub fn note_longer_route(&mut self) {
+        *self = Self { widest: self.widest, disorder: self.disorder, probed_at: self.probed_at, ..Self::default() };
+    }
+
     /// The next prompt answer ends the ration.
     pub fn forgive(&mut self) {
         (self.probe, self.kept) = (None, 0.0);
