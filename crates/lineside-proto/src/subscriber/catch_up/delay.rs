@@ -177,6 +177,12 @@ impl Delay {
         is_longer || has_jumped
     }
 
+    /// The lanes have changed their price, so a queue that has come, or will go, is the bus's own.
+    pub fn note_new_price(&mut self, now: Instant) {
+        self.foreign = Duration::ZERO;
+        self.watch_for_swing(now, false);
+    }
+
     fn watch_for_swing(&mut self, now: Instant, is_slight: bool) {
         self.foreign = self.foreign.mul_f64(1.0 - STEP.div_duration_f64(LIMIT_LASTS * 8));
         let (from, low, high) = &mut self.swing;

@@ -8,14 +8,15 @@ use crate::tuning::STANDING_QUEUE;
 #[derive(Debug, Clone, Copy)]
 pub enum Channel {
     Lanes,
-    Shadows,
     Unicast,
+    /// They take the lanes' route, so any disorder of their own excuses nothing.
+    Shadows,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Disorder {
-    /// The latest uptime seen on each channel.
-    latest: [Duration; 3],
+    /// The latest uptime seen on the lanes, and by unicast.
+    latest: [Duration; 2],
     /// The most that a packet was overtaken by since the last review, and how many packets have come.
     most: Duration,
     packets: u32,
@@ -36,7 +37,7 @@ const LONGEST: Duration = Duration::from_millis(400);
 impl Disorder {
     #[inline]
     pub fn hear(&mut self, sent_at: Duration, channel: Channel) {
-        let latest = &mut self.latest[channel as usize];
+        let Some(latest) = self.latest.get_mut(channel as usize) else { return };
         *latest = sent_at.max(*latest);
         let late = LONGEST.min(*latest - sent_at);
         (self.most, self.packets) = (self.most.max(late), self.packets.saturating_add(1));
