@@ -60,6 +60,7 @@ impl EventMaker {
             Event::Disagreement(it) => {
                 self.about(py, "Disagreement", it.source).with("topic", it.topic).with("seq", it.seq.0)
             }
+            Event::Refused(it) => self.about(py, "Refused", it.source).with("host", it.host).with("topic", it.topic),
             Event::Hearing => self.blank(py, "Hearing"),
             Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),
             Event::PathDown(path, fault) => {
@@ -97,6 +98,8 @@ impl EventMaker {
             Cause::PublisherGone => "publisher_gone",
             Cause::NoMember => "no_member",
             Cause::Overtaken => "overtaken",
+            Cause::Refused => "refused",
+            Cause::TooOld => "too_old",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

@@ -46,6 +46,16 @@ impl UpdateMaker {
             Update::MemberDiffers { watch, member, topic, seq } => {
                 self.blank(py, "MemberDiffers", watch).with("member", member).with("topic", topic).with("seq", seq.0)
             }
+            Update::Offender { watch, publisher, host, topic } => {
+                self.blank(py, "Offender", watch).with("publisher", publisher).with("host", host).with("topic", topic)
+            }
+            Update::LanDown { watch, publisher, interface, fault } => {
+                let update = self.blank(py, "LanDown", watch).with("publisher", publisher);
+                update.with("interface", interface).with("cause", fault.name())
+            }
+            Update::LanUp { watch, publisher, interface } => {
+                self.blank(py, "LanUp", watch).with("publisher", publisher).with("interface", interface)
+            }
             Update::Unsynced { watch } => self.blank(py, "Unsynced", watch),
             Update::Unreadable { watch, publisher } => self.blank(py, "Unreadable", watch).with("publisher", publisher),
             _ => return None,

@@ -191,6 +191,8 @@ typedef struct lineside_update {
     uint64_t seq;
     const struct lineside_text *publishers;
     size_t publisher_count;
+    struct lineside_text host;
+    struct lineside_text interface_name;
 } lineside_update;
 
 /**
@@ -246,6 +248,10 @@ typedef struct lineside_event {
      * For LINESIDE_PATH_DOWN or LINESIDE_PATH_UP: one of the setting `interfaces`.
      */
     struct lineside_text interface_name;
+    /**
+     * For LINESIDE_REFUSED: the publisher's address.
+     */
+    struct lineside_text host;
 } lineside_event;
 
 /**
@@ -384,6 +390,12 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_DISAGREEMENT 21
 
 /**
+ * `publishers_file` does not let the publisher, at `host`, publish `topic`. Nothing of such topics is delivered. This
+ * comes once for a name and host, and overtakes waiting messages.
+ */
+#define LINESIDE_REFUSED 22
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -433,6 +445,16 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * No member of the feed has published these numbers.
  */
 #define LINESIDE_CAUSE_NO_MEMBER 9
+
+/**
+ * `publishers_file` has changed: the publisher may no longer publish these, or was refused them before it was let in.
+ */
+#define LINESIDE_CAUSE_REFUSED 10
+
+/**
+ * The messages could not be handed over within the subscription's `max_age_ns`.
+ */
+#define LINESIDE_CAUSE_TOO_OLD 11
 
 /**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
@@ -498,6 +520,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * After change `seq`, the member `publisher` had other keys on `topic` than another member.
  */
 #define LINESIDE_MEMBER_DIFFERS 13
+
+/**
+ * `publishers_file` does not let `publisher`, at `host`, publish `topic`. It is told once.
+ */
+#define LINESIDE_OFFENDER 14
+
+/**
+ * The LAN of `interface_name` no longer joins this desk and `publisher` well, for the reason in `cause`.
+ */
+#define LINESIDE_LAN_DOWN 15
+
+/**
+ * That path works again.
+ */
+#define LINESIDE_LAN_UP 16
 
 #ifdef __cplusplus
 extern "C" {
@@ -838,6 +875,16 @@ enum lineside_status lineside_subscribe(struct lineside_subscriber *subscriber,
                                         uint64_t *subscription_id);
 
 /**
+ * Like lineside_subscribe(), for the present rather than the past. No message is older than `max_age_ns`, which is at
+ * least 10 ms, when it is handed over. What cannot come within it is named with LINESIDE_CAUSE_TOO_OLD, and is not
+ * fetched. Of the subscriptions that select a topic, the most patient counts.
+ */
+enum lineside_status lineside_subscribe_within(struct lineside_subscriber *subscriber,
+                                               const char *pattern,
+                                               uint64_t max_age_ns,
+                                               uint64_t *subscription_id);
+
+/**
  * Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
  */
 enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
@@ -968,6 +1015,7 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_SPARE_LOST
 #undef LINESIDE_SPARE_BACK
 #undef LINESIDE_DISAGREEMENT
+#undef LINESIDE_REFUSED
 #endif
 
 /**

@@ -58,6 +58,25 @@ pub unsafe extern "C" fn lineside_subscribe(
     })
 }
 
+/// Like lineside_subscribe(), for the present rather than the past. No message is older than `max_age_ns`, which is at
+/// least 10 ms, when it is handed over. What cannot come within it is named with LINESIDE_CAUSE_TOO_OLD, and is not
+/// fetched. Of the subscriptions that select a topic, the most patient counts.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_subscribe_within(
+    subscriber: Option<&mut Subscriber>,
+    pattern: *const c_char,
+    max_age_ns: u64,
+    subscription_id: Option<&mut MaybeUninit<u64>>,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's contract.
+        let pattern = unsafe { text("pattern", pattern) }?;
+        let id = required("subscriber", subscriber)?.0.subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
+        give(subscription_id, id.0);
+        Ok(())
+    })
+}
+
 /// Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {

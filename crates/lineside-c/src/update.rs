@@ -4,7 +4,9 @@ use std::ffi::{c_char, c_void};
 
 use bus::{Lapse, Origin};
 
-use crate::event::{Cause, LINESIDE_CAUSE_EXPIRED, LINESIDE_CAUSE_NONE, LINESIDE_CAUSE_PUBLISHER_GONE, Text, nanos};
+use crate::event::{
+    Cause, LINESIDE_CAUSE_EXPIRED, LINESIDE_CAUSE_NONE, LINESIDE_CAUSE_PUBLISHER_GONE, Text, cause_of, nanos,
+};
 
 /// What an update says. Later versions add kinds, so pass over any that you do not know.
 pub type UpdateKind = u32;
@@ -34,6 +36,12 @@ pub const LINESIDE_MEMBER_LOST: UpdateKind = 11;
 pub const LINESIDE_MEMBER_BACK: UpdateKind = 12;
 /// After change `seq`, the member `publisher` had other keys on `topic` than another member.
 pub const LINESIDE_MEMBER_DIFFERS: UpdateKind = 13;
+/// `publishers_file` does not let `publisher`, at `host`, publish `topic`. It is told once.
+pub const LINESIDE_OFFENDER: UpdateKind = 14;
+/// The LAN of `interface_name` no longer joins this desk and `publisher` well, for the reason in `cause`.
+pub const LINESIDE_LAN_DOWN: UpdateKind = 15;
+/// That path works again.
+pub const LINESIDE_LAN_UP: UpdateKind = 16;
 
 /// The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
 /// restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
@@ -51,6 +59,8 @@ pub struct Update {
     pub seq: u64,
     pub publishers: *const Text,
     pub publisher_count: usize,
+    pub host: Text,
+    pub interface_name: Text,
 }
 
 /// The update, and what it points to, last until the handler returns.
@@ -126,6 +136,23 @@ impl Update {
                 seq: seq.0,
                 ..Self::bare(LINESIDE_MEMBER_DIFFERS, watch)
             },
+            bus::Update::Offender { watch, publisher, host, topic } => Self {
+                publisher: publisher.into(),
+                host: host.into(),
+                topic: topic.into(),
+                ..Self::bare(LINESIDE_OFFENDER, watch)
+            },
+            bus::Update::LanDown { watch, publisher, interface, fault } => Self {
+                publisher: publisher.into(),
+                interface_name: interface.into(),
+                cause: cause_of(fault),
+                ..Self::bare(LINESIDE_LAN_DOWN, watch)
+            },
+            bus::Update::LanUp { watch, publisher, interface } => Self {
+                publisher: publisher.into(),
+                interface_name: interface.into(),
+                ..Self::bare(LINESIDE_LAN_UP, watch)
+            },
             bus::Update::Unsynced { watch } => Self::bare(LINESIDE_UNSYNCED, watch),
             bus::Update::Unreadable { watch, publisher } => {
                 Self { publisher: publisher.into(), ..Self::bare(LINESIDE_UNREADABLE, watch) }
@@ -153,6 +180,8 @@ impl Update {
             seq: 0,
             publishers: std::ptr::dangling(),
             publisher_count: 0,
+            host: nothing(),
+            interface_name: nothing(),
         }
     }
 }

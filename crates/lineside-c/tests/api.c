@@ -349,7 +349,8 @@ static void a_forked_child_gets_errors_and_can_open_its_own_publisher(void) {
 
 static void note_update_of_feed(void *seen, const lineside_update *update) {
     if (update->kind == LINESIDE_MEMBER_DIFFERS) CHECK(is(update->topic, "twin.state") && update->seq >= 1);
-    if (update->kind >= LINESIDE_MEMBER_LOST) CHECK(is(update->publisher, "twin/a") || is(update->publisher, "twin/b"));
+    if (update->kind == LINESIDE_OFFENDER) CHECK(is(update->publisher, "stray") && is(update->host, "127.0.0.1"));
+    else if (update->kind >= LINESIDE_MEMBER_LOST) CHECK(is(update->publisher, "twin/a") || is(update->publisher, "twin/b"));
     *(unsigned *)seen |= 1u << update->kind;
 }
 
@@ -418,6 +419,42 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     for (int i = 0; i < 2; i++) lineside_publisher_close(members[i]);
 }
 
+static void a_refused_topic_and_a_message_over_max_age_are_notices(void) {
+    lineside_config *config;
+    lineside_publisher *publisher;
+    lineside_subscriber *subscriber;
+    lineside_watcher *watcher;
+    uint32_t news, state;
+    char path[] = "/tmp/lineside-list-XXXXXX";
+    CHECK(dprintf(mkstemp(path), "rules = [{ pattern = 'listed.state', names = [] }]") > 0);
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "publishers_file", path));
+    OK(lineside_config_set(config, "close_linger", "10ms"));
+    OK(lineside_subscriber_open(config, &subscriber));
+    OK(lineside_watcher_open(config, &watcher));
+    REFUSED(lineside_subscribe_within(NULL, "listed.>", 50000000, NULL));
+    CHECK(lineside_subscribe_within(subscriber, "listed.>", 0, NULL) == LINESIDE_BAD_SETTING);
+    OK(lineside_subscribe_within(subscriber, "listed.>", 50000000, NULL));
+    OK(lineside_watch(watcher, "listed.>", NULL, 0, NULL));
+    OK(lineside_publisher_open(config, "stray", &publisher));
+    lineside_config_free(config);
+
+    OK(lineside_declare_state(publisher, "listed.state", &state));
+    lineside_event event = await_event(subscriber, LINESIDE_REFUSED);
+    CHECK(is(event.publisher, "stray") && is(event.host, "127.0.0.1") && is(event.topic, "listed.state"));
+    await_update(watcher, LINESIDE_OFFENDER);
+    OK(lineside_declare(publisher, "listed.news", &news));
+    OK(lineside_publish(publisher, news, "x", 1, NULL));
+    OK(lineside_flush(publisher));
+    usleep(200000);
+    event = await_event(subscriber, LINESIDE_LOSS);
+    CHECK(event.cause == LINESIDE_CAUSE_TOO_OLD && event.seq == 1 && event.last_seq == 1);
+    lineside_watcher_close(watcher);
+    lineside_subscriber_close(subscriber);
+    lineside_publisher_close(publisher);
+    unlink(path);
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -448,6 +485,7 @@ int main(void) {
     state_refuses_what_it_cannot_do();
     a_stray_publisher_is_left_out_or_disputed();
     members_are_merged_with_notices_of_their_differences_and_spares();
+    a_refused_topic_and_a_message_over_max_age_are_notices();
     a_publisher_that_cannot_keep_up_waits_or_says_so();
     a_forked_child_gets_errors_and_can_open_its_own_publisher();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);

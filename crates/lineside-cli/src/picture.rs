@@ -55,6 +55,9 @@ impl Picture {
             | StateLine::MemberLost { .. }
             | StateLine::MemberBack { .. }
             | StateLine::MemberDiffers { .. }
+            | StateLine::Offender { .. }
+            | StateLine::LanDown { .. }
+            | StateLine::LanUp { .. }
             | StateLine::Unreadable { .. } => {}
         }
     }

@@ -155,6 +155,8 @@ struct Line<'a> {
     payload_base64: Option<&'a str>,
     #[serde(default, borrow)]
     interface: Cow<'a, str>,
+    #[serde(default)]
+    host: &'a str,
     #[serde(default, alias = "first")]
     seq: Option<u64>,
     #[serde(default, alias = "lag_us", alias = "length_us")]
@@ -214,6 +216,9 @@ impl Line<'_> {
             ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),
             ("loss", Some("overtaken")) => loss(Cause::Overtaken),
             ("loss", Some("no_member")) => loss(Cause::NoMember),
+            ("loss", Some("refused")) => loss(Cause::Refused),
+            ("loss", Some("too_old")) => loss(Cause::TooOld),
+            ("refused", _) => Event::Refused(lineside::Offence::new(source, self.host, &self.topic)),
             ("spare_lost", _) => Event::SpareLost(source),
             ("spare_back", _) => Event::SpareBack(source),
             ("disagreement", _) => Event::Disagreement(Disagreement::new(source, &self.topic, seq)),

@@ -59,6 +59,28 @@ pub enum Event<'a> {
     SpareBack(Source<'a>),
     /// Two members of a feed have published different messages under one number. The first to come was delivered.
     Disagreement(Disagreement<'a>),
+    /// A publisher has a subscribed topic that `publishers_file` does not let it publish. Nothing of such topics is
+    /// delivered. This comes once for a name and host, until the list lets it in, and overtakes messages.
+    Refused(Offence<'a>),
+}
+
+/// A publisher that is refused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Offence<'a> {
+    /// Who it says that it is.
+    pub source: Source<'a>,
+    /// The address of its host.
+    pub host: &'a str,
+    /// The first of the topics that it may not publish.
+    pub topic: &'a str,
+}
+
+impl<'a> Offence<'a> {
+    /// For tests and recordings.
+    pub fn new(source: Source<'a>, host: &'a str, topic: &'a str) -> Self {
+        Self { source, host, topic }
+    }
 }
 
 /// A message that differs from another member's of the same number.
@@ -126,7 +148,7 @@ pub struct Loss<'a> {
     pub source: Source<'a>,
     /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,
-    /// If present, only this topic's messages in the range are meant. Only [`Cause::Overtaken`] has one.
+    /// If present, only this topic's messages in the range are meant. Only `Overtaken` and `Refused` can have one.
     pub topic: Option<&'a str>,
     /// The first missing message.
     pub first: Seq,
@@ -160,12 +182,17 @@ pub enum Cause {
     Expired,
     /// The epoch ended, and took its window with it. For an open notice, it may only have been unheard for a window.
     PublisherGone,
-    /// A rewind asked for them after their stream had delivered later ones. This notice alone comes out of its place.
+    /// A rewind asked for them after their stream had delivered later ones. This notice comes out of its place.
     /// A stream of several topics may have many. Where some 4,000 would not do, they name a [topic](Loss::topic) each.
     /// It also names the first messages of a subscription that began late because a clock had stood still.
     Overtaken,
     /// No member of the feed has published these numbers.
     NoMember,
+    /// `publishers_file` has changed. An open notice says that the publisher may no longer publish the topic, and one
+    /// with an end names what was refused before it was let in.
+    Refused,
+    /// They could not be handed over within the subscription's `max_age`, or would have kept later ones from that.
+    TooOld,
 }
 
 /// A topic whose picture may be out of date.

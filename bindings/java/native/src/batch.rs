@@ -14,6 +14,7 @@
 //! PathDown  source, interface: bytes, cause: bytes
 //! PathUp    source, interface: bytes
 //! Disagreement  source, topic: bytes, seq: i64
+//! Refused   source, host: bytes, topic: bytes
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -46,6 +47,7 @@ enum Tag {
     SpareLost,
     SpareBack,
     Disagreement,
+    Refused,
 }
 
 #[derive(Default)]
@@ -95,6 +97,11 @@ impl BatchWriter {
                 self.sized(it.topic.as_bytes());
                 self.bytes.extend(it.seq.0.to_le_bytes());
             }
+            Event::Refused(it) => {
+                self.begin(Tag::Refused, it.source);
+                self.sized(it.host.as_bytes());
+                self.sized(it.topic.as_bytes());
+            }
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
             Event::Blackout(length) => {
                 self.bytes.push(Tag::Blackout as u8);
@@ -141,6 +148,8 @@ impl BatchWriter {
             Cause::PublisherGone => b"PUBLISHER_GONE",
             Cause::NoMember => b"NO_MEMBER",
             Cause::Overtaken => b"OVERTAKEN",
+            Cause::Refused => b"REFUSED",
+            Cause::TooOld => b"TOO_OLD",
             _ => b"UNKNOWN",
         });
         self.sized(loss.topic.unwrap_or_default().as_bytes());

@@ -14,6 +14,9 @@
 //!   Unreadable publisher: bytes
 //!   MemberLost, MemberBack  member: bytes
 //!   MemberDiffers  member: bytes, topic: bytes, seq: i64
+//!   Offender   publisher: bytes, host: bytes, topic: bytes
+//!   LanDown    publisher: bytes, interface: bytes, cause: bytes
+//!   LanUp      publisher: bytes, interface: bytes
 //!   others     stream                                  which is publisher: bytes, epoch: i64, topic: bytes
 //! ```
 
@@ -173,6 +176,9 @@ enum Tag {
     MemberLost,
     MemberBack,
     MemberDiffers,
+    Offender,
+    LanDown,
+    LanUp,
 }
 
 #[derive(Default)]
@@ -203,6 +209,16 @@ impl Writer {
             Update::MemberBack { watch, member } => self.byte(Tag::MemberBack as u8).number(watch.0).sized(member),
             Update::MemberDiffers { watch, member, topic, seq } => {
                 self.byte(Tag::MemberDiffers as u8).number(watch.0).sized(member).sized(topic).number(seq.0)
+            }
+            Update::Offender { watch, publisher, host, topic } => {
+                self.byte(Tag::Offender as u8).number(watch.0).sized(publisher).sized(host).sized(topic)
+            }
+            Update::LanDown { watch, publisher, interface, fault } => {
+                let cause = fault.name().to_uppercase();
+                self.byte(Tag::LanDown as u8).number(watch.0).sized(publisher).sized(interface).sized(cause)
+            }
+            Update::LanUp { watch, publisher, interface } => {
+                self.byte(Tag::LanUp as u8).number(watch.0).sized(publisher).sized(interface)
             }
             Update::Unsynced { watch } => self.byte(Tag::Unsynced as u8).number(watch.0),
             Update::Unreadable { watch, publisher } => {

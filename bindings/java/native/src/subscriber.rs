@@ -33,6 +33,12 @@ extern "system" fn subscribe(env: EnvUnowned, _: JClass, mut open: Handle<Open>,
     guard(env, |env| Ok(subscriber.subscribe_from(&pattern.try_to_string(env)?, rewind)?.0 as jlong))
 }
 
+#[unsafe(export_name = "Java_org_lineside_Native_subscribeWithin")]
+extern "system" fn within(env: EnvUnowned, _: JClass, mut open: Handle<Open>, pattern: JString, ns: jlong) -> jlong {
+    let (subscriber, max_age) = (&mut open.get().subscriber, Duration::from_nanos(ns.max(0) as u64));
+    guard(env, |env| Ok(subscriber.subscribe_within(&pattern.try_to_string(env)?, max_age)?.0 as jlong))
+}
+
 #[unsafe(export_name = "Java_org_lineside_Native_unsubscribe")]
 extern "system" fn unsubscribe(env: EnvUnowned, _: JClass, mut open: Handle<Open>, id: jlong) -> jboolean {
     guard(env, |_| Ok(open.get().subscriber.unsubscribe(SubscriptionId(id as u64))?))

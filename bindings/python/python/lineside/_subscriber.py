@@ -28,19 +28,28 @@ class Subscriber(Receiver[Event]):
     unsubscribe or close. It cannot be used in the child of a fork.
     """
 
-    def __init__(self, *patterns: str, config: FilePath | None = None, **settings: Setting) -> None:
-        """Joins the bus, and subscribes to each of `patterns`."""
+    def __init__(
+        self, *patterns: str, max_age: Span | None = None, config: FilePath | None = None, **settings: Setting
+    ) -> None:
+        """Joins the bus, and subscribes to each of `patterns`, with any `max_age`."""
         self._native = _native.Subscriber(config, as_text(settings))
         super().__init__(self._native)
         for pattern in patterns:
-            self.subscribe(pattern)
+            self.subscribe(pattern, max_age=max_age)
 
-    def subscribe(self, pattern: str, *, rewind: Span = 0) -> int:
+    def subscribe(self, pattern: str, *, rewind: Span = 0, max_age: Span | None = None) -> int:
         """Asks for everything published on the matching topics from now on, or from up to `rewind` ago.
 
         In a pattern, `*` stands for one token and a final `>` for one or more. Returns an id for `unsubscribe`.
+
+        With `max_age`, which is at least 10 ms, no message is older when it is handed over. What cannot come within it
+        is named in a Loss, as "too_old", and is not fetched. Of the subscriptions to a topic, the most patient counts.
         """
-        return self._native.subscribe(pattern, timedelta(seconds=seconds(rewind)))
+        if max_age is None:
+            return self._native.subscribe(pattern, timedelta(seconds=seconds(rewind)))
+        if rewind:
+            raise ValueError("a subscription can have a rewind or a max_age, and not both")
+        return self._native.subscribe_within(pattern, timedelta(seconds=seconds(max_age)))
 
     def unsubscribe(self, subscription: int) -> bool:
         """Ends a subscription, and says whether it existed. A batch that iteration has begun is still finished.

@@ -41,9 +41,10 @@ class Loss(PublisherNotice):
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. With "no_member", no member of the
-    feed has published them. Later versions add causes."""
+    feed has published them. With "too_old", they could not come within `max_age`. With "refused", `publishers_file` has
+    changed, and does not or did not let the publisher publish them. Later versions add causes."""
     topic: str | None = None
-    """If present, only this topic's messages in the range are meant. Only "overtaken" has one."""
+    """If present, only this topic's messages in the range are meant. Only "overtaken" and "refused" can have one."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -165,6 +166,15 @@ class Disagreement(PublisherNotice):
 
     topic: str
     seq: int
+
+
+@dataclass(frozen=True, slots=True)
+class Refused(PublisherNotice):
+    """`publishers_file` does not let this publisher publish a subscribed topic. It comes once for a name and host."""
+
+    host: str
+    topic: str
+    """The first such topic. Nothing of any is delivered."""
 
 
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.

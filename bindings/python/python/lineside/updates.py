@@ -111,3 +111,30 @@ class MemberDiffers(Update):
     member: str
     topic: str
     seq: int
+
+
+@dataclass(frozen=True, slots=True)
+class Offender(Update):
+    """`publishers_file` does not let this publisher, on this host, publish a watched topic. It is told once."""
+
+    publisher: str
+    host: str
+    topic: str
+
+
+@dataclass(frozen=True, slots=True)
+class LanDown(Update):
+    """One of two LANs no longer joins this desk and a publisher well. Nothing is lost while the other does."""
+
+    publisher: str
+    interface: str
+    cause: str
+    """As in `PathDown`."""
+
+
+@dataclass(frozen=True, slots=True)
+class LanUp(Update):
+    """That path works again."""
+
+    publisher: str
+    interface: str

@@ -14,6 +14,7 @@ mod networks;
 mod own_link;
 mod pub_sub;
 mod recordings;
+mod rights;
 mod routing;
 mod shell;
 mod stat;

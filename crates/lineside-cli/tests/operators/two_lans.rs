@@ -71,3 +71,16 @@ fn a_recording_keeps_the_notices_of_a_path() {
     let (code, out) = run(network.host(1), &format!("replay {} --json", file.display()));
     assert!(code == 0 && out.contains(r#""interface":"eth1","cause":"inbound""#) && out.contains("path_up"), "{out}");
 }
+
+#[test]
+fn a_watcher_is_told_of_a_path_that_fails_and_returns() {
+    let network = Network::with_hosts(2).unwrap();
+    let spare = network.second_lan().unwrap();
+    let _publisher = start(network.host(0), &format!("put signal N17=danger --name box {BOTH}"));
+    let mut watcher = start(network.host(1), &format!("watch signal --json --timeout 100s {BOTH}"));
+    let mut lines = follow(&mut watcher).filter(|it| it["interface"] == "eth1");
+    for (loss, event) in [(1.0, "lan_down"), (0.0, "lan_up")] {
+        spare.set_loss_everywhere(loss).unwrap();
+        assert_eq!(lines.find(|it| it["event"] == event).unwrap()["publisher"], "box");
+    }
+}

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::feed::Feed;
 use super::freshness::Notice;
-use super::streams::{Entries, Inbox, QueuedEvent};
+use super::streams::{Ages, Entries, Inbox, QueuedEvent};
 use crate::wire::{Service, Stamp};
-use crate::{Disagreement, Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind, member};
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind, member};
 
 /// What an epoch's events need in order to be read.
 pub(super) trait Names {
@@ -16,6 +16,23 @@ pub(super) trait Names {
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind);
     fn stream(&self, stream: StreamId) -> &str;
     fn age(&self, now: Instant, stamp: Stamp) -> Duration;
+    fn max_age(&self, topic: TopicId) -> Duration;
+}
+
+/// The feeds, at some time.
+pub(super) struct AgesAt<'a>(pub Instant, pub &'a [Option<Feed>]);
+
+impl Ages for AgesAt<'_> {
+    #[inline]
+    fn is_too_old(&self, slot: usize, topic: TopicId, stamp: Stamp) -> bool {
+        self.1[slot].as_ref().is_some_and(|feed| feed.age(self.0, stamp) > feed.max_age(topic))
+    }
+
+    fn stream(&self, slot: usize, topic: TopicId) -> (StreamId, bool) {
+        let directory = self.1[slot].as_ref().expect("a feed outlives its events").directory();
+        let (name, stream_name) = directory.names(topic);
+        (directory.stream_of(topic).expect("it has a name"), name != stream_name)
+    }
 }
 
 impl Names for Feed {
@@ -37,6 +54,11 @@ impl Names for Feed {
     #[inline]
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         self.survey.clock.age(now, stamp.uptime())
+    }
+
+    #[inline]
+    fn max_age(&self, topic: TopicId) -> Duration {
+        self.streams().max_ages.of(topic)
     }
 }
 
@@ -87,18 +109,19 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
     let of_feed = |epoch| Source { publisher: member::feed_of(source.publisher).unwrap_or_default(), epoch };
     match *event {
         QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
-            let (topic, stream, kind) = names.topic(topic_id);
+            let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id));
             let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
-            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
         QueuedEvent::Loss { stream, topic, first, last, cause } => {
             let (stream, topic) = (names.stream(stream), topic.map(|topic| names.topic(topic).0));
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
         }
         QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
+            let max_age = names.max_age(topic);
             let ((topic, stream, kind), source, topic_id) = (names.topic(topic), of_feed(epoch), TopicId(id.into()));
             let (payload, age) = (&payloads[payload.start as usize..payload.end as usize], names.age(now, stamp));
-            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
         QueuedEvent::FeedLoss { epoch, topic, first, last, cause, .. } => {
             Event::Loss(Loss::new(of_feed(epoch), names.topic(topic).0, Seq(first), last.map(Seq), cause))
@@ -120,4 +143,13 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
         QueuedEvent::Served(Service::Unicast) => Event::Unicast(source),
         QueuedEvent::Served(Service::OverBudget) => Event::OverBudget(source),
     }
+}
+
+/// A message can grow too old in a batch that the application is reading.
+#[inline]
+fn unless_older(max_age: Duration, it: Message<'_>) -> Event<'_> {
+    if it.age > max_age {
+        return Event::Loss(Loss::new(it.source, it.stream, it.seq, Some(it.seq), Cause::TooOld));
+    }
+    Event::Message(it)
 }

@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use super::events::{self, Names};
 use super::feed::Feed;
 use super::freshness::{Notice, PublisherClock};
-use super::streams::{Chunk, Entries, Inbox, QueuedEvent};
+use super::streams::{Chunk, Entries, Inbox, MaxAges, QueuedEvent};
 use crate::wire::Stamp;
 use crate::{Epoch, Event, Instant, Source, StreamId, TopicId, TopicKind};
 
@@ -32,6 +32,7 @@ struct NamesCopy {
     epoch: Epoch,
     publisher: CompactString,
     clock: PublisherClock,
+    max_ages: MaxAges,
     /// Each with its stream, if that has another name.
     topics: Vec<(CompactString, Option<StreamId>, TopicKind)>,
     streams: Vec<CompactString>,
@@ -120,11 +121,11 @@ impl<'a> Lent<'a> {
 impl NamesCopy {
     fn new(feed: &Feed) -> Self {
         let (epoch, publisher, clock) = (feed.epoch, feed.name.clone(), feed.survey.clock);
-        Self { epoch, publisher, clock, topics: Vec::new(), streams: Vec::new() }
+        Self { epoch, publisher, clock, max_ages: MaxAges::default(), topics: Vec::new(), streams: Vec::new() }
     }
 
     fn update(&mut self, feed: &Feed) {
-        self.clock = feed.survey.clock;
+        (self.clock, self.max_ages) = (feed.survey.clock, feed.streams().max_ages.clone());
         for id in (self.topics.len() as u32..feed.directory().topic_count()).map(TopicId) {
             let ((name, stream_name, kind), stream) = (feed.topic(id), feed.directory().stream_of(id));
             self.topics.push((name.into(), stream.filter(|_| name != stream_name), kind));
@@ -154,6 +155,11 @@ impl Names for NamesCopy {
     #[inline]
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         self.clock.age(now, stamp.uptime())
+    }
+
+    #[inline]
+    fn max_age(&self, topic: TopicId) -> Duration {
+        self.max_ages.of(topic)
     }
 }
 

@@ -41,8 +41,9 @@ pub(super) fn survey(
         let (names, streams) = (feed.directory(), feed.streams());
         let topics = (0..names.topic_count()).map(TopicId).take_while(|_| !feed.survey.is_spent());
         for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
-            let lag = feed.survey.lag_of_stream(now, topic, streams);
-            lag.into_iter().for_each(|lag| desk.merger.note_lag(Carrier { slot, topic }, lag, names));
+            if let Some(lag) = feed.survey.lag_of_stream(now, topic, streams) {
+                desk.merger.note_lag(Carrier { slot, topic }, lag, streams.max_ages.of(topic), names);
+            }
         }
     }
     for &(slot, waiting) in heads {
@@ -68,14 +69,19 @@ pub(super) fn survey(
 }
 
 fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
+    // A stray that has taken the feed's name is none of its members.
+    if feed.is_barred() && !feed.is_announced() {
+        return Vitals { is_gone: true, ..Vitals::default() };
+    }
     let lapse = feed.survey.lapse(now);
     Vitals {
         is_live: feed.standing == Standing::Current
             && !feed.is_stale()
+            && !feed.offends
             && !feed.liveness.has_closed()
             && lapse.is_none(),
         has_answered: feed.contact.token().is_some(),
-        is_gone: feed.is_over() || feed.liveness.has_expired(now),
+        is_gone: feed.is_over() || feed.liveness.has_expired(now) || feed.is_barred(),
         is_closed: feed.standing == Standing::Closed,
         open_until: feed.liveness.open_until(&feed.contact),
         lapse,

@@ -1,8 +1,8 @@
-//! What a watch has yet to be told of the members of its feeds. An application need never ask, so there is one for each subject.
+//! What a watch has yet to be told of members, paths and offenders. An application need never ask, so there is one for each subject.
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
-use lineside_proto::Seq;
+use lineside_proto::{PathFault, Seq};
 
 use super::update::{Update, WatchId};
 
@@ -13,7 +13,16 @@ const MOST_WAITING: usize = 4096;
 pub(super) enum Alarm {
     SpareLost,
     SpareBack,
-    Disagreement { topic: CompactString, number: u64 },
+    Disagreement {
+        topic: CompactString,
+        number: u64,
+    },
+    Path {
+        interface: CompactString,
+        fault: Option<PathFault>,
+    },
+    /// With the host and the topic.
+    Offence(Box<(CompactString, CompactString)>),
 }
 
 impl Alarm {
@@ -22,20 +31,37 @@ impl Alarm {
             Self::SpareLost => Update::MemberLost { watch, member },
             Self::SpareBack => Update::MemberBack { watch, member },
             Self::Disagreement { topic, number } => Update::MemberDiffers { watch, member, topic, seq: Seq(*number) },
+            Self::Path { interface, fault: None } => Update::LanUp { watch, publisher: member, interface },
+            Self::Path { interface, fault: Some(fault) } => {
+                Update::LanDown { watch, publisher: member, interface, fault: *fault }
+            }
+            Self::Offence(it) => Update::Offender { watch, publisher: member, host: &it.0, topic: &it.1 },
         }
     }
 }
 
-/// By watch, member and any topic.
+#[derive(Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Spare,
+    Topic(CompactString),
+    Interface(CompactString),
+    Host(CompactString),
+}
+
+/// By watch, publisher and subject.
 #[derive(Debug, Default)]
-pub(super) struct Alarms(IndexMap<(WatchId, CompactString, CompactString), Alarm>);
+pub(super) struct Alarms(IndexMap<(WatchId, CompactString, Subject), Alarm>);
 
 impl Alarms {
     pub fn raise(&mut self, watch: WatchId, member: &str, alarm: Alarm) {
-        let topic =
-            if let Alarm::Disagreement { topic, .. } = &alarm { topic.clone() } else { CompactString::default() };
+        let subject = match &alarm {
+            Alarm::SpareLost | Alarm::SpareBack => Subject::Spare,
+            Alarm::Disagreement { topic, .. } => Subject::Topic(topic.clone()),
+            Alarm::Path { interface, .. } => Subject::Interface(interface.clone()),
+            Alarm::Offence(it) => Subject::Host(it.0.clone()),
+        };
         if self.0.len() < MOST_WAITING {
-            self.0.insert((watch, member.into(), topic), alarm);
+            self.0.insert((watch, member.into(), subject), alarm);
         }
     }
 

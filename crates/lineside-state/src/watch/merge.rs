@@ -64,6 +64,8 @@ pub(super) struct Merge {
     /// A member's slot, and a number at which it differs from the feed.
     disagreement: Option<(usize, u64)>,
     may_alarm_at: Instant,
+    /// The picture may be that of a member which has since been refused, and no other has got as far yet.
+    pub is_tainted: bool,
 }
 
 impl Merge {
@@ -119,6 +121,11 @@ impl Merge {
 
     /// Shows the latest picture, and says who vouches for it.
     pub fn review(&mut self, now: Instant, to: &mut Shown<'_>) {
+        let furthest = self.members.iter().filter_map(|it| it.number).max();
+        self.is_tainted &= furthest < self.number();
+        if self.is_tainted && furthest.is_some() && now - self.advanced_at >= PATIENCE {
+            self.forget_numbers();
+        }
         for index in 0..self.members.len() {
             self.end_lead(now, index, to);
         }

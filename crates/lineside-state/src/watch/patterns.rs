@@ -37,8 +37,13 @@ impl Patterns {
     }
 
     pub fn selecting(&self, publisher: &str, name: &str) -> impl Iterator<Item = WatchId> {
+        self.matching(name).filter(move |&it| self.admits(it, publisher))
+    }
+
+    /// Whomever they expect.
+    pub fn matching(&self, name: &str) -> impl Iterator<Item = WatchId> {
         let wild = self.wild.iter().filter(move |(_, pattern)| topic::matches(pattern, name)).map(|(watch, _)| watch);
-        self.exact.get(name).into_iter().flatten().chain(wild).copied().filter(move |&it| self.admits(it, publisher))
+        self.exact.get(name).into_iter().flatten().chain(wild).copied()
     }
 
     pub fn admits(&self, watch: WatchId, publisher: &str) -> bool {

@@ -18,7 +18,7 @@ pub(super) type Version = (Epoch, u64);
 
 /// What a key counts for, which is no more than at its publisher.
 #[inline]
-fn cost(key: &str, value: Option<&[u8]>) -> usize {
+pub(super) fn cost(key: &str, value: Option<&[u8]>) -> usize {
     key.len() + value.map_or(0, <[u8]>::len) + Keeper::KEY_OVERHEAD_BYTES
 }
 

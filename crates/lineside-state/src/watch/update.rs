@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Epoch, Seq, SubscriptionId};
+use lineside_proto::{Epoch, PathFault, Seq, SubscriptionId};
 
 /// Names a watch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,6 +59,12 @@ pub enum Update<'a> {
     MemberBack { watch: WatchId, member: &'a str },
     /// After the change numbered `seq`, this member's keys were not another's. It is told once a second at most for a topic.
     MemberDiffers { watch: WatchId, member: &'a str, topic: &'a str, seq: Seq },
+    /// `publishers_file` does not let this publisher, on this host, publish a topic that some watch selects. It is told once.
+    Offender { watch: WatchId, publisher: &'a str, host: &'a str, topic: &'a str },
+    /// One of two LANs no longer joins this desk and a publisher well. Nothing is lost while the other does.
+    LanDown { watch: WatchId, publisher: &'a str, interface: &'a str, fault: PathFault },
+    /// That path works again.
+    LanUp { watch: WatchId, publisher: &'a str, interface: &'a str },
 }
 
 /// Why a stream is out of date.

@@ -54,6 +54,8 @@ pub struct Desk {
 pub struct Node {
     pub feed: Option<Feed>,
     pub desk: Option<Desk>,
+    /// All share the first, unless a test says otherwise.
+    pub host: u8,
     pub is_cut: bool,
     /// It can still send.
     pub is_deaf: bool,
@@ -67,9 +69,9 @@ pub struct Node {
     pub bytes_per_ms: Option<u64>,
     link_free_at_us: u64,
     groups: BTreeSet<Group>,
-    /// By the time at which they arrive. Each datagram goes with the node that sent it.
-    on_the_way: BTreeMap<u64, Vec<(usize, Vec<u8>)>>,
-    socket: VecDeque<(usize, Vec<u8>)>,
+    /// By the time at which they arrive. Each datagram goes with its sender.
+    on_the_way: BTreeMap<u64, Vec<(SocketAddrV4, Vec<u8>)>>,
+    socket: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
 
 pub struct Bus {
@@ -294,7 +296,7 @@ impl Bus {
         if let Some(diary) = self.diaries.get_mut(&publisher.epoch()).filter(|it| !it.is_closed) {
             diary.open_until = self.ms;
         }
-        node.socket.drain(..).for_each(|(from, bytes)| publisher.handle_datagram(now, address(from), &bytes));
+        node.socket.drain(..).for_each(|(from, bytes)| publisher.handle_datagram(now, from, &bytes));
         keeper.tend(now, publisher);
         while let Some(transmit) = publisher.poll_transmit(now, buffer) {
             sent.push((transmit.to, buffer[..transmit.len].to_vec()));
@@ -332,6 +334,7 @@ impl Bus {
     fn send(&mut self, from: usize, to: Destination, mut bytes: Vec<u8>) {
         let is_mute = self.nodes[from].is_cut || self.nodes[from].is_mute;
         let is_shut_out = self.nodes[from].is_shut_out;
+        let sender = self.nodes[from].address(from);
         if self.forgery > 0.0 && self.dice.f64() < self.forgery {
             let at = self.dice.usize(..bytes.len());
             bytes[at] = if self.dice.bool() { self.dice.u8(..4) } else { self.dice.u8(..) };
@@ -340,7 +343,7 @@ impl Bus {
             let is_addressed = match to {
                 Destination::Group(_) if is_shut_out && node.desk.is_some() => false,
                 Destination::Group(group) => node.groups.contains(&group) && !node.lacks_multicast,
-                Destination::Peer(peer) => peer == address(index),
+                Destination::Peer(peer) => peer == node.address(index),
             };
             if !is_addressed || index == from || is_mute || node.is_cut || node.is_deaf || self.dice.f64() < self.loss {
                 continue;
@@ -353,15 +356,19 @@ impl Bus {
                 }
                 (node.link_free_at_us, at) = (free_at_us, at + free_at_us / 1000 - self.ms);
             }
-            node.on_the_way.entry(at).or_default().push((from, bytes.clone()));
+            node.on_the_way.entry(at).or_default().push((sender, bytes.clone()));
             if self.stragglers > 0.0 && self.dice.f64() < self.stragglers {
-                node.on_the_way.entry(at + self.dice.u64(..3000)).or_default().push((from, bytes.clone()));
+                node.on_the_way.entry(at + self.dice.u64(..3000)).or_default().push((sender, bytes.clone()));
             }
         }
     }
 }
 
 impl Node {
+    fn address(&self, index: usize) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1 + self.host), address(index).port())
+    }
+
     /// Says whether there is more to read.
     fn take_turn(&mut self, now: Instant, sent: &mut Sent) -> bool {
         let Some(Desk { subscriber, .. }) = &mut self.desk else { return false };
@@ -372,7 +379,7 @@ impl Node {
 
 struct Turn<'a> {
     now: Instant,
-    socket: &'a mut VecDeque<(usize, Vec<u8>)>,
+    socket: &'a mut VecDeque<(SocketAddrV4, Vec<u8>)>,
     groups: &'a mut BTreeSet<Group>,
     sent: &'a mut Sent,
 }
@@ -386,7 +393,7 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Infallible> {
         let batch = self.socket.drain(..self.socket.len().min(BATCH));
-        let count = batch.map(|(from, bytes)| subscriber.handle_datagram(self.now, address(from), &bytes)).count();
+        let count = batch.map(|(from, bytes)| subscriber.handle_datagram(self.now, from, &bytes)).count();
         Ok(Received { drained_at: (count < BATCH).then_some(self.now), overflowed: 0 })
     }
 

@@ -1,5 +1,6 @@
 //! Keyed state under a fake clock, one named case at a time, and then at random.
 
+mod backlogs;
 mod bus;
 mod chaos;
 mod diary;
@@ -10,6 +11,7 @@ mod members;
 mod other_formats;
 mod pledges;
 mod recordings;
+mod rights;
 mod screen;
 mod shared_topics;
 mod snapshots;

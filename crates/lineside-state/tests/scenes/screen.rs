@@ -42,6 +42,8 @@ pub struct Screen {
     pub panes: BTreeMap<(WatchId, String, String), Pane>,
     pub synced: BTreeMap<WatchId, Vec<String>>,
     pub unreadable: Vec<(WatchId, String)>,
+    /// The publisher, the host and the topic of each.
+    pub offenders: Vec<String>,
 }
 
 impl Screen {
@@ -98,6 +100,7 @@ impl Screen {
             }
             Update::Unsynced { watch } => assert!(self.synced.remove(&watch).is_some()),
             Update::Unreadable { watch, publisher } => self.unreadable.push((watch, publisher.to_owned())),
+            Update::Offender { publisher, host, topic, .. } => self.offenders.push([publisher, host, topic].join(" ")),
             _ => unreachable!(),
         }
     }

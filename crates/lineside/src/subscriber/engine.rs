@@ -14,6 +14,7 @@ use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
 use crate::peers::Resolver;
+use crate::publishers_file::PublishersFile;
 use crate::transport::{BATCH, Transport};
 use crate::{Config, Error, Result, SocketCounters, clock, log};
 
@@ -43,6 +44,7 @@ pub(crate) struct Engine {
     page: CounterPage,
     load: Load,
     resolver: Option<Resolver>,
+    publishers_file: Option<PublishersFile>,
 }
 
 /// What a wait on the sockets needs to know of its thread.
@@ -60,6 +62,8 @@ impl Engine {
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
         protocol.set_publisher_ports(config.publisher_ports().iter());
         protocol.set_sources(&config.sources);
+        let open = |path| PublishersFile::open(clock::now(), path, &mut protocol);
+        let publishers_file = config.publishers_file.as_deref().map(open).transpose()?;
         // Later joins are retried, but without the control group or peers there is no bus.
         let resolver = Resolver::start(config)?;
         while let Some(Membership::Join(group)) = protocol.poll_membership() {
@@ -84,6 +88,7 @@ impl Engine {
             page,
             load: Load::new(now),
             resolver,
+            publishers_file,
         })
     }
 
@@ -187,6 +192,7 @@ impl Engine {
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.log_other_format();
+        self.publishers_file.iter_mut().for_each(|file| file.follow(now, &mut self.protocol));
         if self.protocol.has_room() && self.link.supervise(now) {
             self.protocol.note_paths(&mut self.link.lans, &mut self.path_notices);
         }

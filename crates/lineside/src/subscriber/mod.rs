@@ -74,6 +74,13 @@ impl Subscriber {
         Ok(self.change(|now, protocol| protocol.subscribe(now, pattern, rewind))??)
     }
 
+    /// Like [`subscribe`](Self::subscribe), for an application that wants the present rather than the past. No message is
+    /// older than `max_age`, which is at least 10 ms. What cannot come within it is named in a notice, as
+    /// [too old](crate::Cause::TooOld), and is not fetched. Of the subscriptions that select a topic, the most patient counts.
+    pub fn subscribe_within(&mut self, pattern: &str, max_age: Duration) -> Result<SubscriptionId> {
+        Ok(self.change(|now, protocol| protocol.subscribe_within(now, pattern, max_age))??)
+    }
+
     /// Ends a subscription, and says whether it existed.
     ///
     /// A subscriber that is behind still gets what was published before the call, or notices for it.
@@ -103,7 +110,7 @@ impl Subscriber {
             attendance.taken().store(0, Relaxed);
             engine.end_loan(now, loan, unread_notices);
             let now = engine.work(now, timeout, attendance)?;
-            engine.protocol.lend(limit, loan);
+            engine.protocol.lend(now, limit, loan);
             counters.clone_from(engine.protocol.counters());
             // The application may leave any of them unread.
             attendance.wake_at(if engine.waiting() > 0 { Instant::default() } else { engine.next_turn(now) });

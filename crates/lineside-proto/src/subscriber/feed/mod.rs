@@ -9,6 +9,7 @@ mod parts;
 mod pulses;
 mod requests;
 mod review;
+mod rights;
 mod subscriptions;
 mod unnamed;
 

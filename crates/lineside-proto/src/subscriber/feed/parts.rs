@@ -14,7 +14,7 @@ use crate::subscriber::path::Path;
 use crate::subscriber::presence::{
     Contact, Directory, EarlyNames, Elders, EndsRead, Liveness, NameLookup, RequestTimeout, Retry, Standing,
 };
-use crate::subscriber::streams::{EpochNotices, Locator, SnapshotRequests, Streams, Survey};
+use crate::subscriber::streams::{EpochNotices, Locator, SnapshotRequests, Stalls, Streams, Survey};
 use crate::wire::{Heartbeat, StateSummary, Tag, Width};
 use crate::{Epoch, Instant, Source};
 
@@ -27,6 +27,10 @@ pub(in crate::subscriber) struct Feed {
     pub name: CompactString,
     pub name_hash: u128,
     pub standing: Standing,
+    /// It has a subscribed topic that it may not publish.
+    pub offends: bool,
+    /// Another epoch of its name has a wanted topic that this one may not publish.
+    pub is_outranked: bool,
     pub found_at: Instant,
     /// Since when its heartbeats have come with hardly a break.
     pub steady_since: Instant,
@@ -83,6 +87,7 @@ pub(in crate::subscriber) struct Feed {
     pub(super) notices: EpochNotices,
     pub(super) early_names: EarlyNames,
     pub(super) streams: Streams,
+    pub(super) stalls: Stalls,
     pub(super) lanes: Lanes,
     pub silent_lanes: SilentLanes,
     pub(super) is_routed: bool,
@@ -130,6 +135,8 @@ impl Feed {
             name: beat.name.into(),
             name_hash: xxh3_128(beat.name.as_bytes()),
             standing: Standing::Pending,
+            offends: false,
+            is_outranked: false,
             found_at: now,
             steady_since: now,
             answered_at: now,
@@ -170,6 +177,7 @@ impl Feed {
             notices: EpochNotices::new(slot),
             early_names: EarlyNames::default(),
             streams: Streams::new(slot),
+            stalls: Stalls::default(),
             lanes: Lanes::new(*address.ip()),
             silent_lanes: SilentLanes::default(),
             is_routed: beat.is_routed(),

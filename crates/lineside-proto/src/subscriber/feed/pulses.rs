@@ -124,6 +124,7 @@ impl Feed {
             self.path.hear_service(welcome.service);
             self.backoff.round_trip = self.contact.round_trip();
             self.catch_up.spacing = self.contact.way_back.spacing();
+            self.judge_if_moved(now, desk);
             std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
             if was_slow && self.contact.round_trip() < HELD_UP {
                 self.lookup.ask_again(now);
@@ -152,11 +153,13 @@ impl Feed {
     }
 
     pub(super) fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
+        let known = self.directory().topic_count();
         let (subscriptions, topic_room, mut sink) = desk.for_names();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         if self.contact.token().is_none() {
             self.early_names.keep(page);
         } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
+            self.note_selection(known, desk);
             self.lookup.note_page(now, page, self.contact.answer_time());
             self.follow_up(now, desk);
         }

@@ -59,6 +59,7 @@ impl Feed {
             let edge = self.contact.uptime_at(now).saturating_sub(self.liveness.window());
             let edge = if is_silent { Some(edge) } else { self.liveness.answered_ahead_at().map(|it| it.min(edge)) };
             edge.into_iter().for_each(|edge| self.streams.expire_before(edge, &mut desk.sink()));
+            self.streams.give_up_old_holes(now, &self.survey.clock, &mut self.stalls, &mut desk.sink());
         }
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);

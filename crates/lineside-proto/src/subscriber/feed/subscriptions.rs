@@ -8,7 +8,7 @@ use crate::subscriber::presence::{Freeze, Standing};
 use crate::subscriber::streams::{Clocks, GRACE, JoinPoint, QueuedEvent, Stream, Subscriptions};
 use crate::time::ms;
 use crate::wire::{End, Located};
-use crate::{Instant, TopicKind};
+use crate::{Instant, TopicId, TopicKind};
 
 /// A life whose end has been told gets this long to say how far a rewind reaches. Then all of its window is named.
 const LOCATED_WITHIN: Duration = ms(75);
@@ -30,6 +30,7 @@ impl Feed {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.finish_partings(&mut desk.hold);
         self.streams.subscribe(pattern, join, clocks, &desk.subscriptions);
+        self.note_selection(0, desk);
         self.subscribed_at = now;
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
         let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
@@ -115,9 +116,15 @@ impl Feed {
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
         let is_closed = self.standing == Standing::Closed;
         self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
+        self.note_selection(0, desk);
         if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }
+    }
+
+    /// Gives up all that it lacks of a topic.
+    pub fn skip_backlog(&mut self, topic: TopicId, desk: &mut Desk) {
+        self.streams.skip_backlog(topic, &mut desk.sink());
     }
 
     /// The desk's clock has been found to have stood still. If this has first answered since, it may have been joined late.
@@ -164,6 +171,7 @@ impl Feed {
             || !matches!(*event, QueuedEvent::Message { topic, stamp, .. }
             if self.directory().kind(topic) != TopicKind::Snapshots
                 && !self.directory().is_wanted(topic)
+                && !self.streams.refusals.contain(topic)
                 && self.survey.clock.age(now, stamp.uptime()) <= GRACE);
         self.streams.note_withdrawal(event, is_kept);
         is_kept

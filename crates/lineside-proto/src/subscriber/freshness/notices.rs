@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 
-use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Path, PathFault, Source};
+use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Offence, Path, PathFault, Source};
 
 pub type Notices = VecDeque<Notice>;
 
@@ -33,6 +33,11 @@ pub enum Notice {
         interface: CompactString,
         fault: Option<PathFault>,
     },
+    Refused {
+        epoch: Epoch,
+        /// Of the publisher, its host and the topic.
+        names: Box<[CompactString; 3]>,
+    },
     Missed {
         publisher: CompactString,
         epoch: Epoch,
@@ -47,6 +52,7 @@ impl Notice {
             | Self::Hearing
             | Self::Blackout(_)
             | Self::Missed { .. }
+            | Self::Refused { .. }
             | Self::OtherFormat { .. }
             | Self::Path { .. } => None,
         }
@@ -63,6 +69,10 @@ impl Notice {
             Self::Path { publisher, epoch, interface, fault } => {
                 let path = Path { source: Source { publisher, epoch: *epoch }, interface };
                 fault.map_or(Event::PathUp(path), |fault| Event::PathDown(path, fault))
+            }
+            Self::Refused { epoch, names } => {
+                let [publisher, host, topic] = &**names;
+                Event::Refused(Offence::new(Source { publisher, epoch: *epoch }, host, topic))
             }
             Self::Missed { publisher, epoch } => Event::Loss(Loss::of_unnamed(Source { publisher, epoch: *epoch })),
         }

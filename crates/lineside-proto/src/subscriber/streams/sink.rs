@@ -68,8 +68,7 @@ impl Outlet<'_> {
         if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {
             return merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
         }
-        self.counters.loss_notices += 1;
-        self.counters.messages_lost = self.counters.messages_lost.saturating_add(messages);
+        self.counters.count_loss(cause, messages);
         self.inbox.push(self.slot, QueuedEvent::Loss { stream, topic, first, last, cause });
     }
 

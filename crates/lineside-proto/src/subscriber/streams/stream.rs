@@ -422,6 +422,19 @@ impl Stream {
         }
     }
 
+    /// Whether a whole message is owed, and has not been delivered.
+    pub fn lacks_a_message(&self) -> bool {
+        self.interest == Interest::Following && self.next.seq < self.due().seq
+    }
+
+    /// Gives up one hole after another, while the earliest uptime at which it can have been published fails the test.
+    pub fn give_up_holes_while(&mut self, is_too_old: impl Fn(Duration) -> bool, outlet: &mut Outlet<'_>) {
+        while self.lacks_a_message() && is_too_old(self.progress.settled(self.next.seq)) && !self.has_parted(outlet) {
+            let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq);
+            self.settle_before(end, Cause::TooOld, outlet);
+        }
+    }
+
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
     pub fn expire(&mut self, heard_at: Instant, outlet: &mut Outlet<'_>) {
         // A subscription made since it was last heard is owed none of that.

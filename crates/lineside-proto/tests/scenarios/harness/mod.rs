@@ -278,10 +278,16 @@ impl Bus {
         let (account, mut last) = (self.account(node, publisher, stream), 0);
         for told in &account {
             match told {
-                Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range) if *range.start() == last + 1 => {
+                Told::Got(_, range)
+                | Told::Expired(_, range)
+                | Told::Gone(_, range)
+                | Told::TooOld(_, range)
+                | Told::Refused(_, range)
+                    if *range.start() == last + 1 =>
+                {
                     last = *range.end();
                 }
-                Told::GoneFrom(_, first) if *first == last + 1 => {}
+                Told::GoneFrom(_, first) | Told::RefusedFrom(_, first) if *first == last + 1 => {}
                 _ => panic!("a silent gap after {last} of {stream} at {node:?}: {account:?}"),
             }
         }

@@ -1,6 +1,6 @@
 //! What a subscriber was told about freshness, which is kept apart from its story.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use lineside_proto::{Deafness, Event, Loss};
@@ -22,6 +22,10 @@ pub struct Screen {
     pub worst_excess_age: Duration,
     /// The true age of the oldest message that came while its topic was called current.
     pub oldest_unwarned: Duration,
+    /// The true age of each topic's oldest message.
+    pub oldest: HashMap<String, Duration>,
+    /// The publisher, the host and the topic of each.
+    pub offences: Vec<String>,
     behind: HashSet<String>,
 }
 
@@ -37,6 +41,7 @@ impl Screen {
                 Sign::Current(it.topic.to_owned())
             }
             Event::Deaf(why) => Sign::Deaf(why),
+            Event::Refused(it) => return self.offences.push([it.source.publisher, it.host, it.topic].join(" ")),
             Event::Hearing => Sign::Hearing,
             Event::Blackout(length) => return self.blackouts.push(length),
             _ => panic!("{event:?} is new to the tests"),
@@ -54,6 +59,9 @@ impl Screen {
     }
 
     pub fn see_message(&mut self, topic: &str, stated_age: Duration, true_age: Duration) {
+        if self.oldest.get(topic).is_none_or(|&oldest| oldest < true_age) {
+            self.oldest.insert(topic.to_owned(), true_age);
+        }
         assert!(stated_age >= true_age - true_age / 2000, "{stated_age:?} is said of an age of {true_age:?}");
         self.worst_excess_age = self.worst_excess_age.max(stated_age.saturating_sub(true_age));
         if !self.is_warned(topic) {

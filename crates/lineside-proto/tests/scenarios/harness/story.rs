@@ -20,6 +20,9 @@ pub enum Told {
     GoneFrom(Node, u64),
     /// Asked for by a rewind, after later ones were told.
     Overtaken(Node, RangeInclusive<u64>),
+    TooOld(Node, RangeInclusive<u64>),
+    Refused(Node, RangeInclusive<u64>),
+    RefusedFrom(Node, u64),
     NewEpoch(Node),
     Silent(Node),
     Back(Node),
@@ -108,8 +111,11 @@ impl Story {
                 (Some(last), Cause::Expired) => Told::Expired(node, it.first.0..=last.0),
                 (Some(last), Cause::PublisherGone) => Told::Gone(node, it.first.0..=last.0),
                 (Some(last), Cause::Overtaken) => Told::Overtaken(node, it.first.0..=last.0),
+                (Some(last), Cause::TooOld) => Told::TooOld(node, it.first.0..=last.0),
+                (Some(last), Cause::Refused) => Told::Refused(node, it.first.0..=last.0),
+                (None, Cause::Refused) => Told::RefusedFrom(node, it.first.0),
                 (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
-                _ => panic!("only a publisher's death leaves a range open"),
+                _ => panic!("only a publisher's death or refusal leaves a range open"),
             }),
             Event::NewEpoch(source) => (source, None, &Told::NewEpoch),
             Event::Silent(source) => (source, None, &Told::Silent),
@@ -133,7 +139,26 @@ impl Story {
         };
         assert!(is_in_place, "{told:?} comes outside its epoch's one NewEpoch and Closed");
 
-        if let (Told::Got(_, range) | Told::Expired(_, range) | Told::Gone(_, range), Some(stream)) = (&told, &stream) {
+        if let (
+            Event::Loss(Loss { topic: Some(topic), cause, .. }),
+            Told::Overtaken(_, range) | Told::Refused(_, range),
+        ) = (event, &told)
+        {
+            // It is written down as the messages that it names.
+            let published = &ledger.streams[&(node, stream.clone().unwrap())];
+            let named = range.clone().filter(|&seq| published[seq as usize - 1].topic == topic);
+            let told = if cause == Cause::Refused { Told::Refused } else { Told::Overtaken };
+            return self.events.extend(named.map(|seq| (node, stream.clone(), told(node, seq..=seq))));
+        }
+        if let (
+            Told::Got(_, range)
+            | Told::Expired(_, range)
+            | Told::Gone(_, range)
+            | Told::TooOld(_, range)
+            | Told::Refused(_, range),
+            Some(stream),
+        ) = (&told, &stream)
+        {
             let key = (node, stream.clone());
             let last = ledger.streams[&key].get(*range.end() as usize - 1).expect("it was published");
             let settled = self.settled.insert(key, *range.end()).unwrap_or(0);
@@ -143,12 +168,6 @@ impl Story {
                 self.screen.see_message(it.topic, it.age, ledger.now - last.at);
                 self.worst_latency = self.worst_latency.max(ledger.now - last.at);
             }
-        }
-        if let (Event::Loss(Loss { topic: Some(topic), .. }), Told::Overtaken(_, range)) = (event, &told) {
-            // It is written down as the messages that it names.
-            let published = &ledger.streams[&(node, stream.clone().unwrap())];
-            let named = range.clone().filter(|&seq| published[seq as usize - 1].topic == topic);
-            return self.events.extend(named.map(|seq| (node, stream.clone(), Told::Overtaken(node, seq..=seq))));
         }
         self.events.push((node, stream, told));
     }
@@ -161,6 +180,7 @@ impl Story {
                 (Some(Told::Got(a, run)), Told::Got(b, more))
                 | (Some(Told::Expired(a, run)), Told::Expired(b, more))
                 | (Some(Told::Gone(a, run)), Told::Gone(b, more))
+                | (Some(Told::TooOld(a, run)), Told::TooOld(b, more))
                     if a == b && run.end() + 1 == *more.start() =>
                 {
                     *run = *run.start()..=*more.end();

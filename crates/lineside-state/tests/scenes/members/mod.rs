@@ -416,3 +416,85 @@ fn a_gap_waits_for_a_member_that_is_working_through_its_backlog() {
     assert_ends_current(&mut world);
     assert_eq!(world.messages, world.made_at.len() as u64);
 }
+
+/// The members on other hosts than these may publish nothing.
+fn allow_only(world: &mut World, hosts: &[u8]) {
+    for desk in [world.desk, world.screens[0].node, world.screens[1].node] {
+        crate::rights::allow(&mut world.bus, desk, ">", hosts);
+    }
+}
+
+#[test]
+fn a_refused_member_does_not_keep_its_feed_current_and_its_admission_names_what_was_missed() {
+    let mut world = World::new(1, 1);
+    allow_only(&mut world, &[0]);
+    world.members.push(Default::default());
+    world.start(1, 0);
+    let stray = world.node(1);
+    world.bus.nodes[stray].host = 7;
+    world.run(1000);
+    assert_eq!(world.take_notices(), [""; 0]);
+    world.kill(0);
+    world.run(100);
+    let messages = world.messages;
+    world.run(3000);
+    let notices = world.take_notices();
+    assert!(notices.contains(&format!("behind {MESSAGES}")) && !world.is_live(0), "{notices:?}");
+    assert_eq!(world.messages, messages);
+    allow_only(&mut world, &[0, 7]);
+    world.run(1000);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_member_that_is_refused_for_a_while_is_a_lost_spare_and_no_loss() {
+    let mut world = World::new(1, 1);
+    world.members.push(Default::default());
+    world.start(1, 0);
+    let second = world.node(1);
+    world.bus.nodes[second].host = 7;
+    world.run(1000);
+    allow_only(&mut world, &[7]);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["spare lost feed/0", "spare of watch lost feed/0"]);
+    allow_only(&mut world, &[0, 7]);
+    world.run(1000);
+    assert_eq!(world.take_notices(), ["spare back feed/0"]);
+    assert_ends_current(&mut world);
+}
+
+#[test]
+fn a_refused_members_picture_gives_way_to_one_with_lower_numbers() {
+    let mut world = World::new(1, 1);
+    let stray = world.bus.start_feed("feed/stray");
+    let desk = world.bus.start_desk(Pace::Latest);
+    world.bus.desk(desk).looks_every_ms = u64::MAX;
+    world.bus.watch(desk, STATE, &[]);
+    allow_only(&mut world, &[0]);
+    world.bus.nodes[stray].host = 7;
+    world.bus.feed(stray).publisher.pledge(Duration::from_secs(60), true).unwrap();
+    world.bus.declare(stray, STATE);
+    world.change(stray, 1 << 40, ("wrong".into(), Some("x".into())));
+    world.bus.complete(stray);
+    world.run(1000);
+    assert!(world.bus.get(desk, STATE, "wrong").is_some());
+    crate::rights::allow(&mut world.bus, desk, ">", &[0]);
+    world.run(500);
+    let (now, desk) = (world.bus.now(), world.bus.desk(desk));
+    let entries = Vec::from_iter(desk.watches.entries(now, &desk.subscriber, STATE));
+    assert!(!entries.is_empty() && entries.iter().all(|it| it.is_live && it.key != "wrong"), "{entries:?}");
+}
+
+#[test]
+fn with_max_age_a_gap_does_not_wait_for_a_silent_member() {
+    let mut world = World::new(1, 2);
+    let (now, subscriber) = (world.bus.now(), &mut world.bus.desk(world.desk).subscriber);
+    subscriber.subscribe_within(now, MESSAGES, Duration::from_millis(200)).unwrap();
+    subscriber.unsubscribe(now, SubscriptionId(1));
+    world.kill(1);
+    world.may_differ = true;
+    world.members[0].next += 5;
+    world.run(200);
+    assert!(world.settled >= Some(world.made_at.len() as u64 - 2));
+    assert!(world.take_notices().contains(&format!("lost 5 of {MESSAGES} TooOld")));
+}

@@ -188,7 +188,7 @@ impl World {
         }
     }
 
-    fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {
+    pub fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {
         let (now, mut payload, feed) = (self.bus.now(), Change::numbering(number).to_vec(), self.bus.feed(node));
         Change { key: &key, value: value.as_deref().map(str::as_bytes) }.write(&mut payload);
         feed.keeper.change((now, now), &mut feed.publisher, feed.topics[STATE], &payload).unwrap();

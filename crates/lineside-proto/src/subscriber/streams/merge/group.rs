@@ -168,12 +168,15 @@ impl Group {
             (Some(last), None) => {
                 (track.lost, track.doubt) = (track.lost.saturating_add(last + 1 - first), Some(cause))
             }
-            (None, _) => track.doubt = Some(cause),
+            (None, _) => (track.doubt, track.is_refused) = (Some(cause), cause == Cause::Refused),
         }
     }
 
-    pub fn note_lag(&mut self, id: u16, carrier: Carrier, lag: Duration) {
-        self.topics[usize::from(id)].track(carrier).surveyed = Some(lag);
+    pub fn note_lag(&mut self, id: u16, carrier: Carrier, lag: Duration, max_age: Duration) {
+        let topic = &mut self.topics[usize::from(id)];
+        topic.max_age = Some(max_age).filter(|&it| it < Duration::MAX);
+        let track = topic.track(carrier);
+        (track.surveyed, track.is_refused) = (Some(lag), false);
     }
 
     pub fn note_waiting(&mut self, id: u16, published_at: Instant) {
@@ -260,7 +263,9 @@ impl Group {
     }
 
     fn give_up_gaps(&mut self, id: u16, members: &Members, out: &mut Output<'_>) {
-        while self.topics[usize::from(id)].has_hopeless_gap(self.reviewed_at, &self.slots, members) {
+        while self.topics[usize::from(id)].has_hopeless_gap(self.reviewed_at, &self.slots, members)
+            || self.topics[usize::from(id)].runs_out_of_time(self.reviewed_at)
+        {
             let (topic, mut tell) = self.teller(id, members, out);
             topic.sequence.give_up_gap(&mut tell);
         }
@@ -290,8 +295,7 @@ impl Group {
                     inbox.push_with_payload(slot, payload, event);
                 }
                 Outcome::Loss { first, last, cause } => {
-                    counters.loss_notices += 1;
-                    counters.messages_lost = counters.messages_lost.saturating_add(last.map_or(0, |it| it + 1 - first));
+                    counters.count_loss(cause, last.map_or(0, |it| it + 1 - first));
                     inbox.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
                 }
             }

@@ -102,9 +102,11 @@ impl Merger {
         (member.vitals, member.is_retired) = (vitals, member.is_retired && vitals.is_gone);
     }
 
-    pub fn note_lag(&mut self, carrier: Carrier, lag: Duration, names: &Directory) {
+    pub fn note_lag(&mut self, carrier: Carrier, lag: Duration, max_age: Duration, names: &Directory) {
         let group = &mut self.groups[self.members[carrier.slot].group];
-        group.find(carrier, names, &mut self.members).into_iter().for_each(|it| group.note_lag(it, carrier, lag));
+        if let Some(topic) = group.find(carrier, names, &mut self.members) {
+            group.note_lag(topic, carrier, lag, max_age);
+        }
     }
 
     /// Something that a member brought, and that was published then, waits for the application.

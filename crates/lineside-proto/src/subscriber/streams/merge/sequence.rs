@@ -106,12 +106,16 @@ impl Sequence {
         }
     }
 
+    /// Why the next number has not come, if it never does.
+    pub fn cause_of_gap(&self) -> Cause {
+        self.lost_through.filter(|it| Some(it.0) >= self.next).map_or(Cause::NoMember, |it| it.1)
+    }
+
     /// Names the first gap as lost, and delivers what waited behind it.
     pub fn give_up_gap(&mut self, tell: &mut impl FnMut(Carrier, Outcome<'_>)) {
         let Some((&number, early)) = self.early.first_key_value() else { return };
-        let end = number + u64::from(early.message.is_none());
+        let (end, cause) = (number + u64::from(early.message.is_none()), self.cause_of_gap());
         if let Some(first) = self.next.replace(end) {
-            let cause = self.lost_through.filter(|it| it.0 >= first).map_or(Cause::NoMember, |it| it.1);
             tell(early.carrier, Outcome::Loss { first, last: Some(end - 1), cause });
             (first..end).take(COMPARED).for_each(|_| self.remember(0));
         }

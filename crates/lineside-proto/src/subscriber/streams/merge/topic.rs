@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use super::member::{Member, Members};
 use super::sequence::{Carrier, Sequence};
 use crate::member::split_number;
+use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::time::ms;
 use crate::wire::Record;
 use crate::{Cause, Instant};
@@ -35,6 +36,8 @@ pub struct Track {
     pub surveyed: Option<Duration>,
     /// Since the last review, it has brought a number that [is old](Topic::is_old).
     pub has_brought_old: bool,
+    /// The member may no longer publish the topic, so nothing waits for it.
+    pub is_refused: bool,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +45,7 @@ pub struct Topic {
     pub name: CompactString,
     pub sequence: Sequence,
     pub tracks: Vec<Track>,
+    pub max_age: Option<Duration>,
     /// It has been subscribed to again, so the numbers until the next one are not owed.
     pub starts_anew: bool,
     /// Delivery began here, with a member's first message. An older member that is found later may have owed ones.
@@ -79,6 +83,7 @@ impl Topic {
                 lag: None,
                 surveyed: None,
                 has_brought_old: false,
+                is_refused: false,
             });
             self.tracks.len() - 1
         });
@@ -129,8 +134,21 @@ impl Topic {
             let has_stopped =
                 members[slot].is_hung(now) && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
             let is_short = track.and_then(|it| it.reached).map_or_else(may_have_begun, |reached| reached < number);
-            is_short && !vitals.is_gone && !has_stopped
+            is_short && !vitals.is_gone && !has_stopped && !track.is_some_and(|it| it.is_refused)
         })
+    }
+
+    /// Names its first gap as too old, if what waits behind that can wait no longer. Says whether it has.
+    pub fn runs_out_of_time(&mut self, now: Instant) -> bool {
+        let Some(((number, carrier, since), max_age)) = self.sequence.first_early().zip(self.max_age) else {
+            return false;
+        };
+        let is_too_old = self.sequence.cause_of_gap() == Cause::TooOld;
+        let is_up = now - since >= if is_too_old { Subscriptions::patience(max_age) } else { max_age / 2 };
+        if is_up {
+            self.sequence.note_lost(now, carrier, number, Cause::TooOld);
+        }
+        is_up
     }
 
     /// Members that start together are met in any order, and any of them may begin with the lowest number.
@@ -146,7 +164,11 @@ impl Topic {
         for index in 0..self.tracks.len() {
             let Track { carrier, doubt: Some(cause), .. } = self.tracks[index] else { continue };
             let until = members[carrier.slot].vitals.open_until.min(now - SKEW);
-            let others = self.tracks.iter().filter(|it| it.doubt.is_none()).map(|it| (it, &members[it.carrier.slot]));
+            let others = self
+                .tracks
+                .iter()
+                .filter(|it| it.doubt.is_none() && !it.is_refused)
+                .map(|it| (it, &members[it.carrier.slot]));
             let mut witnesses = others.filter(|(_, member)| member.born_at < until);
             let has_outlasted = |(track, Member { vitals, .. }): (&Track, &Member)| {
                 let settled_at = if vitals.is_closed { Some(vitals.open_until) } else { track.lag.map(|it| now - it) };

@@ -16,6 +16,7 @@ final class Batch {
     private static final byte BEHIND = 8, CURRENT = 9, DEAF = 10, HEARING = 11;
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
     private static final byte PATH_DOWN = 17, PATH_UP = 18, SPARE_LOST = 19, SPARE_BACK = 20, DISAGREEMENT = 21;
+    private static final byte REFUSED = 22;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -101,6 +102,7 @@ final class Batch {
             case SPARE_LOST -> new Event.SpareLost(publisher, epoch);
             case SPARE_BACK -> new Event.SpareBack(publisher, epoch);
             case DISAGREEMENT -> new Event.Disagreement(publisher, epoch, nextText(), records.getLong());
+            case REFUSED -> new Event.Refused(publisher, epoch, nextText(), nextText());
             case SILENT -> new Event.Silent(publisher, epoch);
             case BACK -> new Event.Back(publisher, epoch);
             case CLOSED -> new Event.Closed(publisher, epoch);

@@ -31,7 +31,8 @@ public interface Event {
      * @param last the last, or empty if the publisher died or was unheard for a window, so that anything from
      *     {@code first} on may be lost
      * @param cause why they cannot be repaired
-     * @param topic if present, only this topic's messages in the range are meant; only {@link Cause#OVERTAKEN} has one
+     * @param topic if present, only this topic's messages in the range are meant; only {@link Cause#OVERTAKEN} and
+     *     {@link Cause#REFUSED} can have one
      */
     record Loss(
             String publisher,
@@ -71,6 +72,10 @@ public interface Event {
         public static final Cause OVERTAKEN = new Cause("OVERTAKEN");
         /** No member of the feed has published these numbers. */
         public static final Cause NO_MEMBER = new Cause("NO_MEMBER");
+        /** The setting {@code publishers_file} has changed, and does not or did not let the publisher publish them. */
+        public static final Cause REFUSED = new Cause("REFUSED");
+        /** The messages could not be handed over within the subscription's {@code maxAge}. */
+        public static final Cause TOO_OLD = new Cause("TOO_OLD");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
@@ -84,8 +89,9 @@ public interface Event {
 
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
-            Stream<Cause> known =
-                    Stream.of(EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
+            Stream<Cause> known = Stream.of(
+                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD,
+                    NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 
@@ -244,4 +250,15 @@ public interface Event {
      * @param seq the number
      */
     record Disagreement(String publisher, Epoch epoch, String topic, long seq) implements FromPublisher {}
+
+    /**
+     * The setting {@code publishers_file} does not let a publisher publish a subscribed topic. It comes once for a name
+     * and host.
+     *
+     * @param publisher its name
+     * @param epoch its life
+     * @param host its address
+     * @param topic the first such topic; nothing of any is delivered
+     */
+    record Refused(String publisher, Epoch epoch, String host, String topic) implements FromPublisher {}
 }

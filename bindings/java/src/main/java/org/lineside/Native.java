@@ -61,6 +61,8 @@ final class Native {
 
     static native long subscribe(long subscriber, String pattern, long rewindNanos);
 
+    static native long subscribeWithin(long subscriber, String pattern, long maxAgeNanos);
+
     static native boolean unsubscribe(long subscriber, long subscription);
 
     /** Returns the batch's size. One that does not fit is kept for the next call. */

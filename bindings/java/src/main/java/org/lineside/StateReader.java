@@ -15,6 +15,7 @@ final class StateReader {
     private static final byte PUT = 0, DELETE = 1, IN_STEP = 2, OUT_OF_DATE = 3, REMOVED = 4;
     private static final byte STALE = 5, FRESH = 6, SYNCED = 7, UNSYNCED = 8, UNREADABLE = 9;
     private static final byte MEMBER_LOST = 10, MEMBER_BACK = 11, MEMBER_DIFFERS = 12;
+    private static final byte OFFENDER = 13, LAN_DOWN = 14, LAN_UP = 15;
 
     private final ByteBuffer records;
 
@@ -55,6 +56,9 @@ final class StateReader {
             case MEMBER_LOST -> new Update.MemberLost(watch, text());
             case MEMBER_BACK -> new Update.MemberBack(watch, text());
             case MEMBER_DIFFERS -> new Update.MemberDiffers(watch, text(), text(), records.getLong());
+            case OFFENDER -> new Update.Offender(watch, text(), text(), text());
+            case LAN_DOWN -> new Update.LanDown(watch, text(), text(), Event.Cause.named(text()));
+            case LAN_UP -> new Update.LanUp(watch, text(), text());
             case UNREADABLE -> new Update.Unreadable(watch, text());
             default -> throw new LinkageError("the jar and its native library are of different versions");
         };

@@ -82,6 +82,20 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
+     * Like {@link #subscribe(String)}, for the present rather than the past. What cannot come within {@code maxAge} is
+     * named in a loss, as {@link Event.Cause#TOO_OLD}, and is not fetched. Of the subscriptions that select a topic, the
+     * most patient counts.
+     *
+     * @param pattern the topics
+     * @param maxAge how old a message may be when it is handed over, at least 10 ms
+     * @return an id for {@link #unsubscribe}
+     */
+    public long subscribeWithin(String pattern, Duration maxAge) {
+        Objects.requireNonNull(pattern);
+        return handle.call(address -> Native.subscribeWithin(address, pattern, TimeUnit.NANOSECONDS.convert(maxAge)));
+    }
+
+    /**
      * Ends a subscription. A batch that has been begun is still finished.
      *
      * <p>A subscriber that is behind still gets what was published before the call, or notices for it.

@@ -131,4 +131,33 @@ public interface Update {
      * @param seq the number
      */
     record MemberDiffers(long watch, String member, String topic, long seq) implements Update {}
+
+    /**
+     * The setting {@code publishers_file} does not let a publisher publish a watched topic. It is told once.
+     *
+     * @param watch the watch
+     * @param publisher its name
+     * @param host its address
+     * @param topic the first such topic
+     */
+    record Offender(long watch, String publisher, String host, String topic) implements Update {}
+
+    /**
+     * One of two LANs no longer joins this desk and a publisher well. Nothing is lost while the other does.
+     *
+     * @param watch the watch
+     * @param publisher its name
+     * @param interfaceName one of the setting {@code interfaces}
+     * @param cause as in {@link Event.PathDown}
+     */
+    record LanDown(long watch, String publisher, String interfaceName, Event.Cause cause) implements Update {}
+
+    /**
+     * That path works again.
+     *
+     * @param watch the watch
+     * @param publisher its name
+     * @param interfaceName as in {@link LanDown}
+     */
+    record LanUp(long watch, String publisher, String interfaceName) implements Update {}
 }

@@ -1,0 +1,145 @@
+//! Who may publish what: patterns, each with the names and addresses of its publishers.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use compact_str::CompactString;
+use ipnet::Ipv4Net;
+use rustc_hash::FxHashMap;
+
+use crate::{Error, member, topic};
+
+/// The publishers that one rule lets in. A part that is absent lets in any, and one that is empty lets in none.
+#[derive(Debug, Clone, Default)]
+pub struct Grant {
+    /// A feed's name stands for all its members.
+    pub names: Option<Vec<String>>,
+    /// Where they must be.
+    pub addresses: Option<Vec<Ipv4Net>>,
+}
+
+impl Grant {
+    fn admits(&self, publisher: &str, host: Ipv4Addr) -> bool {
+        let is_named = |name: &String| name == publisher || Some(name.as_str()) == member::feed_of(publisher);
+        self.names.as_ref().is_none_or(|names| names.iter().any(is_named)) && self.covers(host)
+    }
+
+    fn covers(&self, host: Ipv4Addr) -> bool {
+        self.addresses.as_ref().is_none_or(|nets| nets.iter().any(|net| net.contains(&host)))
+    }
+}
+
+/// A list of rules, in no order.
+///
+/// Of the patterns that match a topic, only the most specific counts: from the left, a word comes before `*`, and `*`
+/// before `>`. Any rule with that pattern can let a publisher in. Anyone may publish a topic that no pattern matches.
+#[derive(Debug, Default)]
+pub struct Rights {
+    root: Node,
+    grants: Vec<Grant>,
+    /// The grants that have each name.
+    by_name: FxHashMap<CompactString, Vec<usize>>,
+}
+
+/// The patterns that begin with the same tokens.
+#[derive(Debug, Default)]
+struct Node {
+    /// Of the pattern that ends here.
+    grants: Vec<usize>,
+    next: FxHashMap<CompactString, Node>,
+}
+
+impl Rights {
+    /// Adds a rule.
+    pub fn add(&mut self, pattern: &str, grant: Grant) -> Result<(), Error> {
+        topic::check_pattern(pattern)?;
+        for name in grant.names.iter().flatten() {
+            topic::check_name(name)?;
+            if topic::has_wildcard(name) {
+                let reason = "names have no wildcards; leave `names` out to let in any";
+                return Err(Error::BadName { name: name.clone(), reason });
+            }
+        }
+        let index = self.grants.len();
+        grant.names.iter().flatten().for_each(|name| self.by_name.entry(name.into()).or_default().push(index));
+        let node = pattern.split('.').fold(&mut self.root, |node, token| node.next.entry(token.into()).or_default());
+        node.grants.push(index);
+        self.grants.push(grant);
+        Ok(())
+    }
+
+    /// Whether a publisher of this name, on this host, may publish the topic.
+    pub fn permit(&self, publisher: &str, host: Ipv4Addr, topic: &str) -> bool {
+        let grants = self.root.most_specific(topic.split('.'));
+        grants.is_none_or(|grants| grants.iter().any(|&index| self.grants[index].admits(publisher, host)))
+    }
+
+    /// Whether rules have this name, and each of them puts it on other hosts.
+    pub fn disown(&self, publisher: &str, host: Ipv4Addr) -> bool {
+        let names = [publisher].into_iter().chain(member::feed_of(publisher));
+        let mut grants = names.filter_map(|name| self.by_name.get(name)).flatten().peekable();
+        grants.peek().is_some() && grants.all(|&index| !self.grants[index].covers(host))
+    }
+}
+
+/// The list, as it applies to one epoch.
+#[derive(Debug)]
+pub(crate) struct Pass {
+    pub rights: Arc<Rights>,
+    pub publisher: CompactString,
+    pub host: Ipv4Addr,
+}
+
+impl Pass {
+    pub fn permits(&self, topic: &str) -> bool {
+        self.rights.permit(&self.publisher, self.host, topic)
+    }
+}
+
+impl Node {
+    fn most_specific(&self, mut tokens: std::str::Split<'_, char>) -> Option<&[usize]> {
+        let Some(token) = tokens.next() else { return Some(&self.grants[..]).filter(|it| !it.is_empty()) };
+        let exact = [token, "*"].into_iter().find_map(|it| self.next.get(it)?.most_specific(tokens.clone()));
+        exact.or_else(|| Some(&self.next.get(">")?.grants))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const HOST: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+
+    fn only(name: &str) -> Grant {
+        Grant { names: Some(vec![name.into()]), addresses: None }
+    }
+
+    #[test]
+    fn a_rule_needs_both_its_name_and_its_address() {
+        let mut rights = Rights::default();
+        for (name, net) in [("north", "192.0.2.0/30"), ("south", "192.0.2.4/30")] {
+            rights.add("a.>", Grant { addresses: Some(vec![net.parse().unwrap()]), ..only(name) }).unwrap();
+        }
+        assert!(rights.permit("north", HOST, "a.b") && rights.permit("north/spare", HOST, "a.b"));
+        assert!(!rights.permit("south", HOST, "a.b") && !rights.permit("northern", HOST, "a.b"));
+        assert!(rights.disown("south", HOST) && !rights.disown("north", HOST) && !rights.disown("west", HOST));
+    }
+
+    proptest! {
+        #[test]
+        fn the_most_specific_matching_pattern_decides(
+            patterns in prop::collection::vec("([ab*]\\.){0,3}[ab*>]", 0..12),
+            topic in "([abc]\\.){0,3}[abc]",
+        ) {
+            let mut rights = Rights::default();
+            patterns.iter().enumerate().for_each(|(n, it)| rights.add(it, only(&n.to_string())).unwrap());
+            let rank = |it: &&String| Vec::from_iter(it.split('.').map(|token| "*>".find(token)));
+            let best = patterns.iter().filter(|it| topic::matches(it, &topic)).min_by_key(rank);
+            for (n, pattern) in patterns.iter().enumerate() {
+                prop_assert_eq!(rights.permit(&n.to_string(), HOST, &topic), best.is_none_or(|it| it == pattern));
+            }
+        }
+    }
+}

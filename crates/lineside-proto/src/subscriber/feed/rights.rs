@@ -1,0 +1,84 @@
+//! Holds a feed against the list of who may publish what, by its name and the address from which it has answered.
+
+use std::net::Ipv4Addr;
+
+use super::parts::Feed;
+use crate::rights::Pass;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::Standing;
+use crate::subscriber::streams::Clocks;
+use crate::{Instant, TopicId};
+
+impl Feed {
+    /// It has answered, perhaps from another host than before.
+    pub(super) fn judge_if_moved(&mut self, now: Instant, desk: &mut Desk) {
+        if self.streams.refusals.pass.as_ref().map(|it| it.host) != self.contact.answered_from.map(|it| *it.ip()) {
+            self.judge(now, desk);
+        }
+    }
+
+    /// Applies the desk's list to all its topics, and to those to come.
+    pub fn judge(&mut self, now: Instant, desk: &mut Desk) {
+        let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
+        self.streams.refusals.pass = Some(Pass { rights, publisher: self.name.clone(), host: *address.ip() });
+        desk.guard.verdicts += 1;
+        if self.standing == Standing::Current && self.gains_a_topic(desk) {
+            self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);
+        }
+        let fed_at = now - self.lag_of(now, ">").unwrap_or_default();
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        let (subscriptions, _, mut sink) = desk.for_names();
+        for topic in self.streams.judge_again(self.standing == Standing::Current, clocks, subscriptions, &mut sink) {
+            let name = self.directory().names(topic).0;
+            if desk.subscriptions.join_point(name).is_some() {
+                desk.guard.unfed.insert(name.into(), (self.epoch, fed_at));
+            }
+        }
+        if self.streams.refusals.topics.is_empty() && self.offends {
+            desk.guard.pardon(&self.name, *address.ip());
+        }
+        self.note_selection(0, desk);
+        if self.streams.needs_tuning {
+            self.leaves_open_at = self.leaves_open_at.min(now + self.liveness.window());
+            self.follow_up(now, desk);
+        }
+    }
+
+    fn gains_a_topic(&self, desk: &Desk) -> bool {
+        let mut refused = self.streams.refusals.topics.keys().map(|&topic| self.directory().names(topic).0);
+        refused.any(|name| self.streams.refusals.permit(name) && desk.subscriptions.join_point(name).is_some())
+    }
+
+    /// Other subscriptions may now select its topics, from this one on.
+    pub(super) fn note_selection(&mut self, first_topic: u32, desk: &mut Desk) {
+        let Desk { guard, subscriptions, counters, inbox, .. } = desk;
+        self.streams.note_max_ages(first_topic, subscriptions);
+        let directory = &self.streams.directory;
+        let Some(pass) = &self.streams.refusals.pass else { return };
+        let mut refused =
+            self.streams.refusals.topics.range(TopicId(first_topic)..).map(|(&topic, _)| directory.names(topic).0);
+        let offence = refused.find(|name| subscriptions.join_point(name).is_some());
+        self.offends = offence.is_some() || (self.offends && first_topic > 0);
+        guard.may_be_fed = true;
+        if let Some(topic) = offence.filter(|_| !self.is_over()) {
+            guard.report(self.source(), pass.host, topic, &mut counters.offenders, &mut inbox.notices);
+        }
+    }
+
+    /// Whether a life of its name on that host could publish all that is taken from it.
+    pub fn may_move_to(&self, host: Ipv4Addr) -> bool {
+        let Some(pass) = &self.streams.refusals.pass else { return true };
+        self.directory().wanted_names().all(|topic| pass.rights.permit(&self.name, host, topic))
+    }
+
+    /// Whether the list casts doubt on its being who its name says.
+    pub fn is_suspect(&self) -> bool {
+        let is_disowned = |pass: &Pass| pass.rights.disown(&pass.publisher, pass.host);
+        self.offends || self.is_outranked || self.streams.refusals.pass.as_ref().is_some_and(is_disowned)
+    }
+
+    /// Whether it is suspect, and has no topic that the desk takes.
+    pub fn is_barred(&self) -> bool {
+        self.is_suspect() && self.directory().wanted_names().next().is_none()
+    }
+}

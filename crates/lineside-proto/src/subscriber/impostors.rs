@@ -1,0 +1,51 @@
+//! Keeps a publisher that the list refuses from taking the place of one that it lets in.
+
+use std::hash::{BuildHasher, Hasher};
+
+use rustc_hash::FxBuildHasher;
+
+use super::feed::Feed;
+use super::guard::Guard;
+use super::presence::Standing;
+
+/// Divides the epochs of one name into those that may publish the same of each other's topics. Only such succeed each other.
+pub(super) fn for_each_lineage(namesakes: &mut [&mut Feed], mut act: impl FnMut(&mut [&mut Feed])) {
+    let host = |feed: &Feed| feed.streams().refusals.pass.as_ref().map(|it| it.host);
+    if namesakes.iter().all(|it| host(it) == host(namesakes[0])) {
+        namesakes.iter_mut().for_each(|it| it.is_outranked = false);
+        return act(namesakes);
+    }
+    let verdicts = Vec::from_iter(namesakes.iter().map(|feed| {
+        let topics = namesakes.iter().flat_map(|it| it.directory().wanted_names().map(move |name| (host(it), name)));
+        let (mut refusals, mut hasher) = (0_usize, FxBuildHasher.build_hasher());
+        for (place, _) in
+            topics.enumerate().filter(|(_, (of, name))| *of != host(feed) && !feed.streams().refusals.permit(name))
+        {
+            refusals += 1;
+            hasher.write_usize(place);
+        }
+        (refusals, hasher.finish())
+    }));
+    let fewest = verdicts.iter().map(|it| it.0).min();
+    let mut ranked = Vec::from_iter(verdicts.into_iter().zip(namesakes));
+    ranked.iter_mut().for_each(|(verdict, feed)| feed.is_outranked = Some(verdict.0) > fewest);
+    ranked.sort_by_key(|it| it.0);
+    for lineage in ranked.chunk_by_mut(|a, b| a.0 == b.0) {
+        act(&mut Vec::from_iter(lineage.iter_mut().map(|it| &mut **it.1)));
+    }
+}
+
+/// A topic that was taken from an epoch stays behind until that closes, or one that may publish it has it.
+pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<Feed>]) {
+    if guard.unfed.is_empty() {
+        return;
+    }
+    let may_be_fed = std::mem::take(&mut guard.may_be_fed);
+    for feed in feeds.iter().flatten() {
+        if feed.standing == Standing::Closed && feed.offends {
+            guard.unfed.retain(|_, (epoch, _)| *epoch != feed.epoch);
+        } else if may_be_fed && !feed.is_over() {
+            feed.directory().wanted_names().for_each(|name| _ = guard.unfed.remove(name));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What becomes of an epoch's streams when the list of who may publish what changes.
+//!
+//! A topic that was followed ends in an open notice, and one that is let in begins with a notice of all that it has passed over.
+
+use super::{Clocks, Interest, JoinPoint, Sink, Streams, Subscriptions};
+use crate::{Cause, StreamId, TopicId};
+
+impl Streams {
+    /// Follows a new pass. Returns the topics that were being delivered, and no longer may be.
+    pub fn judge_again(
+        &mut self,
+        is_delivering: bool,
+        clocks: Clocks<'_>,
+        subscriptions: &Subscriptions,
+        sink: &mut Sink<'_>,
+    ) -> Vec<TopicId> {
+        let mut changed = self.directory.topics_matching(">");
+        changed.retain(|&topic| self.refusals.contain(topic) == self.refusals.permit(self.directory.names(topic).0));
+        let (admitted, refused): (Vec<_>, Vec<_>) =
+            changed.into_iter().partition(|&topic| self.refusals.contain(topic));
+        let mut resuming = Vec::new();
+        for topic in admitted {
+            let first = self.refusals.topics.remove(&topic).filter(|_| is_delivering);
+            if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
+                resuming.extend(self.admit((topic, join), first, clocks, sink));
+            }
+        }
+        for id in resuming {
+            self.with_stream(id, sink, |stream, outlet| {
+                stream.start_at(stream.next().seq, outlet);
+                stream.settle_before(stream.unheard_of(), Cause::Refused, outlet);
+            });
+        }
+        refused.into_iter().filter(|&topic| self.refuse(topic, is_delivering, sink)).collect()
+    }
+
+    /// Nothing of the topic has been told from message `first` on. Returns its stream, if that is to resume at the present.
+    fn admit(
+        &mut self,
+        (topic, join): (TopicId, JoinPoint),
+        first: Option<u64>,
+        clocks: Clocks<'_>,
+        sink: &mut Sink<'_>,
+    ) -> Option<StreamId> {
+        let id = self.directory.stream_of(topic)?;
+        let stream = &self.all()[id.index()];
+        let (next, may_resume) = (stream.next().seq, stream.interest() == Interest::None && stream.unheard_of() > 1);
+        self.take_up(topic, join, clocks);
+        let first = first?.max(self.former_cursors.get(id.index()).copied().unwrap_or(1));
+        // Its stream has run on for another topic's sake.
+        if first < next {
+            let range = (first, Some(next - 1));
+            self.with_stream(id, sink, |_, outlet| outlet.loss((id, Some(topic)), range, Cause::Refused, 0));
+        }
+        may_resume.then_some(id)
+    }
+
+    /// Says whether the application is told.
+    fn refuse(&mut self, topic: TopicId, is_delivering: bool, sink: &mut Sink<'_>) -> bool {
+        let Some(id) = self.directory.stream_of(topic) else { return false };
+        let (next, is_wanted) = (self.all()[id.index()].next().seq, self.directory.is_wanted(topic));
+        self.refusals.topics.insert(topic, next);
+        if is_wanted && is_delivering {
+            let only = (self.directory.wanted_topics(id) > 1).then_some(topic);
+            self.with_stream(id, sink, |_, outlet| outlet.loss((id, only), (next, None), Cause::Refused, 0));
+        }
+        if is_wanted {
+            self.let_go(topic, sink.hold);
+        }
+        is_wanted && is_delivering
+    }
+}
