@@ -19,6 +19,8 @@ tests:
       - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_offenders_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_bad_publishers_file{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_lan_a_paths_down{instance="desk7",name="panel"}', values: 0x20 40x20 }
       - { series: 'lineside_subscriber_lan_a_interface_down{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_lan_b_expected_total{instance="desk7",name="panel"}', values: 0+1000x41 }
@@ -47,6 +49,8 @@ tests:
           - { labels: '{alertname="GroupTableFull"}', value: 1 }
           - { labels: '{alertname="SwitchForgetsGroups"}', value: 1 }
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }
+          - { labels: '{alertname="StrayPublisher"}', value: 1 }
+          - { labels: '{alertname="BadPublishersFile"}', value: 1 }
           - { labels: '{alertname="LanDown"}', value: 1 }
           - { labels: '{alertname="LanLoss"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }

@@ -81,6 +81,19 @@ groups:
 
   - name: lineside-lans
     rules:
+      - alert: StrayPublisher
+        expr: increase(lineside_subscriber_offenders_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has refused a publisher"
+          cure: "its log has the name and the host: stop that, or add it to publishers_file"
+      - alert: BadPublishersFile
+        expr: lineside_subscriber_bad_publishers_file > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} cannot use its publishers_file, and would not start again"
+          cure: "its log says what is wrong with the file"
       - alert: LanDown
         expr: >
           max by (instance, name, lan) (label_replace(label_replace({__name__=~"lineside_.*_lan_._(paths|interface)_down"},
