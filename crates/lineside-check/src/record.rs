@@ -1,5 +1,7 @@
 //! What each process leaves behind. Records are small, and say nothing that depends on another process.
 
+use std::collections::BTreeSet;
+
 use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +103,12 @@ pub struct SubscriberRecord {
     /// Each `PathDown` and `PathUp`: its time, its publisher, its LAN, and whether it is the former.
     #[serde(default)]
     pub(crate) paths: Vec<(Nanos, usize, usize, bool)>,
+    /// Each `Refused`.
+    #[serde(default)]
+    pub(crate) offences: Vec<Tiding>,
+    /// The stream, epoch and first number of each notice with the cause `TooOld`.
+    #[serde(default)]
+    pub(crate) skips: BTreeSet<(usize, u64, u64)>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,

@@ -57,14 +57,24 @@ pub enum Breach {
     PathUntold,
     /// A path over one of two LANs was called down without a cause, or long after its cause had ended.
     FalsePathAlarm,
+    /// A message came from a publisher that the desk refuses.
+    NotAllowed,
+    /// A publisher that the desk refuses was not told of once and in time, or another was.
+    OffenceMistold,
+    /// A message was older than its subscription's `max_age` when its poll began.
+    OverAge,
+    /// Messages were given up as too old, though the first cannot have been.
+    NotTooOld,
 }
 
-/// The two promises that only some runs put to the test.
+/// The promises that only some runs put to the test.
 pub(crate) const STATE_PROMISE: &str = "A map in step is one that its publisher had";
 pub(crate) const LANS_PROMISE: &str = "A dead LAN is told of within a second";
+pub(crate) const RIGHTS_PROMISE: &str = "A refused publisher is named once, and never delivered";
+pub(crate) const MAX_AGE_PROMISE: &str = "Nothing comes over max_age, and nothing is skipped without cause";
 
 /// The promises, and what breaks each.
-pub(crate) const PROMISES: [(&str, &[Breach]); 9] = [
+pub(crate) const PROMISES: [(&str, &[Breach]); 11] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
     ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
     ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
@@ -74,6 +84,8 @@ pub(crate) const PROMISES: [(&str, &[Breach]); 9] = [
     ("An old screen never passes for a live one", &[Breach::Stale, Breach::TooYoung, Breach::FalseAlarm]),
     (STATE_PROMISE, &[Breach::WrongState, Breach::Backwards, Breach::PartForWhole, Breach::NeverSynced]),
     (LANS_PROMISE, &[Breach::PathUntold, Breach::FalsePathAlarm]),
+    (RIGHTS_PROMISE, &[Breach::NotAllowed, Breach::OffenceMistold]),
+    (MAX_AGE_PROMISE, &[Breach::OverAge, Breach::NotTooOld]),
 ];
 
 /// One broken promise.

@@ -78,6 +78,8 @@ pub struct DeskGroup {
     pub always: Vec<String>,
     pub interest: Weighting,
     pub conflate: bool,
+    pub max_age_ms: Option<f64>,
+    pub refuses: Vec<String>,
 }
 
 /// Which topics a subscriber is likely to draw.
@@ -197,6 +199,10 @@ pub(crate) fn rack_of(racks: &RangeInclusive<usize>, i: usize, hosts: usize) -> 
 }
 
 impl Feed {
+    pub(crate) fn publisher_name(&self, index: usize) -> String {
+        format!("{}-{index}", self.name)
+    }
+
     fn read(table: &Table, workload: &Workload) -> Result<Feed, Error> {
         #[rustfmt::skip]
         table.allow(&[
@@ -259,7 +265,26 @@ impl DeskGroup {
 
     fn read(table: &Table, workload: &Workload) -> Result<DeskGroup, Error> {
         use Weighting::{Popular, Regional, Uniform};
-        table.allow(&["name", "count", "racks", "subscribers", "topics", "always", "interest", "conflate"])?;
+        table.allow(&[
+            "name",
+            "count",
+            "racks",
+            "subscribers",
+            "topics",
+            "always",
+            "interest",
+            "conflate",
+            "max_age_ms",
+            "refuses",
+        ])?;
+        let refuses: Vec<String> = table.or("refuses", Vec::new(), list(table::text))?;
+        let plain = workload.feeds.iter().filter(|feed| feed.keys == 0);
+        let names = Vec::from_iter(plain.flat_map(|feed| (0..feed.publishers).map(|i| feed.publisher_name(i))));
+        table.ensure(
+            refuses.iter().all(|it| names.contains(it)),
+            "refuses",
+            "must name publishers that keep no state",
+        )?;
         let weightings = [("uniform", Uniform), ("regional", Regional), ("popular", Popular)];
         Ok(DeskGroup {
             name: workload.read_new_name(table)?,
@@ -270,6 +295,8 @@ impl DeskGroup {
             always: table.or("always", Vec::new(), list(table::text))?,
             interest: table.or("interest", Regional, one_of(&weightings))?,
             conflate: table.or("conflate", false, table::flag)?,
+            max_age_ms: Some(table.or("max_age_ms", 0.0, within(10.0..=LONGEST_S * 1e3))?).filter(|&it| it > 0.0),
+            refuses,
         })
     }
 }

@@ -197,6 +197,28 @@ impl Plan {
         }
     }
 
+    /// Whether a subscriber's list lets a publisher publish nothing.
+    pub fn refuses(&self, subscriber: usize, publisher: usize) -> bool {
+        self.workload.desks[self.subscribers[subscriber].group].refuses.contains(&self.publishers[publisher].name)
+    }
+
+    /// The names on a subscriber's list, if it has one. They may publish anything.
+    pub fn allowed_by(&self, subscriber: usize) -> Option<Vec<String>> {
+        let allowed = (0..self.publishers.len()).filter(|&it| !self.refuses(subscriber, it));
+        Some(Vec::from_iter(allowed.map(|it| self.publishers[it].name.clone())))
+            .filter(|it| it.len() < self.publishers.len())
+    }
+
+    /// That of a subscriber's subscriptions. Its watches have none.
+    pub fn max_age(&self, subscriber: usize) -> Option<Nanos> {
+        self.workload.desks[self.subscribers[subscriber].group].max_age_ms.map(|ms| nanos(ms / 1e3))
+    }
+
+    /// Whether a stream's feed has keys.
+    pub fn keeps_state(&self, stream: usize) -> bool {
+        self.workload.feeds[self.topics[self.streams[stream].topic].feed].keys > 0
+    }
+
     /// Where a process runs.
     pub fn host_of(&self, process: Process) -> usize {
         match process {
@@ -224,7 +246,7 @@ impl Plan {
         let feed = &workload.feeds[index];
         let first_publisher = self.publishers.len();
         for i in 0..feed.publishers {
-            let (name, host) = (format!("{}-{i}", feed.name), self.hosts.len());
+            let (name, host) = (feed.publisher_name(i), self.hosts.len());
             let rack = rack_of(&feed.racks, i, feed.publishers);
             self.hosts.push(Host { name: name.clone(), rack, processes: vec![Process::Publisher(host)] });
             self.publishers.push(Publisher { name, host, feed: index, streams: Vec::new() });

@@ -104,6 +104,10 @@ impl Ledger {
         self.record.blackouts.push((at, length));
     }
 
+    pub(super) fn note_skip(&mut self, stream: usize, notice: Notice) {
+        self.record.skips.insert((stream, notice.epoch, notice.first));
+    }
+
     pub(super) fn note_nameless(&mut self, at: Nanos, epoch: u64) {
         self.record.nameless.push((epoch, at));
     }
@@ -165,6 +169,9 @@ impl Ledger {
         let publisher = &plan.publishers[stream.publisher];
         if message.publisher != publisher.name || message.topic != plan.topics[stream.topic].name {
             return Err((Breach::Content, "was published on another topic or by another publisher"));
+        }
+        if plan.refuses(self.record.subscriber, stream.publisher) {
+            return Err((Breach::NotAllowed, "is of a publisher that the desk refuses"));
         }
         match self.newest[stream.publisher] {
             Some(newest) if newest == (stamp.life, message.epoch) => return Ok(()),

@@ -35,6 +35,7 @@ pub struct Checker {
     /// By stream.
     slots: Vec<Slot>,
     delivered: u64,
+    max_age: Nanos,
     latest_latency: Nanos,
     stopwatch: Stopwatch,
     ledger: Box<Ledger>,
@@ -48,6 +49,7 @@ impl Checker {
         Checker {
             slots: vec![Slot::default(); plan.streams.len()],
             delivered: 0,
+            max_age: plan.max_age(subscriber).unwrap_or(Nanos::MAX),
             latest_latency: 0,
             stopwatch: Stopwatch::new(&plan, subscriber),
             ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
@@ -104,9 +106,25 @@ impl Checker {
             self.ledger.note_nameless(now, notice.epoch);
         } else if notice.stream == UNNAMED {
             self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);
-        } else if let Some(stream) = self.ledger.loss(&mut self.slots, now, notice) {
-            self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
+        } else {
+            self.loss_of_stream(now, notice);
         }
+    }
+
+    /// The same, for one with the cause `TooOld`.
+    pub fn too_old(&mut self, now: Nanos, notice: Notice) {
+        self.loss_of_stream(now, notice).into_iter().for_each(|stream| self.ledger.note_skip(stream, notice));
+    }
+
+    fn loss_of_stream(&mut self, now: Nanos, notice: Notice) -> Option<usize> {
+        let stream = self.ledger.loss(&mut self.slots, now, notice)?;
+        self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
+        Some(stream)
+    }
+
+    /// The application has been told that a publisher is refused.
+    pub fn refused(&mut self, now: Nanos, publisher: &str, epoch: u64) {
+        self.ledger.note(now, publisher, epoch, |record| &mut record.offences);
     }
 
     /// The application has been told `Behind` or `Current`, of one topic or of all.
@@ -142,6 +160,10 @@ impl Checker {
         };
         if (now - message.age).max(self.screen.polled_at - LIMIT) > stamp.at + PUNCTUAL {
             self.screen.doubt(&self.plan, now, (stamp.stream, message.epoch, message.seq), stamp.at, message.age);
+        }
+        let age_at_poll = || message.age - now.saturating_sub(self.screen.polled_at);
+        if message.age > self.max_age && age_at_poll() > self.max_age && !self.plan.keeps_state(stamp.stream) {
+            self.ledger.refuse(Breach::OverAge, now, message, "is older than max_age");
         }
         self.latest_latency = self.stopwatch.delivered(&self.plan, now, stamp, class);
     }

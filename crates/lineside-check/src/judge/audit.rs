@@ -11,7 +11,7 @@ use lineside_workload::{
 use super::lives::{Life, next_crash};
 use super::world::World;
 use crate::path::Paths;
-use crate::record::{Holding, Hole, SubscriberRecord, Tiding, Visit};
+use crate::record::{Holding, Hole, PUNCTUAL, SubscriberRecord, Tiding, Visit};
 use crate::violation::{Breach, Violations, stream_name};
 
 /// What one life of a subscriber comes to.
@@ -46,6 +46,8 @@ pub(super) struct Lost<'a> {
     pub(super) abandoned: Option<Nanos>,
     /// The run ended before they could have come.
     pub(super) is_pending: bool,
+    /// The subscriber chose to go without them, for the sake of its `max_age`.
+    pub(super) is_skipped: bool,
     timetable: &'a Timetable,
     indices: Range<u64>,
 }
@@ -119,7 +121,8 @@ impl<'a> Audit<'a> {
             visits.entry(key(&record.visits[hole.visit])).and_modify(|(_, holes)| holes.push(hole));
         }
         for (index, holding) in record.holdings.iter().enumerate() {
-            for debt in debts(world, holding.topic, audit.held(holding), record.clock_error) {
+            let debts = debts(world, holding.topic, audit.held(holding), record.clock_error);
+            for debt in debts.filter(|it| !plan.refuses(record.subscriber, it.publisher)) {
                 audit.owed += length(&debt.scored);
                 let visit_in = |holding: usize| visits.get(&(holding, debt.stream, debt.life.epoch));
                 let mut tail = match visit_in(index) {
@@ -194,9 +197,15 @@ impl<'a> Audit<'a> {
             }
             let named = debt.index(hole.first)..hole.last.map_or(u64::MAX, |last| debt.index(last + 1));
             self.waited[debt.publisher].insert(Span { from: debt.timetable.time_of(named.start), until: hole.at });
+            let is_skip = hole.noticed && self.record.skips.contains(&(debt.stream, visit.epoch, hole.first));
+            if is_skip && self.takes_a_snapshot_instead(debt) {
+                continue;
+            }
+            let known = self.losses.len();
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
+            self.losses[known..].iter_mut().for_each(|lost| lost.is_skipped = is_skip);
             if hole.noticed {
-                self.check_notice(debt, hole, lost);
+                self.check_notice(debt, hole, lost, is_skip);
             } else if self.record.is_renewal(visit.holding) {
                 self.check_break(debt, visit, hole, lost.is_some());
             }
@@ -231,8 +240,27 @@ impl<'a> Audit<'a> {
             && impairment.is_some_and(|span| span.until <= debt.life.span.until.min(FOREVER - 1))
     }
 
+    /// A map of the latest values is owed no change by itself. The rules for state see that it comes into step again.
+    fn takes_a_snapshot_instead(&self, debt: &Debt) -> bool {
+        let plan = self.plan();
+        plan.keeps_state(debt.stream) && plan.workload.desks[plan.subscribers[self.record.subscriber].group].conflate
+    }
+
+    /// A desk knows only that a missing message is younger than the one before it, and than the last heartbeat that it had.
+    fn may_be_too_old(&self, debt: &Debt, notice: &Hole) -> bool {
+        let (plan, first) = (self.plan(), debt.index(notice.first));
+        let Some(max_age) = plan.max_age(self.record.subscriber).filter(|_| !plan.keeps_state(debt.stream)) else {
+            return false;
+        };
+        let scheduled = debt.timetable.time_of(first);
+        let heard_at = self.impaired[debt.publisher].around(scheduled).map_or(scheduled, |span| span.from) - MARGIN;
+        let previous = if notice.first > 1 { debt.timetable.time_of(first - 1) } else { heard_at };
+        let round_trip = Paths::new(plan).worst_of(Process::Subscriber(self.record.subscriber)).round_trip;
+        notice.at + PUNCTUAL + round_trip + self.record.clock_error > previous.max(heard_at) + max_age
+    }
+
     /// `owed` is when the owed messages among those that it names were scheduled.
-    fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Span>) {
+    fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Span>, is_skip: bool) {
         let (error, impaired) = (self.record.clock_error, &self.impaired[debt.publisher]);
         let oldest = debt.timetable.time_of(debt.index(notice.first));
         let newest = notice.last.map(|last| debt.timetable.time_of(debt.index(last)));
@@ -246,10 +274,12 @@ impl<'a> Audit<'a> {
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
+        } else if is_skip && !self.may_be_too_old(debt, notice) {
+            (Breach::NotTooOld, format!("came {:.6} s after the first was scheduled", seconds(notice.at - oldest)))
         } else if publisher_lives && newest.is_none() && !self.was_unheard(debt.publisher, notice.at) {
             (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
         } else if let Some(newest) =
-            newest.filter(|newest| publisher_lives && notice.at + error < newest + self.plan().window)
+            newest.filter(|newest| !is_skip && publisher_lives && notice.at + error < newest + self.plan().window)
         {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
         } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] && !was_held() {
@@ -478,6 +508,7 @@ impl<'a> Audit<'a> {
             given_up,
             abandoned,
             is_pending: false,
+            is_skipped: false,
             timetable,
             indices,
         });

@@ -19,7 +19,7 @@ pub(super) fn check(world: &World, record: &SubscriberRecord, impaired: &[Spans]
         |breach, at, detail: String| violations.add(breach, plan.name_of(desk), at, format_args!("{detail}"));
     for lan in (0..2).filter(|_| plan.network.lans == 2) {
         let desks_faults = Vec::from_iter(plan.faults_on_lan(lan).filter(|it| plan.strikes(it, desk)));
-        for (index, (lives, impaired)) in world.lives.iter().zip(impaired).enumerate() {
+        for (index, impaired) in impaired.iter().enumerate() {
             let publisher = Process::Publisher(index);
             let path = format!("LAN {} to {}", ["a", "b"][lan], plan.name_of(publisher));
             let mut faults = desks_faults.clone();
@@ -33,13 +33,8 @@ pub(super) fn check(world: &World, record: &SubscriberRecord, impaired: &[Spans]
             }
 
             let dead: Spans = faults.iter().filter(|it| kills(plan, it, publisher, desk)).map(|it| it.span).collect();
-            let ours = Span { from: record.from, until: record.until };
             // A desk is told only of the publishers that it follows.
-            let feeds = |topic: usize| plan.topics[topic].streams.clone().any(|it| plan.streams[it].publisher == index);
-            let followed: Spans =
-                record.holdings.iter().filter(|it| feeds(it.topic)).map(|it| it.span.overlap(ours)).collect();
-            let watched =
-                lives.iter().flat_map(|life| followed.iter().flat_map(|it| impaired.gaps_in(life.span.overlap(it))));
+            let watched = world.followed(record, index, impaired).into_iter();
             for span in watched.flat_map(|watched| dead.iter().map(move |dead| dead.overlap(watched))) {
                 let due = Span { from: span.from + TOLD_WITHIN + record.clock_error, ..span };
                 if !due.is_empty()

@@ -1,6 +1,6 @@
 //! What all of the judge's parts start from.
 
-use lineside_workload::{Nanos, Plan, Process, Spans};
+use lineside_workload::{Nanos, Plan, Process, Span, Spans};
 
 use super::lives::{self, Life};
 use crate::record::{PublisherRecord, SubscriberRecord};
@@ -28,5 +28,14 @@ impl<'a> World<'a> {
         let has_every_life =
             lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
         World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
+    }
+
+    /// When a subscriber held a topic of a living publisher's, and neither was impaired.
+    pub(super) fn followed(&self, record: &SubscriberRecord, publisher: usize, impaired: &Spans) -> Vec<Span> {
+        let (plan, ours) = (self.plan, Span { from: record.from, until: record.until });
+        let feeds = |topic: usize| plan.topics[topic].streams.clone().any(|it| plan.streams[it].publisher == publisher);
+        let held: Spans = record.holdings.iter().filter(|it| feeds(it.topic)).map(|it| it.span.overlap(ours)).collect();
+        let lives = self.lives[publisher].iter();
+        lives.flat_map(|life| held.iter().flat_map(|it| impaired.gaps_in(life.span.overlap(it)))).collect()
     }
 }

@@ -169,6 +169,12 @@ pub struct Report {
     /// Whether the workload has a second LAN. Traffic is then that of the first.
     #[serde(default)]
     pub has_two_lans: bool,
+    /// Whether some desk refuses a publisher.
+    #[serde(default)]
+    pub has_offenders: bool,
+    /// Whether some desk may skip what is old.
+    #[serde(default)]
+    pub has_max_age: bool,
     /// Whatever the network that ran it adds.
     pub extra: serde_json::Map<String, serde_json::Value>,
     /// Pairs of n and the latency in milliseconds that one healthy pair in 10^n exceeds.

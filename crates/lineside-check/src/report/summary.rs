@@ -5,7 +5,7 @@ use std::fmt;
 use super::table::{Rows, Table, grouped, row};
 use super::{Isolation, Latency, Narrow, Rate, Report, Role, Stability, StateReport, Verdict};
 use crate::usage::Purpose;
-use crate::violation::{LANS_PROMISE, PROMISES, STATE_PROMISE};
+use crate::violation::{LANS_PROMISE, MAX_AGE_PROMISE, PROMISES, RIGHTS_PROMISE, STATE_PROMISE};
 
 /// A longer list is cut off here. The JSON has all of it.
 const LISTED: usize = 12;
@@ -113,6 +113,8 @@ impl Report {
     fn promises(&self) -> Rows {
         let tested = PROMISES.iter().filter(|(promise, _)| self.state.is_some() || *promise != STATE_PROMISE);
         let tested = tested.filter(|(promise, _)| self.has_two_lans || *promise != LANS_PROMISE);
+        let tested = tested.filter(|(promise, _)| self.has_offenders || *promise != RIGHTS_PROMISE);
+        let tested = tested.filter(|(promise, _)| self.has_max_age || *promise != MAX_AGE_PROMISE);
         let verdicts = tested.map(|(promise, breaches)| {
             match breaches.iter().filter_map(|breach| self.violations_by_kind.get(breach)).sum() {
                 0 => row![promise, "kept"],

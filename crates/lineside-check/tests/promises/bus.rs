@@ -32,7 +32,8 @@ pub enum Event {
         last: Option<u64>,
     },
     Blackout(Nanos),
-    /// Both are of publisher 0.
+    /// These three are of publisher 0.
+    Refused,
     Unnamed {
         epoch: u64,
     },
@@ -72,6 +73,7 @@ pub struct Bus {
     pub clock_error: Nanos,
     /// No message is said to be older than this.
     pub oldest_age: Nanos,
+    pub are_losses_too_old: bool,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -109,6 +111,7 @@ impl Bus {
             neighbours_notices: Vec::new(),
             clock_error: 0,
             oldest_age: FOREVER,
+            are_losses_too_old: false,
         };
         bus.events = bus.faultless(0);
         bus
@@ -240,6 +243,7 @@ impl Bus {
                 Event::Unnamed { epoch } => {
                     checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
                 }
+                Event::Refused => checker.refused(now, names(0).0, epoch_of(0, 0)),
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Blackout(length) => checker.blackout(now, length),
                 Event::Path { is_down } => checker.path(now, names(0).0, 0, is_down),
@@ -248,7 +252,8 @@ impl Bus {
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
-                    checker.loss(now, Notice { publisher, epoch, stream, first, last });
+                    let tell = if self.are_losses_too_old { Checker::too_old } else { Checker::loss };
+                    tell(&mut checker, now, Notice { publisher, epoch, stream, first, last });
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Breaks a bus in each way that the promises forbid and sees the checker fire, and in each way they allow and sees it not.
 
 mod bus;
+mod choices;
 mod freshness;
 mod isolation;
 mod lans;

@@ -1,8 +1,10 @@
 //! A desk: holds its topics, and shows the checker every event that the bus hands over.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io::Write;
+use std::time::Duration;
 
-use lineside::{Event, Loss, Subscriber, SubscriptionId};
+use lineside::{Cause, Event, Loss, Subscriber, SubscriptionId};
 use lineside_check::{Checker, Delivery, Notice};
 use lineside_testnet::INTERFACES;
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Target};
@@ -13,7 +15,9 @@ use crate::real::records::Record;
 
 pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
     let (plan, clock) = (worker.plan.clone(), worker.clock);
-    let (config, transport) = worker.connect()?;
+    let (mut config, transport) = worker.connect()?;
+    let list = plan.allowed_by(index).map(|names| write_list(&names)).transpose()?;
+    config.publishers_file = list.as_ref().map(|file| file.path().to_owned());
     let born = clock.now();
     let mut desk = Desk {
         plan: &plan,
@@ -21,6 +25,7 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
         bus: Subscriber::with_transport(&config, transport)?,
         checker: Checker::new(plan.clone(), index, born),
         subscriptions: HashMap::new(),
+        max_age: plan.max_age(index).map(|it| Duration::from_nanos(it as u64)),
         publishers: Publishers::default(),
     };
     let interest = plan.interest(index);
@@ -57,6 +62,12 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
     }
 }
 
+fn write_list(names: &[String]) -> anyhow::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new()?;
+    write!(file, "rules = [{{ pattern = '>', names = {names:?} }}]")?;
+    Ok(file)
+}
+
 /// When the application is slow, and how long it then spends on each message.
 fn slow_spells(plan: &Plan, index: usize) -> Vec<(Span, Nanos)> {
     let own = plan.faults.iter().filter(|fault| fault.target == Target::Process(Process::Subscriber(index)));
@@ -72,6 +83,7 @@ struct Desk<'a> {
     clock: RunClock,
     bus: Subscriber,
     checker: Checker,
+    max_age: Option<Duration>,
     /// By topic number.
     subscriptions: HashMap<usize, SubscriptionId>,
     publishers: Publishers,
@@ -92,7 +104,12 @@ impl Desk<'_> {
             self.checker.unsubscribed(self.clock.now(), *topic);
         }
         for &topic in added {
-            self.subscriptions.insert(topic, self.bus.subscribe(&self.plan.topics[topic].name)?);
+            let name = &self.plan.topics[topic].name;
+            let subscription = match self.max_age {
+                Some(max_age) => self.bus.subscribe_within(name, max_age)?,
+                None => self.bus.subscribe(name)?,
+            };
+            self.subscriptions.insert(topic, subscription);
             self.checker.subscribed(self.clock.now(), topic);
         }
         Ok(())
@@ -118,6 +135,7 @@ impl Desk<'_> {
                     | Event::Blackout(_)
                     | Event::PathDown(..)
                     | Event::PathUp(_)
+                    | Event::Refused(_)
             ) {
                 self.checker.polled(began);
             }
@@ -134,7 +152,8 @@ impl Desk<'_> {
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (stream, first, last) = (loss.stream, loss.first.0, loss.last.map(|seq| seq.0));
-                    self.checker.loss(now, Notice { publisher, epoch, stream, first, last });
+                    let tell = if loss.cause == Cause::TooOld { Checker::too_old } else { Checker::loss };
+                    tell(&mut self.checker, now, Notice { publisher, epoch, stream, first, last });
                 }
                 Event::NewEpoch(source) => {
                     self.checker.new_epoch(now, source.publisher, source.epoch.0);
@@ -145,6 +164,7 @@ impl Desk<'_> {
                     self.checker.silent(now, source.publisher, source.epoch.0);
                     self.publishers.is_silent.insert(source.publisher.to_owned(), true);
                 }
+                Event::Refused(it) => self.checker.refused(now, it.source.publisher, it.source.epoch.0),
                 Event::Back(source) => _ = self.publishers.is_silent.insert(source.publisher.to_owned(), false),
                 Event::PathDown(path, _) | Event::PathUp(path) => {
                     let (lan, is_down) =
