@@ -85,7 +85,7 @@ function offer(button, text, path, look = "") {
   button.onclick = () => order(path);
 }
 
-function draw({ desk, boxes, is_cut, is_lan_cut }, trouble) {
+function draw({ desk, boxes, members, is_cut, is_lan_cut }, trouble) {
   drawEntries(desk.entries);
   const stale = boxes.filter((box) => !drawArea(box, desk.entries)).map((box) => titled(box.name));
   if (stale.length > 0) trouble ??= `Not live: ${stale.join(", ")}`;
@@ -95,6 +95,10 @@ function draw({ desk, boxes, is_cut, is_lan_cut }, trouble) {
   say(byId("joined"), desk.joined_in_ms === null ? "" : `This desk had the whole railway ${desk.joined_in_ms} ms after it started`);
   offer(byId("new-desk"), "Restart the desk", "new-desk");
   is_cut ? offer(byId("cable"), "Plug it back in", "mend", "cure") : offer(byId("cable"), "Pull the desk's cable", "cut");
+  for (const { name, is_running } of members) {
+    const [button, who] = [byId(`member-${name}`), `members ${titled(name)}`];
+    is_running ? offer(button, `Kill ${who}`, `kill/${name}`) : offer(button, `Start ${who}`, `start/${name}`, "cure");
+  }
   ["a", "b"].forEach((lan, index) => {
     const [button, name] = [byId(`lan-${lan}`), `LAN ${titled(lan)}`];
     is_lan_cut[index] ? offer(button, `Mend ${name}`, `mend/${lan}`, "cure") : offer(button, `Cut ${name}`, `cut/${lan}`);

@@ -13,6 +13,7 @@ mod web;
 
 use std::time::{Duration, SystemTime};
 
+use anyhow::Context;
 use clap::Parser;
 
 /// Draws a small simulated railway live in a browser.
@@ -24,7 +25,7 @@ struct Arguments {
     /// Stop after this long
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Be this signal box, as the stage starts it
+    /// Be this member of a signal box, such as ashby/a, as the stage starts it
     #[arg(long, hide = true, requires = "opened")]
     signal_box: Option<String>,
     /// When the first train ran
@@ -35,7 +36,8 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     if let Some((name, opened)) = arguments.signal_box.zip(arguments.opened) {
-        return signal_box::run(&name, opened);
+        let (name, member) = name.split_once('/').context("name a box and a member")?;
+        return signal_box::run(name, member, opened);
     }
     lineside_testnet::become_root_in_user_namespace()?;
     web::serve(&mut stage::Stage::build()?, arguments.port, arguments.timeout)

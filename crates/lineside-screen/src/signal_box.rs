@@ -1,10 +1,10 @@
-//! A publisher of its area's track, signals and trains. Like a real signal box, it speaks only when something changes.
+//! One of two members that publish an area's track, signals and trains. It speaks only when something changes.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use lineside::Publisher;
+use lineside::{Publisher, Role};
 use serde_json::{Value, json};
 
 use crate::layout::config;
@@ -13,32 +13,46 @@ use crate::railway::{Aspect, Railway, TICK};
 /// By kind and key.
 type Area = BTreeMap<(&'static str, String), Value>;
 
-pub fn run(name: &str, opened: SystemTime) -> Result<()> {
-    let publisher = Publisher::open(&config(), name)?;
+/// Both members of a box number its changes by the tick, and by their place in that.
+const NUMBERS_A_TICK: u64 = 1000;
+
+const ALIVE_WITHIN: Duration = Duration::from_secs(2);
+
+pub fn run(name: &str, member: &str, opened: SystemTime) -> Result<()> {
+    let publisher = Publisher::open_as(&config(), name, Role::member(member, ALIVE_WITHIN))?;
     let mut topics = BTreeMap::new();
     for kind in ["station", "track", "signal", "train"] {
         topics.insert(kind, publisher.declare_state(&format!("railway.{name}.{kind}"))?);
     }
-    let (mut railway, mut told) = (Railway::new(), Area::new());
+    let until_next_tick = |it: &Railway| (TICK * it.ticks as u32).saturating_sub(opened.elapsed().unwrap_or_default());
+    // The trains run on while a member is dead, so one that restarts finds them somewhere else.
+    let mut railway = Railway::new();
+    while until_next_tick(&railway).is_zero() {
+        railway.tick();
+    }
+    let mut told = survey(&railway, name);
+    for ((kind, key), value) in &told {
+        let last_of_tick = (railway.ticks + 1) * NUMBERS_A_TICK - 1;
+        publisher.numbered(last_of_tick).put(topics[kind], key, value.to_string().as_bytes())?;
+    }
+    publisher.mark_complete();
     loop {
-        // The trains run on while a box is dead, so one that restarts finds them somewhere else.
-        while TICK * railway.ticks as u32 <= opened.elapsed().unwrap_or_default() {
-            railway.tick();
+        if !until_next_tick(&railway).is_zero() {
+            publisher.alive()?;
+            std::thread::sleep(until_next_tick(&railway).min(TICK));
+            continue;
         }
+        railway.tick();
         let area = survey(&railway, name);
-        for ((kind, key), value) in area.iter().filter(|(place, value)| told.get(*place) != Some(value)) {
-            publisher.put(topics[kind], key, value.to_string().as_bytes())?;
-        }
-        for (kind, key) in told.keys().filter(|place| !area.contains_key(*place)) {
-            publisher.delete(topics[kind], key)?;
-        }
-        if told.is_empty() {
-            publisher.mark_complete();
+        let puts = area.iter().filter(|(place, value)| told.get(*place) != Some(value)).map(|it| (it.0, Some(it.1)));
+        let deletes = told.keys().filter(|place| !area.contains_key(*place)).map(|place| (place, None));
+        for (number, ((kind, key), value)) in (railway.ticks * NUMBERS_A_TICK..).zip(puts.chain(deletes)) {
+            match value {
+                Some(value) => publisher.numbered(number).put(topics[kind], key, value.to_string().as_bytes())?,
+                None => publisher.numbered(number).delete(topics[kind], key)?,
+            }
         }
         told = area;
-        std::thread::sleep(
-            (TICK * railway.ticks as u32).saturating_sub(opened.elapsed().unwrap_or_default()).min(TICK),
-        );
     }
 }
 

@@ -1,16 +1,18 @@
-//! Two private LANs with a host for each signal box and one for the desk, and the things that can be done to them.
+//! Two private LANs with two hosts for each signal box and one for the desk, and the things that can be done to them.
 
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use lineside_testnet::{Direction, Link, Network, Process};
 use serde_json::{Value, json};
 
 use crate::desk::Desk;
 use crate::layout::BOXES;
 
-const DESK_HOST: usize = BOXES.len();
+/// The first hosts have each box's first member, and the next its second.
+const MEMBERS: [&str; 2] = ["a", "b"];
+const DESK_HOST: usize = BOXES.len() * MEMBERS.len();
 
 /// So that there are trains everywhere from the first moment.
 const HEAD_START: Duration = Duration::from_secs(120);
@@ -18,7 +20,8 @@ const HEAD_START: Duration = Duration::from_secs(120);
 pub struct Stage {
     lans: [Network; 2],
     opened: SystemTime,
-    boxes: [Option<Process>; BOXES.len()],
+    /// By host.
+    members: [Option<Process>; DESK_HOST],
     desk: Desk,
     is_cut: bool,
     is_lan_cut: [bool; 2],
@@ -28,24 +31,27 @@ impl Stage {
     pub fn build() -> Result<Self> {
         let (network, opened) = (Network::with_hosts(DESK_HOST + 1)?, SystemTime::now() - HEAD_START);
         let second = network.second_lan()?;
-        let mut boxes = [const { None }; BOXES.len()];
-        for (host, process) in boxes.iter_mut().enumerate() {
-            *process = Some(start_box(&network, host, opened)?);
+        let mut members = [const { None }; DESK_HOST];
+        for (host, process) in members.iter_mut().enumerate() {
+            *process = Some(start_member(&network, host, opened)?);
         }
         let desk = network.host(DESK_HOST).run(Desk::open)?;
-        Ok(Self { lans: [network, second], opened, boxes, desk, is_cut: false, is_lan_cut: [false; 2] })
+        Ok(Self { lans: [network, second], opened, members, desk, is_cut: false, is_lan_cut: [false; 2] })
     }
 
     /// Does what one of the page's buttons says.
     pub fn obey(&mut self, order: &str) -> Result<()> {
-        let host_of = |name| BOXES.iter().position(|it| *it == name).context("there is no such signal box");
         match order.split_once('/').unwrap_or((order, "")) {
-            // Dropping a process sends it SIGKILL.
-            ("kill", name) => self.boxes[host_of(name)?] = None,
-            ("start", name) => {
-                let host = host_of(name)?;
-                self.boxes[host] = None;
-                self.boxes[host] = Some(start_box(&self.lans[0], host, self.opened)?);
+            // Both members of one box, or one member of each.
+            (verb @ ("kill" | "start"), name) if BOXES.contains(&name) || MEMBERS.contains(&name) => {
+                for host in hosts_of(name) {
+                    // Dropping a process sends it SIGKILL.
+                    if verb == "kill" {
+                        self.members[host] = None;
+                    } else if self.members[host].is_none() {
+                        self.members[host] = Some(start_member(&self.lans[0], host, self.opened)?);
+                    }
+                }
             }
             (verb @ ("cut" | "mend"), what @ ("" | "a" | "b")) => {
                 let [a, b] = &mut self.is_lan_cut;
@@ -73,16 +79,30 @@ impl Stage {
 
     /// The desk is told nothing of the faults. They are here only to label the buttons.
     pub fn report(&self) -> Result<Value> {
-        let signal_box = |(name, process): (_, &Option<_>)| json!({ "name": name, "is_running": process.is_some() });
-        let boxes = Vec::from_iter(BOXES.iter().zip(&self.boxes).map(signal_box));
-        Ok(
-            json!({ "desk": self.desk.picture()?, "boxes": boxes, "is_cut": self.is_cut, "is_lan_cut": self.is_lan_cut }),
-        )
+        let standing =
+            |name| json!({ "name": name, "is_running": hosts_of(name).any(|it| self.members[it].is_some()) });
+        Ok(json!({
+            "desk": self.desk.picture()?,
+            "boxes": BOXES.map(standing),
+            "members": MEMBERS.map(standing),
+            "is_cut": self.is_cut,
+            "is_lan_cut": self.is_lan_cut,
+        }))
     }
 }
 
-fn start_box(network: &Network, host: usize, opened: SystemTime) -> Result<Process> {
+/// The box and the member.
+fn names_at(host: usize) -> [&'static str; 2] {
+    [BOXES[host % BOXES.len()], MEMBERS[host / BOXES.len()]]
+}
+
+fn hosts_of(name: &str) -> impl Iterator<Item = usize> {
+    (0..DESK_HOST).filter(move |&host| names_at(host).contains(&name))
+}
+
+fn start_member(network: &Network, host: usize, opened: SystemTime) -> Result<Process> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["--signal-box", BOXES[host], "--opened", &humantime::format_rfc3339_millis(opened).to_string()]);
+    command.args(["--signal-box", &names_at(host).join("/")]);
+    command.args(["--opened", &humantime::format_rfc3339_millis(opened).to_string()]);
     Ok(network.host(host).spawn(&mut command)?)
 }

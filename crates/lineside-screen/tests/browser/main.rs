@@ -97,6 +97,14 @@ fn the_screen_is_whole_when_opened_in_mid_run_greys_what_is_stale_and_heals() {
     see_the_trains_keep_moving(page);
     page.press("#lan-b", "Mend LAN B");
 
+    // Either member of a box carries its whole area.
+    for (button, member) in [("#member-a", "A"), ("#member-b", "B")] {
+        page.press(button, &format!("Kill members {member}"));
+        see_the_trains_keep_moving(page);
+        page.press(button, &format!("Start members {member}"));
+        see_the_trains_keep_moving(page);
+    }
+
     // A desk that never heard a box must not take the rest for the whole.
     page.press("#ashby button", "Kill the box");
     see(page, "grey lit lit", "Not live: Ashby");

@@ -87,7 +87,8 @@ impl Recoveries {
             let mut deadlines = spells[publisher].iter().map(|spell| spell.deadline);
             has_room(publisher) && deadlines.all(|deadline| deadline <= plan.duration || deadline >= FOREVER)
         };
-        for lost in audit.losses.iter().filter(|lost| !lost.is_skipped && (!lost.is_pending || was_due(lost.publisher))) {
+        for lost in audit.losses.iter().filter(|lost| !lost.is_skipped && (!lost.is_pending || was_due(lost.publisher)))
+        {
             let fullness = terms.physics.fullest_for_good_between(lost.publisher, desk);
             let cramped;
             let spells = match has_room(lost.publisher) {
