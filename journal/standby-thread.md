@@ -76,6 +76,23 @@ One run with huge pages, by glibc's tunables, lost nothing, but still spent 26% 
 and a plain run after it did better, so it shows no gain. Larger chunks and `MAP_POPULATE` were not tried: they save the guest's faults, which were 2% of the profile.
 Left to try: touching pages ahead on another core, and a desk that sheds work when its core is full.
 
+## An application that is too slow for one feed lost another's only message
+
+`an_application_that_is_slow_over_one_feed_still_finds_another` failed once on a fresh machine. Its application takes 100 of 500 positions a second, and after 3 s another publisher sends one signal. There were two faults.
+
+1. **Expiry took every stream alike.** The signal stood behind 1,500 positions or more, and became a notice with them, though dropping it gained the application nothing.
+   Now the quietest streams keep their messages, up to a sixteenth of those that are overdue. Each must also have under a sixteenth of the busiest's, so that equal streams are treated equally.
+2. **Each batch was five times the last,** up to 15 s. The application's loop did not go round meanwhile, so a screen could not even have drawn `Behind`. In the test that made the signal's own time a matter of chance.
+   Now a batch ends after a second, as a watcher's did already.
+
+| Real processes, many copies at once on ten busy cores | Failed | The test's time |
+|---|---|---|
+| Before | 3 of 30 | 19 to 45 s |
+| With both mends | 0 of 40 | 18.4 to 21.0 s |
+
+The three failures here were of the second kind, and the fresh machine's of the first. The time is now set by the clock, at a window and a half after the signal, and a slower application does not lengthen it.
+Letting quiet streams overtake would bring the signal at once. It was not built, since it would reorder a publisher's topics whenever an application is behind, and chunks are lent in a row.
+
 ## A screen's grey frames were starvation
 
 A Python screen with frames of 33 to 100 ms follows 2,000 topics at 5,000 msg/s, and stalls once for 3 s. It had been grey for 6 to 8 frames of 230 outside the stall, on an overloaded machine.

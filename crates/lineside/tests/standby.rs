@@ -73,6 +73,17 @@ fn events_that_are_not_read_stay_queued() {
 }
 
 #[test]
+fn a_batch_that_has_been_read_for_a_second_ends_and_the_next_has_the_rest() {
+    with_pair(config(), |publish, mut desk| {
+        publish(3);
+        until_received(&mut desk, 4);
+        let slowly = desk.poll(Duration::ZERO).unwrap().filter_map(seq).inspect(|_| sleep(Duration::from_secs(1)));
+        assert!(slowly.eq([2]));
+        assert!(desk.poll(Duration::ZERO).unwrap().filter_map(seq).eq(3..=4));
+    });
+}
+
+#[test]
 fn lent_events_stay_valid_while_the_thread_reads_on() {
     with_pair(config(), |publish, mut desk| {
         publish(100);

@@ -199,6 +199,26 @@ fn an_application_that_stays_away_gets_one_exact_notice_for_each_stream_and_the_
 }
 
 #[test]
+fn an_application_that_is_too_slow_for_one_stream_loses_nothing_of_quiet_ones() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let quiet = Vec::from_iter((0..20).map(|number| format!("signal.{number}")));
+    bus.keep_publishing(feed, "a", 100, ms(2));
+    for topic in &quiet {
+        bus.declare(feed, topic, &[topic]);
+        bus.keep_publishing(feed, topic, 100, ms(3000));
+    }
+    bus.slow_down(desk, ms(10));
+    bus.run(ms(60_000));
+    bus.slow_down(desk, Duration::ZERO);
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
+    assert!(bus.account(desk, feed, "a").iter().any(|told| matches!(told, Told::Expired(..))));
+    quiet.iter().for_each(|topic| bus.assert_got_all(desk, feed, topic));
+    assert!(bus.screen(desk).oldest_unwarned <= ms(250));
+}
+
+#[test]
 fn a_desk_whose_queue_fills_its_hold_fetches_the_rest_from_the_window() {
     let mut bus = Bus::new();
     bus.settings.held_bytes = 1 << 20;

@@ -9,11 +9,16 @@ use super::standby::Shared;
 use super::stride::Stride;
 use crate::clock;
 
+/// An application that is too slow gets longer batches each time, and draws nothing, not even `Behind`, until one ends.
+/// A watcher also asks for snapshots only between batches.
+pub(crate) const LONGEST_BATCH: Duration = Duration::from_secs(1);
+
 /// The events of one [`Subscriber::poll`](crate::Subscriber::poll), borrowed until the next call. That call has whatever
 /// was left unread.
 ///
-/// If the application is slow over it, `Behind` is put in before the first message that is too old. If it is so slow
-/// that the rest has waited for longer than a window, the batch ends, and the next has loss notices.
+/// If the application is slow over it, `Behind` is put in before the first message that is too old. The batch ends
+/// once it has been read for a second, so that the application's loop goes round. It also ends if the rest has waited for
+/// longer than a window, and the next then has loss notices.
 #[must_use = "events that are not read stay queued"]
 pub struct Batch<'a> {
     pub(super) lent: Lent<'a>,
@@ -29,6 +34,8 @@ pub struct Batch<'a> {
     pub(super) stride: &'a mut Stride,
     /// No topic can fall behind before this.
     pub(super) holds_until: Instant,
+    /// Never, until the first event is taken.
+    pub(super) ends_at: Instant,
 }
 
 /// What the next poll must know of a batch that was taken whole.
@@ -126,6 +133,11 @@ impl<'a> Iterator for Batch<'a> {
         let now = clock::now();
         if let Some(notice) = self.next_notice(now) {
             return Some(notice);
+        }
+        if self.taken == 0 {
+            self.ends_at = now + LONGEST_BATCH;
+        } else if now >= self.ends_at {
+            self.room = 0;
         }
         self.room = self.room.checked_sub(1)?;
         let event = self.lent.next_at(now)?;

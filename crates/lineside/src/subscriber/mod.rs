@@ -17,6 +17,7 @@ use std::time::Duration;
 use lineside_proto::{self as proto, Freshness, Instant, Loan, SubscriberCounters, SubscriptionId};
 
 pub use self::batch::Batch;
+pub(crate) use self::batch::LONGEST_BATCH;
 use self::batch::Returns;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
@@ -110,7 +111,18 @@ impl Subscriber {
             Ok((engine.protocol.notices(), engine.protocol.freshness_holds_until()))
         })?;
         let (lent, shared) = (loan.events(), &*standby.shared);
-        Ok(Batch { lent, shared, room: limit, notices, own_notices: notices, taken: 0, returns, stride, holds_until })
+        Ok(Batch {
+            lent,
+            shared,
+            room: limit,
+            notices,
+            own_notices: notices,
+            taken: 0,
+            returns,
+            stride,
+            holds_until,
+            ends_at: Instant::NEVER,
+        })
     }
 
     /// For bindings: the next poll has the last so many [copied](Batch::to_copy) events again, behind any `Behind`.
