@@ -42,8 +42,8 @@ While a desk had one LAN that worked both ways, nothing was lost or repeated.
 | No `PathDown` for a dead way out | The desk asked a publisher that it does not follow, and events name only those that it does | It prefers one that it follows |
 | A false `outbound` that stood, after a publisher restarted with a LAN that it had lacked | Knocks for the old life reached the new one by one LAN, and were measured | What is sent to a silent publisher is not measured |
 | Of two equal full links, one was denied a few datagrams: 8 runs of 120 of `a_publisher_waits_for_its_links_when_both_are_full` | A thread that is held up within a batch gives one link a head start | The other may make that up, to 20 ms. Counting only delays while sending left 1 of 400. With those while sleeping, 0 of 600 |
-| That test still sees a gap in 7 runs of 248, beside all the other tests on overloaded cores | In all seven the labels' numbers went backwards on a LAN, and no send had failed. So the test network reorders | Open. The test is unchanged |
+| That test still sees a gap in 7 runs of 248, beside all the other tests on overloaded cores | In all seven the labels' numbers went backwards on a LAN, and no send had failed. So the test network reorders | The tests keep the publisher's thread on one CPU |
 | With each LAN dead in a different direction, a running desk began to lose messages after 30 s, with notices. A new one got none | ARP needs both directions of one LAN | Stated. Answering at a claimed address would not help |
 | Bridged LANs give false alarms, and one failure froze a desk for 1.3 s | Each copy comes by both cards. `doctor` fails, but blames a cable | Stated |
 | A warning of forgery, after a restart with another identity on the same port | Requests are sealed for the old identity | Open |
-| `a_switch_that_forgot_the_desks_groups_…` failed 1 run of 8 beside the other tests, and 0 of 60 alone | Not traced. By reading, reminders stop once any one group is back | Open |
+| `a_switch_that_forgot_the_desks_groups_…` failed 1 run of 8 beside the other tests, and 0 of 60 alone | Reminders stopped once any one group was back | They go on while a LAN that has failed loses anything. Beside the other tests on overloaded cores it failed 3 runs of 4 before, and 0 of 8 after |

@@ -73,8 +73,8 @@ pub(super) struct Health {
     pub total: Tally,
     /// Whether an answer has come by it since the last review.
     pub has_answered: bool,
-    /// For how many reviews it has brought answers, and none of what was measured.
-    only_answered_for: u32,
+    /// For how many reviews it has brought answers, and yet has gone on losing datagrams since it failed.
+    answered_for: u32,
     /// So its switches may have forgotten our groups, as one does when a port goes down, and it is time to tell them.
     pub needs_reminder: bool,
     loss: Alarm,
@@ -103,9 +103,11 @@ impl Health {
         self.open = [Tally::default(), self.open[0]];
         self.total.add(closed);
         let has_answered = std::mem::take(&mut self.has_answered) && lost > 0;
-        self.only_answered_for = if lost == expected { self.only_answered_for + u32::from(has_answered) } else { 0 };
-        self.needs_reminder = has_answered
-            && matches!((self.only_answered_for, self.only_answered_for % 320), (4 | 20 | 40 | 80, _) | (_, 160));
+        // One group may be back before the others, as when it has just been joined, and may carry nearly everything.
+        let is_ailing = lost == expected || self.loss.is_raised || (lost > 0 && self.answered_for > 0);
+        self.answered_for = if is_ailing { self.answered_for + u32::from(has_answered) } else { 0 };
+        self.needs_reminder =
+            has_answered && matches!((self.answered_for, self.answered_for % 320), (4 | 20 | 40 | 80, _) | (_, 160));
         self.loss.weigh(lost as u32, (expected - lost) as u32);
         self.lag.weigh(late as u32, expected.saturating_sub(late) as u32);
         closed
@@ -113,5 +115,36 @@ impl Health {
 
     pub fn fault(&self) -> Option<PathFault> {
         self.loss.is_raised.then_some(PathFault::Inbound).or(self.lag.is_raised.then_some(PathFault::Lag))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many reminders there are in so many reviews, if each has lost so many of 100.
+    fn reminders(health: &mut Health, reviews: usize, lost: usize, has_answered: bool) -> usize {
+        let review = |_: &usize| {
+            (0..100).for_each(|number| health.expect(number >= lost));
+            health.has_answered = has_answered;
+            health.review();
+            health.needs_reminder
+        };
+        (0..reviews).filter(review).count()
+    }
+
+    #[test]
+    fn a_lan_that_returns_with_only_some_of_its_groups_is_reminded_until_it_has_all() {
+        for lost in [2, 50, 98] {
+            let mut health = Health::default();
+            assert_eq!(reminders(&mut health, 20, 100, false), 0);
+            assert_eq!(reminders(&mut health, 50, lost, true), 3);
+            assert_eq!(reminders(&mut health, 500, 0, true), 0);
+        }
+    }
+
+    #[test]
+    fn a_lan_that_loses_a_little_and_has_never_failed_is_not_reminded() {
+        assert_eq!(reminders(&mut Health::default(), 500, 2, true), 0);
     }
 }
