@@ -1,7 +1,7 @@
 //! Messages that the kernel refused for a while. Their window runs from then, and they leave only as desks fetch them.
 //!
 //! Nobody may want them, so that they were not sent again is no failure. It is one if the publisher was still at it, or had
-//! no room for it, when their time ran out.
+//! no room for it, when their time ran out, or if desks had had no time to ask.
 
 use std::collections::HashMap;
 use std::net::SocketAddrV4;
@@ -48,6 +48,11 @@ impl Arrears {
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>) {
         self.last_at = now;
         self.refused_bytes += message_bytes(datagram);
+    }
+
+    /// No desk can ask for what it has not heard of.
+    pub(super) fn note_outage(&mut self, now: Instant) {
+        self.busy_at = Some(now);
     }
 
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {

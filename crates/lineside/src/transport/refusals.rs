@@ -66,6 +66,7 @@ impl Refusals {
             };
             self.arrears.get_or_insert_with(|| Arrears::new(now, problem())).note_refused(now, datagram);
         }
+        self.arrears.iter_mut().for_each(|it| it.note_outage(now));
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
         }
@@ -184,6 +185,17 @@ mod tests {
             assert_eq!(refusals.verdict(at(110), WINDOW).is_some(), fails);
             refusals.tend(at(111), "eth0");
             assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
+        }
+    }
+
+    #[test]
+    fn an_outage_fails_a_close_if_it_ended_too_late_for_desks_to_ask() {
+        for (last_refused_at, fails) in [(107, false), (109, true)] {
+            let mut refusals = refused(on_lane(Purpose::Data, &[0; 1400]), libc::ENOBUFS);
+            let (heartbeat, error) = (on_lane(Purpose::Control, b""), io::Error::from_raw_os_error(libc::ENOBUFS));
+            refusals.note_refused(at(last_refused_at), &heartbeat, &error, "eth0");
+            refusals.note_sent(at(last_refused_at), &[heartbeat]);
+            assert_eq!(refusals.verdict(at(110), WINDOW).is_some(), fails);
         }
     }
 
