@@ -65,10 +65,10 @@ pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) ->
         pinning.apply(view);
         line.show(view);
     };
-    let run = match net {
+    let (as_run, run) = match net {
         Net::Multicast => multicast::run(&plan, operator.as_deref(), &mut watch)?,
-        Net::Fabric => fabric::run(&plan, &mut watch)?,
+        Net::Fabric => ((*plan).clone(), fabric::run(&plan, &mut watch)?),
     };
     drop(line);
-    options.conclude(&judge(&plan, &run))
+    options.conclude(&judge(&as_run, &run))
 }

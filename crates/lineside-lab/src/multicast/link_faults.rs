@@ -37,20 +37,20 @@ impl<'a> LinkFaults<'a> {
         Self { plan, lan, network, in_force: Conditions::new(), delays: BTreeMap::new() }
     }
 
-    /// Makes each change when it is due, until the sender of `finished` is dropped. Returns how late the latest was:
-    /// a change of speed waits for the kernel's one lock on network configuration.
-    pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<Nanos> {
+    /// Makes each change when it is due, until the sender of `finished` is dropped. Returns when each was due, and when it
+    /// was made: a change of speed waits for the kernel's one lock on network configuration.
+    pub fn follow(mut self, clock: RunClock, finished: Receiver<()>) -> io::Result<BTreeMap<Nanos, Nanos>> {
         let faults = self.plan.faults_on_lan(self.lan).filter(|fault| matches!(fault.effect, Effect::Link(_)));
         let times: BTreeSet<Nanos> = faults.flat_map(|fault| [fault.span.from, fault.span.until]).collect();
-        let mut lateness = 0;
+        let mut made_at = BTreeMap::new();
         for &time in times.range(START + 1..self.plan.end) {
             if finished.recv_timeout(clock.until(time)) != Err(RecvTimeoutError::Timeout) {
                 break;
             }
             self.apply(time.max(clock.now()))?;
-            lateness = lateness.max(clock.now() - time);
+            made_at.insert(time, clock.now());
         }
-        Ok(lateness)
+        Ok(made_at)
     }
 
     pub fn apply(&mut self, time: Nanos) -> io::Result<()> {

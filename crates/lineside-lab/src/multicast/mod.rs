@@ -3,6 +3,7 @@
 mod link_faults;
 mod operator;
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -20,7 +21,9 @@ use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
 const FRAMING_BYTES: u64 = 24;
 
 /// Builds the network, runs the plan on it and takes it down. `watch` is called a few times a second.
-pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<Run> {
+///
+/// Also returns the plan to judge the run by, in which each fault of a link lasts until it was really lifted.
+pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<(Plan, Run)> {
     lineside_testnet::become_root_in_user_namespace()?;
     let began = Instant::now();
     let is_desk = |index: usize| index >= plan.publishers.len();
@@ -49,7 +52,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
-    let (mut run, link_lateness) = thread::scope(|scope| {
+    let (mut run, changed_at) = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
         let followers = link_faults.into_iter().map(|faults| {
             let (running, finished) = mpsc::channel();
@@ -62,15 +65,20 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
             Ok(if is_over { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         });
         drop(running);
-        let mut outcomes = links.into_iter().map(|it| it.join().expect("following the plan does not panic"));
-        let link_lateness = outcomes.try_fold(0, |most, lateness| lateness.map(|it| it.max(most)))?;
-        anyhow::Ok((run?, link_lateness))
+        let mut changed_at = BTreeMap::new();
+        for follower in links {
+            for (due, made) in follower.join().expect("following the plan does not panic")? {
+                changed_at.entry(due).and_modify(|latest| *latest = made.max(*latest)).or_insert(made);
+            }
+        }
+        anyhow::Ok((run?, changed_at))
     })?;
 
     drop(operator);
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();
     run.caveats = caveats(plan);
+    let link_lateness = changed_at.iter().map(|(due, made)| made - due).max().unwrap_or(0);
     if link_lateness > MARGIN {
         run.caveats.push(format!("links were changed late, by up to {:.2} s", seconds(link_lateness)));
     }
@@ -78,7 +86,11 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
     run.notes.push(format!("{} processes on {cpus} CPUs; offloads off; {switching}", plan.processes().count()));
     add_cpu_wait(&mut run);
     add_traffic(&mut run, plan, &network)?;
-    Ok(run)
+    let mut as_run = Plan::clone(plan);
+    for fault in as_run.faults.iter_mut().filter(|fault| matches!(fault.effect, Effect::Link(_))) {
+        fault.span.until = changed_at.get(&fault.span.until).copied().unwrap_or(fault.span.until);
+    }
+    Ok((as_run, run))
 }
 
 /// The format gives each desk a core of its own. This says how far the machine fell short of that.
