@@ -50,7 +50,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         }
         follow(&arguments, |wait| {
             let lines = lines(&patterns, map.changes(wait).iter());
-            disputes.report(&lines, |topic, key| map.get(topic, key).is_some_and(|it| it.is_disputed));
+            disputes.report(
+                &lines,
+                |topic, key| map.get(topic, key).is_some_and(|it| it.is_disputed),
+                |topic| map.entries(topic).into_iter().find(|it| it.is_disputed).map(|it| it.key.to_string()),
+            );
             Ok(lines)
         })
     } else {
@@ -60,7 +64,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         }
         follow(&arguments, |wait| {
             let lines = lines(&patterns, watcher.poll(wait)?);
-            disputes.report(&lines, |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed));
+            disputes.report(
+                &lines,
+                |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed),
+                |topic| watcher.entries(topic).find(|it| it.is_disputed).map(|it| it.key.to_owned()),
+            );
             Ok(lines)
         })
     }
@@ -71,12 +79,25 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
 struct Disputes(HashSet<String>);
 
 impl Disputes {
-    fn report(&mut self, lines: &[StateLine], is_disputed: impl Fn(&str, &str) -> bool) {
+    fn report(
+        &mut self,
+        lines: &[StateLine],
+        is_disputed: impl Fn(&str, &str) -> bool,
+        first_disputed_key: impl Fn(&str) -> Option<String>,
+    ) {
         for line in lines {
-            if let StateLine::Put { stream, key, .. } | StateLine::Delete { stream, key, .. } = line
-                && !self.0.contains(&stream.topic)
-                && is_disputed(&stream.topic, key)
-            {
+            let (stream, changed) = match line {
+                StateLine::Put { stream, key, .. } | StateLine::Delete { stream, key, .. } => (stream, Some(key)),
+                // Only live values are in dispute, so one can begin with no change.
+                StateLine::Fresh(stream) | StateLine::InStep { stream, .. } => (stream, None),
+                _ => continue,
+            };
+            let disputed = match changed {
+                _ if self.0.contains(&stream.topic) => None,
+                Some(key) => is_disputed(&stream.topic, key).then(|| key.to_string()),
+                None => first_disputed_key(&stream.topic),
+            };
+            if let Some(key) = disputed {
                 crate::say(format_args!(
                     "# publishers of {} DISAGREE, first about {key:?}; choose with --expect",
                     stream.topic
