@@ -40,6 +40,21 @@ fn collect(subscriber: &mut Subscriber, count: usize) -> Vec<(String, Vec<u8>)> 
     messages
 }
 
+/// On a busy machine the first message can come late, after a `Behind`.
+fn take_one_and_be_current(subscriber: &mut Subscriber) {
+    let (started, mut has_message, mut behind) = (Instant::now(), false, 0);
+    while !has_message || behind > 0 {
+        assert!(started.elapsed() < PATIENCE, "it never became current");
+        for event in subscriber.poll(Duration::from_secs(1)).unwrap() {
+            match event {
+                Event::Behind(_) => behind += 1,
+                Event::Current(_) => behind -= 1,
+                _ => has_message |= message_of(event).is_some(),
+            }
+        }
+    }
+}
+
 #[test]
 fn messages_of_every_size_arrive_whole_and_in_order_despite_loss() {
     on_two_hosts(0.05, |publisher, mut subscriber| {
@@ -177,7 +192,7 @@ fn an_application_that_dawdles_sees_true_ages_and_is_told_before_its_next_messag
         assert_eq!(subscriber.freshness("a"), None);
         let topic = publisher.declare("a").unwrap();
         publisher.publish(topic, b"").unwrap();
-        collect(&mut subscriber, 1);
+        take_one_and_be_current(&mut subscriber);
 
         let began = Instant::now();
         (0..2000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
@@ -211,7 +226,7 @@ fn with_a_backlog(test: impl FnOnce(Subscriber) + Send) {
         subscriber.subscribe("a").unwrap();
         let topic = publisher.declare("a").unwrap();
         publisher.publish(topic, b"").unwrap();
-        collect(&mut subscriber, 1);
+        take_one_and_be_current(&mut subscriber);
         (0..200).for_each(|n| _ = publisher.publish(topic, &[n]).unwrap());
         test(subscriber);
     });

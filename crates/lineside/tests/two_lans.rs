@@ -44,7 +44,11 @@ impl<'a> Bus<'a> {
     fn open(lans: &'a [Network; 2], feed: &Config, desk: &Config) -> Self {
         let mut desk = lans[0].host(DESK).run(|| Subscriber::open(desk)).unwrap();
         desk.subscribe("signal").unwrap();
-        let publisher = lans[0].host(FEED).run(|| Publisher::open(feed, "box")).unwrap();
+        let publisher = lans[0].host(FEED).run(|| {
+            // An overtaken packet would count as missed.
+            lineside_testnet::stay_on_one_cpu().unwrap();
+            Publisher::open(feed, "box").unwrap()
+        });
         let topic = publisher.declare("signal").unwrap();
         let mut bus = Self { lans, publisher, topic, desk, published: 0, delivered: 0, faults: [None; 2] };
         bus.run_for(500);
@@ -78,6 +82,8 @@ impl<'a> Bus<'a> {
                 Event::PathDown(path, fault) => self.faults[lan(path.interface)] = Some(fault),
                 Event::PathUp(path) => assert!(self.faults[lan(path.interface)].take().is_some()),
                 Event::NewEpoch(_) => assert_eq!(self.delivered, 0),
+                // An earlier bus's last heartbeat may still have been on its way.
+                Event::Loss(it) if it.source.epoch != self.publisher.epoch() => {}
                 Event::Loss(_) | Event::NameConflict(_) => panic!("{event:?}"),
                 _ => {}
             }
@@ -230,8 +236,6 @@ fn a_link_that_blocks_does_not_hold_up_the_other() {
 
 #[test]
 fn a_publisher_waits_for_its_links_when_both_are_full() {
-    // An overtaken packet would count as missed.
-    lineside_testnet::stay_on_one_cpu().unwrap();
     let lans = lans();
     let narrow = Rate { bits_per_s: 20_000_000, buffer_bytes: 50_000 };
     lans.iter().for_each(|lan| lan.set_rate(Link::Host(FEED), Direction::Up, Some(narrow)).unwrap());

@@ -69,6 +69,8 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
         recorded(&format!(r#""value":"{value}""#));
     };
     let (mut a, mut b) = (open("a"), open("b"));
+    // A change that is made before the recorder has met its member reaches it only in a snapshot.
+    ["box/a", "box/b", "synced"].into_iter().for_each(recorded);
     send(&mut a, 2, "two");
     b.iter_mut().for_each(|it| feed(it, "2 K=two\n"));
     send(&mut b, 3, "three");
