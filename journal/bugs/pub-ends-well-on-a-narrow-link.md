@@ -21,9 +21,9 @@ and `pub` gave 0 with 123,141 of 200,000 lines delivered. [That is mended](../ba
 
 **Then.** What the kernel refuses counts as sent, and its window begins. Only a full link that loses its carrier is waited for. So `pub` still gave 0 after a short outage of another kind, and desks got notices.
 Real, at 20 Mbit/s, one run each: of 200,000 lines 91,035 came when the link was down for the first 2 s, and 195,427 when its queue stuck for 2 s.
-Now refused bytes are set against those that were sent again (`transport/arrears.rs`). The close fails if fewer were, and the publisher was still answering fetches, or had desks and a full link, when the first of them expired.
+Now the close fails if, after such a refusal, a message expires while a desk is asking for it, or a desk is still asking at the end (`transport/arrears.rs`).
 It also fails if the outage ended under 1.5 s before that, since no desk had time to ask. Without this rule `pub` once gave 0 on a busy machine with 1,136 of 3,000 lines delivered.
-Failing for every refusal would fail a feed whose desks had fetched all that they wanted. The count is of bytes, not of messages, so one desk's repeated fetches could hide a shortfall.
+Failing for every refusal would fail a feed whose desks had fetched all that they wanted. At first refused bytes were set against those sent again. But the host's queue drops unicast without a word, so repeats hid the shortfall, in 7 runs of 12 once catch-up had become quicker.
 `pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left` and the two tests after it show both verdicts.
 
 **Left.** To wait out every refusal would also save the messages, but would block a paced feed for each outage, and delay following a network that moves.

@@ -64,9 +64,9 @@ impl Refusals {
             let problem = || {
                 format!("for a time {}; what it refused could not all be sent again within the window", refusal.problem)
             };
-            self.arrears.get_or_insert_with(|| Arrears::new(now, problem())).note_refused(now, datagram);
+            self.arrears.get_or_insert_with(|| Arrears::new(now, problem()));
         }
-        self.arrears.iter_mut().for_each(|it| it.note_outage(now));
+        self.arrears.iter_mut().for_each(|it| it.note_refused(now, datagram));
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
         }
@@ -89,7 +89,7 @@ impl Refusals {
     /// These are all for groups, or all for peers.
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         let Some(first) = sent.first() else { return };
-        self.arrears.iter_mut().for_each(|it| it.note_sent(now, sent));
+        self.arrears.iter_mut().for_each(|it| it.note_sent(now, sent, self.window));
         let standing = &mut self.standing[usize::from(is_multicast(first))];
         if let Some(over) = standing.take_if(|it| sent.iter().any(|datagram| datagram.bytes.len() >= it.shortest))
             && over.first_message_at.is_some_and(|at| now - at >= self.window)
@@ -98,18 +98,17 @@ impl Refusals {
         }
     }
 
-    /// A full link leaves no room for what was refused.
-    pub(super) fn note_full_link(&mut self, now: Instant) {
-        self.arrears.iter_mut().for_each(|it| it.note_full_link(now));
+    pub(super) fn note_missed_request(&mut self) {
+        self.arrears.iter_mut().for_each(|it| it.has_missed_request = true);
     }
 
-    fn unpaid(&self, now: Instant) -> Option<String> {
-        self.arrears.as_ref().filter(|it| it.are_unpaid(now, self.window)).map(|it| it.problem.clone())
+    fn unpaid(&self) -> Option<String> {
+        self.arrears.as_ref().filter(|it| it.are_unpaid(self.window)).map(|it| it.problem.clone())
     }
 
     pub(super) fn tend(&mut self, now: Instant, interface: &str) {
-        if self.arrears.as_ref().is_some_and(|it| it.have_expired(now, self.window)) {
-            (self.expired, self.arrears) = (self.expired.take().or(self.unpaid(now)), None);
+        if self.arrears.as_ref().is_some_and(|it| it.are_over(now, self.window)) {
+            (self.expired, self.arrears) = (self.expired.take().or(self.unpaid()), None);
         }
         for (logged, standing) in self.logged.iter_mut().zip(&self.standing) {
             if logged.take_if(|at| standing.is_none() && now - *at >= QUIET).is_some() {
@@ -122,7 +121,7 @@ impl Refusals {
     pub(super) fn verdict(&self, now: Instant, closing_for: Duration) -> Option<String> {
         let matters = |it: &&Refusal| it.first_message_at.is_some() || now - it.since + TIME_TO_ASK >= closing_for;
         let standing = self.standing.iter().rev().flatten().find(matters).map(|it| &it.problem);
-        standing.or(self.expired.as_ref()).cloned().or_else(|| self.unpaid(now))
+        standing.or(self.expired.as_ref()).cloned().or_else(|| self.unpaid())
     }
 }
 
@@ -175,15 +174,16 @@ mod tests {
 
     #[test]
     fn a_short_outage_fails_a_close_if_desks_still_lacked_its_messages_as_they_expired() {
-        for (resent_bytes, resent_at, fails) in [(700, 109, true), (1400, 109, false), (700, 102, false)] {
+        for fails in [true, false] {
             let mut refusals = refused(on_lane(Purpose::Data, &[0; 1400]), libc::ENETUNREACH);
             refusals.note_sent(at(101), &[on_lane(Purpose::Control, b"")]);
-            for desk in ["192.0.2.1:1", "192.0.2.2:1", "192.0.2.3:1"] {
-                let (to, bytes) = (Destination::Peer(desk.parse().unwrap()), &vec![0; resent_bytes]);
-                refusals.note_sent(at(resent_at), &[Datagram { to, purpose: Purpose::CatchUp, bytes }]);
+            // Bytes that were sent again prove nothing: they may be repeats.
+            refusals.note_sent(at(109), &[on_lane(Purpose::CatchUp, &[0; 1400]); 3]);
+            if fails {
+                refusals.note_missed_request();
             }
             assert_eq!(refusals.verdict(at(110), WINDOW).is_some(), fails);
-            refusals.tend(at(111), "eth0");
+            refusals.tend(at(112), "eth0");
             assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
         }
     }

@@ -206,6 +206,10 @@ impl Transport for Multicast {
         self.refusals.note_blink(now, is_down, &self.interface.name)
     }
 
+    fn note_missed_request(&mut self) {
+        self.refusals.note_missed_request();
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(crate::clock::now(), closing_for)
     }

@@ -263,6 +263,10 @@ impl Transport for Pair {
         }
     }
 
+    fn note_missed_request(&mut self) {
+        self.refusals.note_missed_request();
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(clock::now(), closing_for)
     }
@@ -332,9 +336,6 @@ impl Transport for Pair {
             if let Some(address) = side.new_address().filter(|&it| side.move_to(it).is_ok()) {
                 log::info(format!("the address of {} is now {address}", side.interface.name));
             }
-        }
-        if self.present().any(|it| it.egress.is_full(clock::now())) {
-            self.refusals.note_full_link(clock::now());
         }
         self.refusals.tend(clock::now(), &self.names);
     }

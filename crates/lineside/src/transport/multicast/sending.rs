@@ -57,9 +57,6 @@ impl Multicast {
         self.look_for_carrier();
         self.neighbours.tend();
         self.egress.tend(clock::now());
-        if self.egress.is_full(clock::now()) {
-            self.refusals.note_full_link(clock::now());
-        }
         self.refusals.tend(clock::now(), &self.interface.name);
     }
 
