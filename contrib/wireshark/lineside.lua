@@ -35,9 +35,10 @@ local layouts = {
         "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
         "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
         "askers number", "replayed number", "audience number", "shadow_speed number",
-        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "sighting ?Sighting", "last_end ?LastEnd",
+        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "sighting ?Sighting", "turnover !Turnover", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
+    Turnover = { "live_topics number", "forgotten number" },
     Pledge = { "alive_until time", "is_member flag" },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state !KeptState", "has_answered flag" },
     Foreigner = { "other_epoch tag", "other_name text", "other_address address", "other_port number", "other_format number" },
@@ -48,7 +49,7 @@ local layouts = {
     Ends = { "token tag", "first_end number", "until_end number", "life *End" },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },
     Move = { "still number", "newest number" },
-    Digest = { "still_since time", "sent_until time", "first_stream number", "move *Move" },
+    Digest = { "still_since time", "sent_until time", "forgotten number", "first_stream number", "move *Move" },
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
@@ -59,7 +60,11 @@ local layouts = {
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
     Lookup = { "token tag", "first_topic number" },
     CatalogEntry = { "topic text", "stream number", "is_of_snapshots !flag", "stream_name ?text" },
-    Catalog = { "first_topic number", "more flag", "most_topics ?number", "entry *CatalogEntry" },
+    Catalog = { "first_topic number", "forgotten !number", "more flag", "most_topics ?number", "entry *item" },
+    LaterTopic = { "declared CatalogEntry", "generation number", "base number", "retired_at ?time" },
+    Retirement = { "retired_topic number", "last_seq number", "retired_at time" },
+    Tombstone = { "first_forgotten number", "forgotten_until number" },
+    Gap = { "dropped_items number", "retired_by time", "last_stream number" },
     Since = { "stream number", "uptime time", "rewind time" },
     Locate = { "token tag", "nonce tag", "topics number", "since *Since" },
     Start = { "stream number", "seq number" },
@@ -232,12 +237,29 @@ end
 
 local read_layout
 
+-- An item of a catalog is a topic's entry, or else a zero and a number for one of these.
+local ITEMS = { [0] = "LaterTopic", "Retirement", "Tombstone", "Gap" }
+
+local function read_item(reader, tree)
+    local seen, layout = reader.seen, "CatalogEntry"
+    local number = reader.item or seen.first_topic[1]:tonumber()
+    if reader.tvb(reader.at, 1):uint() == 0 then
+        take(reader, 1)
+        layout = ITEMS[take_count(reader)] or error("unknown item", 0)
+    end
+    read_layout(reader, tree, layouts[layout])
+    if layout == "CatalogEntry" or layout == "LaterTopic" then reader.topics[number] = seen.topic[#seen.topic] end
+    reader.item = number + (layout == "Gap" and seen.dropped_items[#seen.dropped_items]:tonumber() or 1)
+end
+
+local special = { record = read_record, item = read_item }
+
 local function read_field(reader, tree, spec)
     if encodings[spec.type] then return add(reader, tree, spec.name, encodings[spec.type](reader)) end
     local start = reader.at
     local subtree = tree:add(fields[spec.name], take(reader, 1))
     reader.at = start
-    if spec.type == "record" then read_record(reader, subtree) else read_layout(reader, subtree, layouts[spec.type]) end
+    if special[spec.type] then special[spec.type](reader, subtree) else read_layout(reader, subtree, layouts[spec.type]) end
     subtree:set_len(reader.at - start)
 end
 

@@ -14,6 +14,9 @@ use rustc_hash::FxHashMap;
 
 use crate::message::Message;
 
+/// More than a subscriber knows at once.
+const MOST_NAMES: usize = 5 * lineside::MAX_TOPICS;
+
 pub struct EventMaker {
     notices: Py<PyModule>,
     names: FxHashMap<(Epoch, TopicId), Names>,
@@ -61,6 +64,10 @@ impl EventMaker {
                 self.about(py, "Disagreement", it.source).with("topic", it.topic).with("seq", it.seq.0)
             }
             Event::Refused(it) => self.about(py, "Refused", it.source).with("host", it.host).with("topic", it.topic),
+            Event::Retired(it) => {
+                self.names.remove(&(it.source.epoch, it.topic_id));
+                self.about(py, "Retired", it.source).with("topic", it.topic)
+            }
             Event::Hearing => self.blank(py, "Hearing"),
             Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),
             Event::PathDown(path, fault) => {
@@ -72,6 +79,10 @@ impl EventMaker {
     }
 
     fn message(&mut self, py: Python<'_>, message: lineside::Message<'_>, now: Moment) -> PyResult<Message> {
+        // No event tells of the end of a topic that is no longer subscribed to.
+        if self.names.len() == MOST_NAMES {
+            self.names.clear();
+        }
         let names = match self.names.entry((message.source.epoch, message.topic_id)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(Names {

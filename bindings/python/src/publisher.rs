@@ -53,7 +53,15 @@ impl Publisher {
     }
 
     fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
-        self.0.call(py, |open| open.publisher.declare_state(topic).map(drop))
+        self.0
+            .call(py, |open| open.publisher.declare_state(topic).map(|id| _ = open.topics.insert(topic.to_owned(), id)))
+    }
+
+    fn retire(&self, py: Python<'_>, topic: &str) -> PyResult<bool> {
+        self.0.call(py, |open| {
+            lineside::check_topic(topic)?;
+            open.topics.remove(topic).map_or(Ok(false), |id| open.publisher.retire(id).map(|()| true))
+        })
     }
 
     fn put(

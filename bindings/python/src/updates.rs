@@ -31,6 +31,7 @@ impl UpdateMaker {
                 "cause",
                 match cause {
                     Lapse::Loss => "loss",
+                    Lapse::Retired => "retired",
                     Lapse::EpochEnded => "epoch_ended",
                     _ => "unknown",
                 },

@@ -227,7 +227,8 @@ typedef struct lineside_event {
      */
     uint64_t last_seq;
     /**
-     * For a message, LINESIDE_BEHIND or LINESIDE_CURRENT. A loss that has one means only that topic's messages.
+     * For a message, LINESIDE_RETIRED, LINESIDE_BEHIND or LINESIDE_CURRENT.
+     * A loss that has one means only that topic's messages.
      */
     struct lineside_text topic;
     /**
@@ -396,6 +397,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_REFUSED 22
 
 /**
+ * The publisher has retired `topic`, and each of its messages has been delivered or reported lost.
+ */
+#define LINESIDE_RETIRED 23
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -455,6 +461,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * The messages could not be handed over within the subscription's `max_age_ns`.
  */
 #define LINESIDE_CAUSE_TOO_OLD 11
+
+/**
+ * A watched topic has been retired. Its keys are deleted next.
+ */
+#define LINESIDE_CAUSE_RETIRED 12
 
 /**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
@@ -730,6 +741,12 @@ enum lineside_status lineside_publisher_open(const struct lineside_config *confi
 enum lineside_status lineside_declare(const struct lineside_publisher *publisher,
                                       const char *topic,
                                       uint32_t *topic_id);
+
+/**
+ * Ends a topic. Desks get LINESIDE_RETIRED after its last message, and watchers delete any keys that it has. After two
+ * windows it takes no more memory. Its id is refused from now on. Its name may be declared again, as a new topic.
+ */
+enum lineside_status lineside_retire(const struct lineside_publisher *publisher, uint32_t topic_id);
 
 /**
  * Declares `count` topics that form one stream, so that their messages keep their order against each other.
@@ -1016,6 +1033,7 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_SPARE_BACK
 #undef LINESIDE_DISAGREEMENT
 #undef LINESIDE_REFUSED
+#undef LINESIDE_RETIRED
 #endif
 
 /**

@@ -5,7 +5,8 @@ use std::ffi::{c_char, c_void};
 use bus::{Lapse, Origin};
 
 use crate::event::{
-    Cause, LINESIDE_CAUSE_EXPIRED, LINESIDE_CAUSE_NONE, LINESIDE_CAUSE_PUBLISHER_GONE, Text, cause_of, nanos,
+    Cause, LINESIDE_CAUSE_EXPIRED, LINESIDE_CAUSE_NONE, LINESIDE_CAUSE_PUBLISHER_GONE, LINESIDE_CAUSE_RETIRED, Text,
+    cause_of, nanos,
 };
 
 /// What an update says. Later versions add kinds, so pass over any that you do not know.
@@ -112,6 +113,7 @@ impl Update {
             bus::Update::OutOfDate { origin, cause } => Self {
                 cause: match cause {
                     Lapse::Loss => LINESIDE_CAUSE_EXPIRED,
+                    Lapse::Retired => LINESIDE_CAUSE_RETIRED,
                     Lapse::EpochEnded => LINESIDE_CAUSE_PUBLISHER_GONE,
                     _ => LINESIDE_CAUSE_NONE,
                 },

@@ -455,6 +455,20 @@ static void a_refused_topic_and_a_message_over_max_age_are_notices(void) {
     unlink(path);
 }
 
+static void a_retired_topic_ends_after_its_last_message(lineside_publisher *publisher, lineside_subscriber *subscriber) {
+    uint32_t train;
+    REFUSED(lineside_retire(NULL, 0));
+    OK(lineside_subscribe(subscriber, "train.>", 0, NULL));
+    OK(lineside_declare(publisher, "train.1A01", &train));
+    OK(lineside_publish(publisher, train, "arrived", 7, NULL));
+    OK(lineside_retire(publisher, train));
+    REFUSED(lineside_publish(publisher, train, "x", 1, NULL));
+    REFUSED(lineside_retire(publisher, train));
+    CHECK(await_event(subscriber, LINESIDE_MESSAGE).topic_id == train);
+    lineside_event event = await_event(subscriber, LINESIDE_RETIRED);
+    CHECK(is(event.topic, "train.1A01") && event.topic_id == train);
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -479,6 +493,7 @@ int main(void) {
     next_tells_a_slow_program_it_is_behind_before_any_old_message(publisher, subscriber);
     events_may_be_longer(publisher, subscriber);
     counters_have_names(subscriber);
+    a_retired_topic_ends_after_its_last_message(publisher, subscriber);
     lineside_publisher_close(publisher);
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);

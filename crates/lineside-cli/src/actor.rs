@@ -17,6 +17,7 @@ pub struct Actor {
     pub topics: HashMap<String, TopicId>,
     /// A topic of each stream.
     pub streams: HashMap<String, TopicId>,
+    stream_names: HashMap<TopicId, String>,
     /// The topics without which it is not complete, or `None` if nothing shows that its original was.
     pub to_load: Option<HashSet<String>>,
     is_complete: bool,
@@ -54,6 +55,7 @@ impl Actor {
             publisher,
             topics,
             streams,
+            stream_names: HashMap::new(),
             to_load,
             is_complete: false,
             early,
@@ -89,6 +91,20 @@ impl Actor {
         let id = self.publisher.declare_state(topic)?;
         self.add(topic, topic, id);
         Ok(id)
+    }
+
+    pub fn retire(&mut self, topic: &str) -> Result<()> {
+        let id = self.declare(topic, topic)?;
+        self.release()?;
+        self.publisher.retire(id)?;
+        self.topics.remove(topic);
+        self.early.remove(topic);
+        self.values.remove(&id);
+        if let Some(stream) = self.stream_names.remove(&id).filter(|stream| self.streams.get(stream) == Some(&id)) {
+            let other = self.stream_names.iter().find(|it| *it.1 == stream).map(|it| *it.0);
+            _ = if let Some(other) = other { self.streams.insert(stream, other) } else { self.streams.remove(&stream) };
+        }
+        Ok(())
     }
 
     /// A topic that has had its whole state.
@@ -158,6 +174,7 @@ impl Actor {
         // Desks need time to fall behind on a new topic.
         self.doubt_shows_at = self.is_in_doubt().then(|| Instant::now() + self.behind_after);
         self.topics.insert(topic.to_owned(), id);
+        self.stream_names.insert(id, stream.to_owned());
         self.streams.entry(stream.to_owned()).or_insert(id);
     }
 

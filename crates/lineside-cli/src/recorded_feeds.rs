@@ -65,6 +65,7 @@ impl RecordedFeeds {
         match &mut recorded {
             Recorded::Event(Event::Message(it)) => it.source = feed,
             Recorded::Event(Event::Loss(it)) => it.source = feed,
+            Recorded::Event(Event::Retired(it)) => it.source = feed,
             Recorded::Event(Event::NewEpoch(it) | Event::Closed(it)) => *it = feed,
             Recorded::Event(_) => {}
             Recorded::State(line) => *line = room.insert(line.in_epoch(feed.epoch)),

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside::{Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Seq, Source};
+use lineside::{
+    Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Retired, Seq, Source,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
@@ -222,6 +224,7 @@ impl Line<'_> {
             ("spare_lost", _) => Event::SpareLost(source),
             ("spare_back", _) => Event::SpareBack(source),
             ("disagreement", _) => Event::Disagreement(Disagreement::new(source, &self.topic, seq)),
+            ("retired", _) => Event::Retired(Retired::new(source, &self.topic)),
             ("new_epoch", _) => Event::NewEpoch(source),
             ("silent", _) => Event::Silent(source),
             ("back", _) => Event::Back(source),

@@ -130,6 +130,7 @@ impl Restaging {
                     let streams = streams.entry(message.source.epoch).or_default();
                     streams.entry(message.topic.to_owned()).or_insert_with(|| message.stream.to_owned());
                 }
+                Recorded::Event(Event::Retired(it)) => _ = busy_until.insert(it.source.epoch, cue.line),
                 Recorded::Event(Event::Closed(source)) => _ = closed.insert(source.epoch),
                 Recorded::Event(Event::NameConflict(source)) => {
                     twins.entry(source.epoch).or_insert_with(|| (source.publisher.to_owned(), cue.line));
@@ -173,7 +174,9 @@ impl Restaging {
                     whole.extend(epochs.values().filter(|_| unsynced.is_empty()));
                 }
                 Recorded::State(
-                    StateLine::Put { stream, seq: Some(_), .. } | StateLine::Delete { stream, seq: Some(_), .. },
+                    StateLine::Put { stream, seq: Some(_), .. }
+                    | StateLine::Delete { stream, seq: Some(_), .. }
+                    | StateLine::OutOfDate { stream, cause: Cause::Retired },
                 ) => _ = busy_until.insert(stream.epoch()?, cue.line),
                 _ => {}
             }
@@ -324,6 +327,9 @@ impl Restaging {
                 return Ok(false);
             }
             Event::Loss(loss) => self.play_loss(cue, loss)?,
+            // One that keeps state ends with its own line, after its last change.
+            Event::Retired(it) if self.first_topics.get(&(it.source.epoch, it.topic.to_owned())) == Some(&None) => {}
+            Event::Retired(it) => self.actor(cue, it.source)?.retire(it.topic)?,
             Event::NewEpoch(source) => _ = self.actor(cue, source)?,
             Event::Closed(source) => self.ending.push(source.epoch),
             // A life that comes back to find its name taken is told of only as a twin.
@@ -363,6 +369,10 @@ impl Restaging {
             StateLine::Early { .. } => {
                 let is_late = self.beginnings.get(&(epoch, topic())).is_some_and(|it| it.line < cue.line);
                 return if is_late { Ok(false) } else { self.play_early(cue, line).map(|()| false) };
+            }
+            StateLine::OutOfDate { cause: Cause::Retired, .. } => {
+                let actor = self.actors.get_mut(&epoch).filter(|it| it.topics.contains_key(&stream.topic));
+                actor.map_or(Ok(()), |it| it.retire(&stream.topic))?;
             }
             StateLine::OutOfDate { cause, .. } => {
                 self.set_doubt(epoch, Doubt::OutOfDate(topic()), true);

@@ -56,8 +56,13 @@ impl Watcher {
 /// The digest that would follow this heartbeat, if its publisher had the thousands of streams that it takes to send one.
 pub fn digest_after(datagram: &[u8]) -> Option<Vec<u8>> {
     let Packet { epoch, body: Body::Heartbeat(beat) } = Packet::parse(datagram).ok()? else { return None };
-    let page =
-        Digest { since: beat.uptime / 2, until: beat.uptime, first_stream: beat.first_stream, moves: List::default() };
+    let page = Digest {
+        since: beat.uptime / 2,
+        until: beat.uptime,
+        forgotten: 0,
+        first_stream: beat.first_stream,
+        moves: List::default(),
+    };
     let mut bytes = vec![0; BASE_DATAGRAM];
     let mut writer = Body::Digest(page).start(epoch, &mut bytes);
     beat.streams.for_each(|state| writer.put(&Move { still: 0, newest: state.newest }));

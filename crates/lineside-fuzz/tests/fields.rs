@@ -14,8 +14,8 @@ use lineside_proto::wire::{Packet, Reader, Writer};
 use lineside_proto::{Destination, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
 use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 
-/// `n` is a number, `t` a tag, `b` bytes, `a` an address, `r` a record and `.` the rest. `?(..)` is optional, `!(..)` rare,
-/// `*(..)` a list to the end, and `[..]` a list inside bytes.
+/// `n` is a number, `t` a tag, `b` bytes, `a` an address, `r` a record, `i` an item of a catalog and `.` the rest.
+/// `?(..)` is optional, `!(..)` rare, `*(..)` a list to the end, and `[..]` a list inside bytes.
 fn layout(kind: u8) -> &'static str {
     match kind & 0x7f {
         1 | 2 => "nnnn?(nb)nnn*(r)",
@@ -23,15 +23,15 @@ fn layout(kind: u8) -> &'static str {
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
         16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn)?(a)?(tann!(bn)n)?(ntn?(bn))n*(nnn?(n)n)"
+            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn)?(a)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
         }
         17 => "tttnnnnn?(n)nnnnnnn!(b)nnb*(n)",
         18 => "tttnn",
         19 => "tn",
-        20 => "nn?(n)*(bn!(n)?(b))",
+        20 => "n!(n)n?(n)*(i)",
         21 => "ttn*(nnn)",
         22 => "tn*(nn)",
-        23 => "nnn*(nn)",
+        23 => "nnnn*(nn)",
         24 => "t.",
         26 => "t",
         27 => "n.",
@@ -46,6 +46,9 @@ fn layout(kind: u8) -> &'static str {
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }
+
+/// The items that begin with a zero and a number, and then a plain entry.
+const ITEMS: [&str; 5] = ["bn!(n)?(b)nn?(n)", "nnn", "nn", "nnn", "bn!(n)?(b)"];
 
 #[derive(Clone, Debug)]
 enum Part {
@@ -68,6 +71,16 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
             let is_end = |c| (depth += i32::from(c == '(') - i32::from(c == ')'), depth == 0).1;
             let len = layout[at..].chars().position(is_end).unwrap();
             (inner, at) = (&layout[at + 1..at + len], at + len + 1);
+        }
+        if sign == b'i' {
+            let kind = match from.as_deref_mut() {
+                Some(reader) if reader.0[0] == 0 => reader.take(2).unwrap()[1],
+                Some(_) => 4,
+                None => dice.u8(..8).min(4),
+            };
+            parts.extend((kind < 4).then(|| Part::Fixed(vec![0, kind])));
+            parts.extend(take_apart(ITEMS[usize::from(kind)], from.as_deref_mut(), dice));
+            continue;
         }
         let Some(reader) = from.as_deref_mut() else {
             match sign {
@@ -235,10 +248,11 @@ struct Bus {
     forgery: f64,
     loss: f64,
     forged: BTreeMap<u8, u64>,
+    retires: bool,
 }
 
 impl Bus {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, retires: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
         let settings = Settings {
             groups: [2, 8, 1024][dice.usize(..3)],
@@ -251,7 +265,7 @@ impl Bus {
         let forged_kinds = (0..dice.u8(..4)).fold(dice.u64(..), |kinds, _| kinds & dice.u64(..));
         let (forgery, loss) = ([0.001, 0.01, 0.1, 0.5][dice.usize(..4)], [0.0, 0.02, 0.2][dice.usize(..3)]);
         let (now, (nodes, tape, forged)) = (Instant::from_nanos(1 << dice.u8(20..52)), Default::default());
-        let mut bus = Self { settings, now, dice, nodes, tape, forged_kinds, forgery, loss, forged };
+        let mut bus = Self { settings, now, dice, nodes, tape, forged_kinds, forgery, loss, forged, retires };
         bus.nodes = (0..=FEEDS + DESKS).map(|index| bus.start(index)).collect();
         bus
     }
@@ -303,7 +317,7 @@ impl Bus {
         if let Some((from, to, beat)) =
             self.tape.get(&16).map(|it| it[0].clone()).filter(|_| self.dice.f64() < self.forgery)
         {
-            self.lie(from, to, &[&beat[..2], &[23], &beat[3..11], &[1, 2, 0, 1, 9, 0, 9]].concat());
+            self.lie(from, to, &[&beat[..2], &[23], &beat[3..11], &[1, 2, 0, 0, 1, 9, 0, 9]].concat());
         }
         for index in 0..self.nodes.len() {
             self.turn(index).into_iter().for_each(|(to, bytes)| self.send(index, to, bytes));
@@ -360,6 +374,16 @@ impl Bus {
                         let mut payload = Vec::new();
                         Change { key: &key, value: (dice.u8(..5) > 0).then_some(&value) }.write(&mut payload);
                         _ = keeper.change((now, now), publisher, id, &payload);
+                    }
+                }
+                if self.retires && dice.u8(..10) == 0 {
+                    let name = format!("{}.{}", ["a", "s"][dice.usize(..2)], dice.u8(..) >> dice.u8(..8));
+                    let is_state = name.starts_with('s');
+                    if let Ok(id) =
+                        if is_state { keeper.declare(now, publisher, &name) } else { publisher.declare(now, &name) }
+                    {
+                        (0..dice.u8(..3)).filter(|_| !is_state).for_each(|_| _ = publisher.publish(now, id, b"last"));
+                        _ = keeper.retire(now, publisher, id);
                     }
                 }
                 match dice.u16(..3000) {
@@ -428,12 +452,21 @@ impl Bus {
 
 #[test]
 fn no_value_in_any_field_panics_or_spins() {
+    try_seeds(false, 1500);
+}
+
+#[test]
+fn no_value_panics_or_spins_while_topics_are_retired_and_forgotten() {
+    try_seeds(true, 3000);
+}
+
+fn try_seeds(retires: bool, steps: usize) {
     let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or_else(|_| "0..30".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (mut failures, mut forged) = (Vec::new(), BTreeMap::<u8, u64>::new());
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let mut bus = Bus::new(seed);
-        if catch_unwind(AssertUnwindSafe(|| (0..1500).for_each(|_| bus.step()))).is_err() {
+        let mut bus = Bus::new(seed, retires);
+        if catch_unwind(AssertUnwindSafe(|| (0..steps).for_each(|_| bus.step()))).is_err() {
             eprintln!("seed {seed} failed");
             failures.push(seed);
         }

@@ -15,8 +15,12 @@ pub enum Error {
     UnknownTopic { id: u32 },
     #[error("{name:?} already belongs to another stream: declare a stream before using its topics alone")]
     TopicTaken { name: String },
-    #[error("a publisher can have at most {limit} topics: spread them over more publishers")]
+    #[error("a publisher can have at most {limit} topics: retire those that have ended, or use more publishers")]
     TooManyTopics { limit: usize },
+    #[error("this publisher has declared and retired all the topics that one epoch can: open it again")]
+    OutOfTopicNumbers,
+    #[error("topic number {id} has been retired: declare its name again, and use the new number")]
+    TopicRetired { id: u32 },
     #[error("a message of {bytes} bytes is over the limit of {limit}: split it")]
     MessageTooLarge { bytes: usize, limit: usize },
     #[error("the window is full at {limit_bytes} bytes: publish more slowly, raise its cap or shorten it")]

@@ -62,6 +62,9 @@ pub enum Event<'a> {
     /// A publisher has a subscribed topic that `publishers_file` does not let it publish. Nothing of such topics is
     /// delivered. This comes once for a name and host, until the list lets it in, and overtakes messages.
     Refused(Offence<'a>),
+    /// A publisher has retired a topic, and each of its messages has been delivered or reported lost. If the name is
+    /// declared again, that is a new topic, whose messages follow.
+    Retired(Retired<'a>),
 }
 
 /// A publisher that is refused.
@@ -80,6 +83,25 @@ impl<'a> Offence<'a> {
     /// For tests and recordings.
     pub fn new(source: Source<'a>, host: &'a str, topic: &'a str) -> Self {
         Self { source, host, topic }
+    }
+}
+
+/// A topic that has ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Retired<'a> {
+    /// Who published it.
+    pub source: Source<'a>,
+    /// Its name.
+    pub topic: &'a str,
+    /// As in its messages. No later topic of the epoch has this number.
+    pub topic_id: TopicId,
+}
+
+impl<'a> Retired<'a> {
+    /// For tests and recordings. Its number is zero.
+    pub fn new(source: Source<'a>, topic: &'a str) -> Self {
+        Self { source, topic, topic_id: TopicId(0) }
     }
 }
 
@@ -148,7 +170,8 @@ pub struct Loss<'a> {
     pub source: Source<'a>,
     /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,
-    /// If present, only this topic's messages in the range are meant. Only `Overtaken` and `Refused` can have one.
+    /// If present, only this topic's messages in the range are meant. Only `Overtaken` and `Refused` can have one,
+    /// and the open notice for a retired topic that shares its stream.
     pub topic: Option<&'a str>,
     /// The first missing message.
     pub first: Seq,
@@ -178,7 +201,7 @@ impl<'a> Loss<'a> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Cause {
-    /// The messages are older than the publisher's window.
+    /// The messages are older than the publisher's window. The notice is open if it has retired their topic and forgotten it.
     Expired,
     /// The epoch ended, and took its window with it. For an open notice, it may only have been unheard for a window.
     PublisherGone,

@@ -46,7 +46,7 @@ impl Group {
     }
 }
 
-/// A topic's number within one epoch, from 0 in order of declaration.
+/// A topic's number within one epoch, from 0 in order of declaration. It is never used again. Each retirement skips one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TopicId(pub u32);
 
@@ -54,6 +54,11 @@ impl TopicId {
     /// For a topic that keeps state, the topic of its snapshots, which is declared just before it.
     pub(crate) fn snapshots(self) -> Self {
         Self(self.0.wrapping_sub(1))
+    }
+
+    /// The topic of its snapshots, if its kind has one, and then itself.
+    pub fn with_snapshots(self, kind: TopicKind) -> impl Iterator<Item = Self> {
+        (kind == TopicKind::State).then(|| self.snapshots()).into_iter().chain([self])
     }
 
     /// For a topic of snapshots, the topic whose state they show.
@@ -74,13 +79,18 @@ pub enum TopicKind {
     Snapshots,
 }
 
-/// A stream's number within one epoch, from 0 in order of declaration.
+/// A stream's number within one epoch, from 0. It goes to another stream once all its topics are retired and forgotten.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u32);
 
 impl StreamId {
     pub(crate) fn index(self) -> usize {
         self.0 as usize
+    }
+
+    /// For a stream that keeps state, the stream of its snapshots.
+    pub(crate) fn snapshots(self) -> Self {
+        Self(self.0 - 1)
     }
 
     /// For a stream of snapshots, the stream whose state they show.

@@ -2,6 +2,8 @@
 //!
 //! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
 
+use rustc_hash::FxHashMap;
+
 use crate::{Error, TopicId, topic};
 
 /// What a number adds to a message.
@@ -36,14 +38,14 @@ pub fn split_number(payload: &[u8]) -> Option<(u64, &[u8])> {
 #[derive(Debug, Default)]
 pub struct Numbering {
     /// By topic, one more than its last number.
-    next: Vec<u64>,
+    next: FxHashMap<TopicId, u64>,
 }
 
 impl Numbering {
     /// The number to send. State that `is_loading` may come in any order, and is as late as the latest of it.
     #[inline]
     pub fn check(&self, topic: TopicId, number: u64, is_loading: bool) -> Result<u64, Error> {
-        let least = self.next.get(topic.0 as usize).copied().unwrap_or(0).max(1);
+        let least = self.next.get(&topic).copied().unwrap_or(0).max(1);
         if number > MAX_NUMBER || (number < least && !is_loading) {
             return Err(Error::BadNumber { number, least });
         }
@@ -53,7 +55,11 @@ impl Numbering {
     /// A number that was [checked](Self::check) has been published.
     #[inline]
     pub fn note(&mut self, topic: TopicId, number: u64) {
-        self.next.resize(self.next.len().max(topic.0 as usize + 1), 0);
-        self.next[topic.0 as usize] = number + 1;
+        self.next.insert(topic, number + 1);
+    }
+
+    /// The topic is retired. Another of its name may begin at any number.
+    pub fn forget(&mut self, topic: TopicId) {
+        self.next.remove(&topic);
     }
 }

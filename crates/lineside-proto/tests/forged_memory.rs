@@ -103,7 +103,13 @@ impl Victim {
                 stream: StreamId(first_topic + n as u32),
                 stream_name: Some(&names[n + 1]),
             };
-            let page = Catalog { first_topic, more: false, most_topics: None, entries: List::default() };
+            let page = Catalog {
+                first_topic,
+                forgotten: Default::default(),
+                more: false,
+                most_topics: None,
+                entries: List::default(),
+            };
             self.hear(&encode(epoch, Body::Catalog(page), [entry(0), entry(1)]));
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::{Error, Instant, Publisher, SHORTEST_SNAPSHOT_LIFE, Seq, TopicId};
+use rustc_hash::FxHashMap;
 
 use crate::change::{Change, overwrite};
 
@@ -49,8 +50,7 @@ struct Table {
 /// Keeps the state of one [`Publisher`], which every call must be given.
 #[derive(Debug)]
 pub struct Keeper {
-    /// By topic number.
-    tables: Vec<Option<Table>>,
+    tables: FxHashMap<TopicId, Table>,
     bytes: usize,
     cap_bytes: usize,
     snapshot_life: Duration,
@@ -67,21 +67,38 @@ impl Keeper {
     pub fn new(cap_bytes: usize, window: Duration) -> Self {
         let (admit_at, write_at) = Default::default();
         let snapshot_life = window.max(SHORTEST_SNAPSHOT_LIFE);
-        Self { tables: Vec::new(), bytes: 0, cap_bytes, snapshot_life, writing: VecDeque::new(), admit_at, write_at }
+        Self {
+            tables: FxHashMap::default(),
+            bytes: 0,
+            cap_bytes,
+            snapshot_life,
+            writing: VecDeque::new(),
+            admit_at,
+            write_at,
+        }
     }
 
     /// Declares a topic that keeps state, or finds one that is already declared.
     pub fn declare(&mut self, now: Instant, publisher: &mut Publisher, topic: &str) -> Result<TopicId, Error> {
         let id = publisher.declare_state(now, topic)?;
-        self.tables.resize_with(self.tables.len().max(id.0 as usize + 1), || None);
-        self.tables[id.0 as usize].get_or_insert_default();
+        self.tables.entry(id).or_default();
         Ok(id)
+    }
+
+    /// Retires a topic of either kind, and drops any keys that it has.
+    pub fn retire(&mut self, now: Instant, publisher: &mut Publisher, topic: TopicId) -> Result<(), Error> {
+        publisher.retire(now, topic)?;
+        if let Some(table) = self.tables.remove(&topic) {
+            self.bytes -= table.bytes;
+            table.written_from.into_iter().for_each(|_| self.writing.retain(|&it| it != topic));
+        }
+        Ok(())
     }
 
     /// Whether the topic was declared here.
     #[inline]
     pub fn keeps(&self, topic: TopicId) -> bool {
-        self.tables.get(topic.0 as usize).is_some_and(Option::is_some)
+        self.tables.contains_key(&topic)
     }
 
     /// Publishes the payload of a [`Change`], as [`Publisher::publish_queued`] would. On an error nothing has changed.
@@ -95,10 +112,8 @@ impl Keeper {
         topic: TopicId,
         payload: &[u8],
     ) -> Result<Seq, Error> {
-        let Some(Some(table)) = self.tables.get_mut(topic.0 as usize) else {
-            return Err(publisher
-                .kind_of(topic)
-                .map_or(Error::UnknownTopic { id: topic.0 }, |_| Error::KeepsNoState { id: topic.0 }));
+        let Some(table) = self.tables.get_mut(&topic) else {
+            return publisher.check_topic(topic).and(Err(Error::KeepsNoState { id: topic.0 }));
         };
         let Change { key, value } = Change::parse(payload).expect("the caller wrote it");
         let (index, cost) = (table.puts.get_index_of(key), |put: &[u8]| put.len() + Self::KEY_OVERHEAD_BYTES);
@@ -161,7 +176,7 @@ impl Keeper {
             publisher.withdraw_idle_snapshots(now);
         }
         for topic in Vec::from_iter(publisher.wanted_snapshots().filter(|&it| self.may_write(now, it, publisher))) {
-            let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are wanted");
+            let table = self.tables.get_mut(&topic).expect("only declared topics are wanted");
             (table.written_from, table.written_at) = (Some(table.puts.len()), Some(now));
             publisher.begin_snapshot(now, topic);
             self.writing.push_back(topic);
@@ -169,10 +184,10 @@ impl Keeper {
     }
 
     fn may_write(&self, now: Instant, topic: TopicId, publisher: &Publisher) -> bool {
-        let table = self.tables[topic.0 as usize].as_ref().expect("only declared topics are wanted");
+        let table = self.tables.get(&topic).expect("only declared topics are wanted");
         // Topics that are far smaller than the mean rest less, and between them add at most one cap.
         let fullness =
-            self.bytes.min(table.bytes * self.tables.len() * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
+            self.bytes.min(table.bytes * 2 * self.tables.len() * SNAPSHOTS_KEPT) as f64 / self.cap_bytes.max(1) as f64;
         let rest = SNAPSHOT_INTERVAL.max(self.snapshot_life.mul_f64(fullness / SNAPSHOTS_KEPT as f64));
         let rest = if publisher.snapshot_bytes() < self.cap_bytes { SNAPSHOT_INTERVAL } else { rest };
         let has_room = publisher.snapshot_bytes() <= self.cap_bytes.saturating_mul(2 * SNAPSHOTS_KEPT - 1).max(1 << 20);
@@ -185,7 +200,7 @@ impl Keeper {
         while bytes < SLICE_BYTES
             && let Some(topic) = self.writing.pop_front()
         {
-            let table = self.tables[topic.0 as usize].as_mut().expect("only declared topics are written");
+            let table = self.tables.get_mut(&topic).expect("only declared topics are written");
             let mut left = table.written_from.unwrap_or_default().min(table.puts.len());
             while left > 0 && bytes < SLICE_BYTES {
                 left -= 1;

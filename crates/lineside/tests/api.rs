@@ -70,6 +70,28 @@ fn messages_of_every_size_arrive_whole_and_in_order_despite_loss() {
 }
 
 #[test]
+fn a_retired_topic_ends_after_its_last_message_and_its_name_can_be_declared_again() {
+    on_two_hosts(0.05, |publisher, mut subscriber| {
+        subscriber.subscribe("train.>").unwrap();
+        let (mut expected, mut seen, started) = (Vec::new(), Vec::new(), Instant::now());
+        for _ in 0..100 {
+            let topic = publisher.declare("train.1A01").unwrap();
+            expected.extend([(topic, Some(publisher.publish(topic, b"arrived").unwrap())), (topic, None)]);
+            publisher.retire(topic).unwrap();
+            assert!(matches!(publisher.publish(topic, b""), Err(Error::Protocol(ProtocolError::TopicRetired { .. }))));
+        }
+        while seen.len() < expected.len() && started.elapsed() < PATIENCE {
+            seen.extend(subscriber.poll(Duration::from_secs(1)).unwrap().filter_map(|event| match event {
+                Event::Message(it) => Some((it.topic_id, Some(it.seq))),
+                Event::Retired(it) => Some((it.topic_id, None)),
+                _ => None,
+            }));
+        }
+        assert_eq!(seen, expected);
+    });
+}
+
+#[test]
 fn two_thousand_topics_work_on_stock_settings() {
     on_two_hosts(0.0, |publisher, mut subscriber| {
         let mut names: Vec<_> = (0..2000).map(|n| format!("signal.{n}")).collect();

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! Message   slot: i32, seq: i64, published: i64, payload: bytes           `published` is a `Moment`
-//! Names     source, stream: bytes, topic: bytes                   fills the next slot; NewEpoch empties them all
+//! Names     source, slot: i32, stream: bytes, topic: bytes        fills a slot, and empties those after it; NewEpoch empties them all
 //! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes, topic: bytes      `last` may be 0, and `topic` empty, for none
 //! Behind    topic: bytes, lag_ns: i64
 //! Current   topic: bytes
@@ -15,6 +15,7 @@
 //! PathUp    source, interface: bytes
 //! Disagreement  source, topic: bytes, seq: i64
 //! Refused   source, host: bytes, topic: bytes
+//! Retired   source, topic: bytes
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -22,6 +23,9 @@ use std::time::Duration;
 
 use lineside::{Cause, Deafness, Epoch, Event, Loss, Message, Moment, Source, TopicId};
 use rustc_hash::FxHashMap;
+
+/// More than a subscriber knows at once. No event tells of the end of a topic that is no longer subscribed to.
+const MOST_SLOTS: usize = 5 * lineside::MAX_TOPICS;
 
 #[repr(u8)]
 enum Tag {
@@ -48,6 +52,7 @@ enum Tag {
     SpareBack,
     Disagreement,
     Refused,
+    Retired,
 }
 
 #[derive(Default)]
@@ -55,6 +60,8 @@ pub struct BatchWriter {
     pub bytes: Vec<u8>,
     /// Java makes a topic's strings once, and its messages then refer to them by slot.
     slots: FxHashMap<(Epoch, TopicId), u32>,
+    /// How many topics have been retired since the slots were last given out afresh.
+    retired: usize,
 }
 
 impl BatchWriter {
@@ -102,6 +109,11 @@ impl BatchWriter {
                 self.sized(it.host.as_bytes());
                 self.sized(it.topic.as_bytes());
             }
+            Event::Retired(it) => {
+                self.retired += 1;
+                self.begin(Tag::Retired, it.source);
+                self.sized(it.topic.as_bytes());
+            }
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
             Event::Blackout(length) => {
                 self.bytes.push(Tag::Blackout as u8);
@@ -122,10 +134,15 @@ impl BatchWriter {
 
     #[inline]
     fn message(&mut self, message: Message<'_>, now: Moment) {
+        if self.retired > self.slots.len() / 2 || self.slots.len() == MOST_SLOTS {
+            self.slots.clear();
+            self.retired = 0;
+        }
         let next_slot = self.slots.len() as u32;
         let slot = *self.slots.entry((message.source.epoch, message.topic_id)).or_insert(next_slot);
         if slot == next_slot {
             self.begin(Tag::Names, message.source);
+            self.bytes.extend(slot.to_le_bytes());
             self.sized(message.stream.as_bytes());
             self.sized(message.topic.as_bytes());
         }

@@ -98,6 +98,11 @@ extern "system" fn change(
     })
 }
 
+#[unsafe(export_name = "Java_org_lineside_Native_retire")]
+extern "system" fn retire(env: EnvUnowned, _: JClass, mut open: Handle<Open>, topic: jint) {
+    guard(env, |_| Ok(open.get().publisher.retire(TopicId(topic as u32))?));
+}
+
 #[unsafe(export_name = "Java_org_lineside_Native_markComplete")]
 extern "system" fn mark_complete(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
     guard(env, |_| {

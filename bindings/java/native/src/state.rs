@@ -196,6 +196,7 @@ impl Writer {
             Update::InStep { origin, seq } => self.about(Tag::InStep, origin).number(seq.0),
             Update::OutOfDate { origin, cause } => self.about(Tag::OutOfDate, origin).sized(match cause {
                 Lapse::Loss => "EXPIRED",
+                Lapse::Retired => "RETIRED",
                 Lapse::EpochEnded => "PUBLISHER_GONE",
                 _ => "UNKNOWN",
             }),

@@ -177,5 +177,12 @@ class Refused(PublisherNotice):
     """The first such topic. Nothing of any is delivered."""
 
 
+@dataclass(frozen=True, slots=True)
+class Retired(PublisherNotice):
+    """The publisher has retired a topic, and each of its messages has been delivered or reported lost."""
+
+    topic: str
+
+
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.
 Event: TypeAlias = Message | Notice

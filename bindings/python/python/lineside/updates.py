@@ -52,7 +52,7 @@ class OutOfDate(StreamUpdate):
     """Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`."""
 
     cause: str
-    """Why: "loss" beyond the publisher's window, or "epoch_ended". Later versions add causes."""
+    """Why: "loss" beyond the publisher's window, "epoch_ended" or "retired". Later versions add causes."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -76,7 +76,13 @@ impl Surveyor {
                     .topics
                     .iter()
                     .filter(|topic| topic.kind == TopicKind::Snapshots || it.streams.contains_key(&topic.stream));
-                Some((it.name.clone(), counts.get(&it.epoch)?.checked_sub(known.count()).filter(|&count| count > 0)?))
+                Some((
+                    it.name.clone(),
+                    (it.topic_count as usize)
+                        .min(*counts.get(&it.epoch)?)
+                        .checked_sub(known.count())
+                        .filter(|&count| count > 0)?,
+                ))
             });
             let (names, counts): (Vec<_>, Vec<_>) = lacking.unzip();
             let count = counts.into_iter().sum();
@@ -325,7 +331,7 @@ impl Topic {
                 epoch: now.epoch.to_string(),
                 stream: topic.stream_name.clone(),
                 groups: vec![addresses.address(state.route)],
-                newest: state.newest,
+                newest: state.newest.saturating_sub(topic.base),
                 repairable: state.repairable,
                 messages_per_second: rate,
             })

@@ -148,6 +148,7 @@ fn it_reads_the_rarer_packets() {
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
     let packet = |kind, fields: &[&[u8]]| [&[b'L', VERSION, kind][..], &[7; 8], &fields.concat()].concat();
     let lane = [5, 30, 2, 100, 0];
+    let later_topic = [0, 0, 1, b'a', 2, 0, 1, 30, 1, 9];
     let packets = [
         (packet(2, &[&lane, &[0, 0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
         (packet(3, &[&lane]), "Probe group=5 number=30"),
@@ -157,7 +158,11 @@ fn it_reads_the_rarer_packets() {
         (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
         (packet(26, &[&[8; 8]]), "SizeProbe"),
         (packet(27, &[&[1], &[0; 9]]), "Filler"),
-        (packet(23, &[&[10, 20, 2], &[0, 30, 4, 7]]), "Digest"),
+        (
+            packet(20, &[&[4, 2, 10, 0, 0], &[0, 3, 5, 9, 7], &[0, 2, 1, 6], &later_topic, &[0, 1, 10, 31, 9]]),
+            "Catalog",
+        ),
+        (packet(23, &[&[10, 20, 0, 2], &[0, 30, 4, 7]]), "Digest"),
     ];
     assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));
     let dissected = eventually("they are captured", || {

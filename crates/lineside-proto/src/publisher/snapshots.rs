@@ -50,6 +50,13 @@ impl Snapshots {
         self.shelves.insert(stream, Shelf { topic, latest: None, unfinished: None, withdrawn_until: 0 });
     }
 
+    /// Its topic is retired. The snapshots that are finished live on, for those who are fetching them.
+    pub fn remove(&mut self, stream: StreamId) {
+        let shelf = self.shelves.remove(&stream).expect("it is a stream of snapshots");
+        self.wanted.remove(&shelf.topic);
+        shelf.unfinished.into_iter().for_each(|(_, begun_at)| _ = self.lives.remove(&(begun_at, stream)));
+    }
+
     pub fn count(&self) -> u32 {
         self.shelves.len() as u32
     }
@@ -111,9 +118,11 @@ impl Snapshots {
             if life.expires_at == Instant::NEVER || now - self.used_at[&place] < SHORTEST_SNAPSHOT_LIFE {
                 return;
             }
-            let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
-            shelf.withdrawn_until = oldest.remove().messages.end;
-            shelf.latest.take_if(|(latest, _)| latest.until <= shelf.withdrawn_until);
+            let until = oldest.remove().messages.end;
+            if let Some(shelf) = self.shelves.get_mut(&stream) {
+                shelf.withdrawn_until = until;
+                shelf.latest.take_if(|(latest, _)| latest.until <= until);
+            }
             self.used_at.remove(&place);
         }
     }

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use super::feed::Feed;
 use super::freshness::Notice;
+use super::presence::StreamKey;
 use super::streams::{Ages, Entries, Inbox, QueuedEvent};
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind, member};
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Source, TopicId, TopicKind, member};
 
 /// What an epoch's events need in order to be read.
 pub(super) trait Names {
     fn source(&self) -> Source<'_>;
     /// Its name, its stream's name and its kind.
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind);
-    fn stream(&self, stream: StreamId) -> &str;
     fn age(&self, now: Instant, stamp: Stamp) -> Duration;
     fn max_age(&self, topic: TopicId) -> Duration;
 }
@@ -28,10 +28,10 @@ impl Ages for AgesAt<'_> {
         self.1[slot].as_ref().is_some_and(|feed| feed.age(self.0, stamp) > feed.max_age(topic))
     }
 
-    fn stream(&self, slot: usize, topic: TopicId) -> (StreamId, bool) {
+    fn stream(&self, slot: usize, topic: TopicId) -> (StreamKey, bool) {
         let directory = self.1[slot].as_ref().expect("a feed outlives its events").directory();
         let (name, stream_name) = directory.names(topic);
-        (directory.stream_of(topic).expect("it has a name"), name != stream_name)
+        (directory.stream_key(topic), name != stream_name)
     }
 }
 
@@ -45,10 +45,6 @@ impl Names for Feed {
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
         let (name, stream) = self.directory().names(topic);
         (name, stream, self.directory().kind(topic))
-    }
-
-    fn stream(&self, stream: StreamId) -> &str {
-        self.directory().stream_name(stream)
     }
 
     #[inline]
@@ -113,14 +109,15 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
             let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
             unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
-        QueuedEvent::Loss { stream, topic, first, last, cause } => {
-            let (stream, topic) = (names.stream(stream), topic.map(|topic| names.topic(topic).0));
+        QueuedEvent::Loss { topic, is_of_topic, first, last, cause } => {
+            let (name, stream, _) = names.topic(topic);
+            let topic = is_of_topic.then_some(name);
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
         }
-        QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
+        QueuedEvent::FeedMessage { epoch, topic, id: topic_id, seq, stamp, payload } => {
             let max_age = names.max_age(topic);
-            let ((topic, stream, kind), source, topic_id) = (names.topic(topic), of_feed(epoch), TopicId(id.into()));
-            let (payload, age) = (&payloads[payload.start as usize..payload.end as usize], names.age(now, stamp));
+            let ((topic, stream, kind), source) = (names.topic(topic), of_feed(epoch));
+            let (payload, age) = (&payloads[payload.range()], names.age(now, stamp));
             unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
         QueuedEvent::FeedLoss { epoch, topic, first, last, cause, .. } => {
@@ -133,7 +130,13 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
         QueuedEvent::Disagreement { topic, seq } => {
             Event::Disagreement(Disagreement::new(source, names.topic(topic).0, Seq(seq)))
         }
-        QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
+        QueuedEvent::Retired { topic: topic_id, .. } => {
+            Event::Retired(Retired { source, topic: names.topic(topic_id).0, topic_id })
+        }
+        QueuedEvent::FeedRetired { epoch, topic, id: topic_id, .. } => {
+            Event::Retired(Retired { source: of_feed(epoch), topic: names.topic(topic).0, topic_id })
+        }
+        QueuedEvent::LossOfUnnamed(cause) => Event::Loss(Loss { cause, ..Loss::of_unnamed(source) }),
         QueuedEvent::NewEpoch => Event::NewEpoch(source),
         QueuedEvent::Silent => Event::Silent(source),
         QueuedEvent::Back => Event::Back(source),

@@ -11,7 +11,7 @@ use super::feed::Feed;
 use super::freshness::{Notice, PublisherClock};
 use super::streams::{Chunk, Entries, Inbox, MaxAges, QueuedEvent};
 use crate::wire::Stamp;
-use crate::{Epoch, Event, Instant, Source, StreamId, TopicId, TopicKind};
+use crate::{Epoch, Event, Instant, Source, TopicId, TopicKind, TopicMap};
 
 /// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
 #[derive(Debug, Default)]
@@ -26,16 +26,16 @@ pub struct Loan {
     notices: NoticeList,
 }
 
-/// A directory only grows, so each name is copied once.
+/// A topic's number is never used again, so each name is copied once.
 #[derive(Debug)]
 struct NamesCopy {
     epoch: Epoch,
     publisher: CompactString,
     clock: PublisherClock,
     max_ages: MaxAges,
-    /// Each with its stream, if that has another name.
-    topics: Vec<(CompactString, Option<StreamId>, TopicKind)>,
-    streams: Vec<CompactString>,
+    /// Each with its stream's name, if that is another.
+    topics: TopicMap<(CompactString, Option<Box<str>>, TopicKind)>,
+    topic_count: u32,
 }
 
 /// It grows through a shared reference, so that notices can be added while earlier events are borrowed.
@@ -121,17 +121,18 @@ impl<'a> Lent<'a> {
 impl NamesCopy {
     fn new(feed: &Feed) -> Self {
         let (epoch, publisher, clock) = (feed.epoch, feed.name.clone(), feed.survey.clock);
-        Self { epoch, publisher, clock, max_ages: MaxAges::default(), topics: Vec::new(), streams: Vec::new() }
+        Self { epoch, publisher, clock, max_ages: MaxAges::default(), topics: TopicMap::default(), topic_count: 0 }
     }
 
     fn update(&mut self, feed: &Feed) {
         (self.clock, self.max_ages) = (feed.survey.clock, feed.streams().max_ages.clone());
-        for id in (self.topics.len() as u32..feed.directory().topic_count()).map(TopicId) {
-            let ((name, stream_name, kind), stream) = (feed.topic(id), feed.directory().stream_of(id));
-            self.topics.push((name.into(), stream.filter(|_| name != stream_name), kind));
-            if stream.is_some_and(|stream| stream.index() == self.streams.len()) {
-                self.streams.push(stream_name.into());
-            }
+        let directory = feed.directory();
+        for id in directory.topics_from(std::mem::replace(&mut self.topic_count, directory.topic_count())) {
+            let (name, stream_name, kind) = feed.topic(id);
+            self.topics.push(id, (name.into(), (name != stream_name).then(|| stream_name.into()), kind));
+        }
+        if self.topics.count() > directory.places() + directory.places() / 4 {
+            self.topics.retain(|id, _| directory.has_name_for(id));
         }
     }
 }
@@ -144,12 +145,8 @@ impl Names for NamesCopy {
 
     #[inline]
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
-        let (name, stream, kind) = &self.topics[topic.0 as usize];
-        (name, stream.map_or(name, |stream| self.stream(stream)), *kind)
-    }
-
-    fn stream(&self, stream: StreamId) -> &str {
-        &self.streams[stream.index()]
+        let (name, stream_name, kind) = self.topics.get(topic).expect("its names were copied");
+        (name, stream_name.as_deref().unwrap_or(name), *kind)
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use super::freshness::Monitor;
 use super::presence::Standing;
 use super::streams::{Carrier, Vitals, Waiting};
 use crate::wire::Heartbeat;
-use crate::{Instant, Loss, TopicId, TopicKind};
+use crate::{Instant, Loss, TopicKind};
 
 /// Takes in any pledge that a heartbeat has. It must come before the epoch's first message.
 pub(super) fn hear(
@@ -39,7 +39,7 @@ pub(super) fn survey(
     for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
         desk.merger.note_vitals(slot, vitals(now, feed, desk));
         let (names, streams) = (feed.directory(), feed.streams());
-        let topics = (0..names.topic_count()).map(TopicId).take_while(|_| !feed.survey.is_spent());
+        let topics = names.topics_from(0).take_while(|_| !feed.survey.is_spent());
         for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
             if let Some(lag) = feed.survey.lag_of_stream(now, topic, streams) {
                 desk.merger.note_lag(Carrier { slot, topic }, lag, streams.max_ages.of(topic), names);
@@ -50,6 +50,7 @@ pub(super) fn survey(
         // A change of state that waits is one member's copy, and counts only in that member's lag.
         if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting)
             && feed.directory().kind(topic) == TopicKind::Plain
+            && !feed.streams().has_ended(topic)
         {
             let published_at = now - feed.survey.clock.age(now, stamp.uptime());
             desk.merger.note_waiting(Carrier { slot, topic }, published_at, feed.directory());

@@ -13,6 +13,8 @@ layout! {
         pub since: Duration,
         /// Each `newest` counts every message published before this uptime.
         pub until: Duration,
+        /// As in [`Turnover`](super::Turnover), or 0.
+        pub forgotten: u32,
         /// Where the run begins. It ends with the last that is listed.
         pub first_stream: StreamId,
         /// The streams that may have moved.

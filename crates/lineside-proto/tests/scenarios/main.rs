@@ -26,6 +26,7 @@ mod names;
 mod narrow;
 mod partings;
 mod recordings;
+mod retiring;
 mod right_of_way;
 mod rights;
 mod routed;

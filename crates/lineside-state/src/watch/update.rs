@@ -41,7 +41,7 @@ pub enum Update<'a> {
     InStep { origin: Origin<'a>, seq: Seq },
     /// Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`.
     OutOfDate { origin: Origin<'a>, cause: Lapse },
-    /// The stream is no more, and its keys have been deleted: its publisher came back without it, or was forgotten.
+    /// The stream is no more, and its keys have been deleted: its publisher retired it, came back without it, or was forgotten.
     Removed { origin: Origin<'a> },
     /// The stream cannot be shown to be within `behind_after` of the present. This and `Fresh` overtake the rest.
     Stale { origin: Origin<'a> },
@@ -75,6 +75,8 @@ pub enum Lapse {
     Loss,
     /// The publisher has closed or been unheard for a window, or another life has taken its name.
     EpochEnded,
+    /// The publisher has retired the topic. Nothing has been missed: its keys are deleted next, and then it is `Removed`.
+    Retired,
 }
 
 /// Which changes an application is told of.

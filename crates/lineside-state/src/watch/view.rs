@@ -87,11 +87,11 @@ impl View {
         self.told_stale = Some(!was_stale);
     }
 
-    /// Changes have been left out, so the differences will follow.
-    pub fn tell_skip(&mut self, slot: usize, outbox: &mut Outbox) {
+    /// What follows are differences, and not numbered changes.
+    pub fn tell_lapse(&mut self, slot: usize, cause: Lapse, outbox: &mut Outbox) {
         if let Some((epoch, _)) = self.told.filter(|_| self.is_in_step()) {
-            self.told_standing = Some(Standing::OutOfDate(Lapse::Loss));
-            outbox.push(Queued::Stream((self.watch, slot, epoch), News::OutOfDate(Lapse::Loss)));
+            self.told_standing = Some(Standing::OutOfDate(cause));
+            outbox.push(Queued::Stream((self.watch, slot, epoch), News::OutOfDate(cause)));
         }
     }
 

@@ -80,6 +80,8 @@ pub struct Bus {
     pub loss: f64,
     /// The share of datagrams that have a byte changed. With any, no update is checked.
     pub forgery: f64,
+    /// False once something is published that its record does not have.
+    pub is_checked: bool,
     pub jitter_ms: u64,
     /// The share of datagrams of which a copy comes up to 3 s late.
     pub stragglers: f64,
@@ -104,6 +106,7 @@ impl Bus {
             state_bytes: lineside_state::DEFAULT_STATE_BYTES,
             loss: 0.0,
             forgery: 0.0,
+            is_checked: true,
             jitter_ms: 0,
             stragglers: 0.0,
             socket_datagrams: 2000,
@@ -308,7 +311,7 @@ impl Bus {
     /// protocol runs in any case.
     fn turn_of_desk(&mut self, index: usize, sent: &mut Sent) {
         let (now, ms, node) = (self.now(), self.ms, &mut self.nodes[index]);
-        let truth = (self.forgery == 0.0).then_some((&self.histories, &self.diaries));
+        let truth = (self.forgery == 0.0 && self.is_checked).then_some((&self.histories, &self.diaries));
         while node.take_turn(now, sent) {}
         while let Some(desk) = node.desk.as_mut().filter(|it| it.busy_until_us < (ms + 1) * 1000) {
             let has_more = desk.watches.take_events(now, &mut desk.subscriber, usize::MAX) > 0;

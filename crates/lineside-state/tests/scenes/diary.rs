@@ -18,6 +18,8 @@ pub struct Diary {
     pub is_closed: bool,
     /// When each topic was declared, and when each of its changes was made.
     pub topics: BTreeMap<String, (u64, Vec<u64>)>,
+    /// When any of them was retired.
+    pub retired: BTreeMap<String, u64>,
 }
 
 pub type Diaries = HashMap<Epoch, Diary>;
@@ -26,7 +28,8 @@ pub type Diaries = HashMap<Epoch, Diary>;
 pub fn check_screen(screen: &Screen, ms: u64, diaries: &Diaries) {
     for (place, pane) in screen.panes.iter().filter(|(_, it)| it.is_in_step && !it.is_stale) {
         let (epoch, seq) = pane.version.unwrap();
-        let as_of = diaries[&epoch].topics[&place.2].1.get(seq as usize).unwrap_or(&diaries[&epoch].open_until);
+        let Diary { topics, retired, open_until, .. } = &diaries[&epoch];
+        let as_of = topics[&place.2].1.get(seq as usize).or(retired.get(&place.2)).unwrap_or(open_until);
         assert!(ms - as_of <= MOST_LAG_MS, "{place:?} is not called stale at {ms} ms, and is as of {as_of} ms");
     }
 }

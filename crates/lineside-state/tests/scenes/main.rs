@@ -11,6 +11,7 @@ mod members;
 mod other_formats;
 mod pledges;
 mod recordings;
+mod retiring;
 mod rights;
 mod screen;
 mod shared_topics;

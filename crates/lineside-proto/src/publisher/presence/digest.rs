@@ -45,7 +45,7 @@ impl Digest {
     /// The playhead has passed every message published before `sent_until`. Returns the length.
     pub fn write_page(
         &mut self,
-        epoch: Epoch,
+        (epoch, forgotten): (Epoch, u32),
         (uptime, sent_until): (Duration, Duration),
         window: &Window,
         playhead: &Playhead,
@@ -53,7 +53,7 @@ impl Digest {
     ) -> usize {
         self.seen.resize(window.stream_count(), (0, Duration::ZERO));
         let (since, first_stream) = (uptime.saturating_sub(LOOKS_BACK), StreamId(self.next_stream as u32));
-        let page = wire::Digest { since, until: sent_until, first_stream, moves: List::default() };
+        let page = wire::Digest { since, until: sent_until, forgotten, first_stream, moves: List::default() };
         let mut writer = Body::Digest(page).start(epoch, buffer);
         // The last is always listed, since a page says nothing beyond its list.
         let (last, mut calmed) = (StreamId(window.stream_count() as u32 - 1), Vec::new());

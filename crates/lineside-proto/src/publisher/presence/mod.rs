@@ -6,11 +6,12 @@ mod digest;
 mod heartbeat_timer;
 mod rate_limiter;
 mod replies;
+mod retirements;
 mod status;
 mod witness;
 
 pub(super) use self::announcer::Announcer;
-pub(super) use self::catalog::Catalog;
+pub(super) use self::catalog::{Catalog, LiveTopic};
 pub(super) use self::digest::Digest;
 pub(super) use self::heartbeat_timer::HeartbeatTimer;
 pub(super) use self::rate_limiter::RateLimiter;

@@ -91,6 +91,8 @@ impl Feed {
 
     pub fn want_snapshot(&mut self, now: Instant, topic: TopicId, since: Option<u64>, desk: &mut Desk) {
         if self.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
+            let base = self.directory().stream_of(topic).map(|_| self.directory().base_of(topic));
+            let since = since.zip(base).map(|(since, base)| since + base);
             self.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
             self.wake_at = now;
         }

@@ -45,6 +45,8 @@ impl Feed {
         }
         // That it is back comes before whatever it has to say.
         self.tell(desk);
+        let (is_over, clocks) = (self.is_over(), Clocks { contact: &self.contact, proven: &self.survey.clock });
+        let beat = &self.streams.follow_turnover((beat, is_over), clocks, desk.for_names());
         self.survey.hear(beat, &mut self.streams);
         // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
         if !self.is_over() && self.state.is_none_or(|state| state.complete_topics.is_none()) {

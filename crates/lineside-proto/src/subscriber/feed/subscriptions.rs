@@ -172,6 +172,7 @@ impl Feed {
             if self.directory().kind(topic) != TopicKind::Snapshots
                 && !self.directory().is_wanted(topic)
                 && !self.streams.refusals.contain(topic)
+                && !self.directory().is_retired(topic)
                 && self.survey.clock.age(now, stamp.uptime()) <= GRACE);
         self.streams.note_withdrawal(event, is_kept);
         is_kept

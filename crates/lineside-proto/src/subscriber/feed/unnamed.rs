@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::parts::Feed;
+use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Lived, Standing};
 use crate::subscriber::streams::Subscriptions;
-use crate::{Instant, topic};
 
 impl Feed {
     /// Whether it has topics whose names have not come, and lived while something was subscribed to.
@@ -52,7 +52,7 @@ impl Feed {
     /// While it is unheard and has no successor it may be only cut off, so each new subscription that could want one of
     /// its unnamed topics gets the notice for those too.
     pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
-        let may_be_unnamed = || topic::has_wildcard(pattern) || self.directory().topics_matching(pattern).is_empty();
+        let may_be_unnamed = || !self.directory().has_all_matching(pattern);
         if self.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
             desk.tell_of_missed(self.source());
             self.list_unnamed_state(desk);

@@ -4,7 +4,7 @@
 //! reserve, which an epoch may use as far as its last name that is wanted, or is of a stream that is.
 
 use crate::MAX_TOPICS;
-use crate::wire::{Catalog, CatalogEntry};
+use crate::wire::{Catalog, CatalogItem};
 
 /// Enough for any one epoch.
 pub const RESERVED_NAMES: usize = MAX_TOPICS;
@@ -50,10 +50,9 @@ impl NameScan {
     }
 
     /// Reads what was not kept of a page, and says whether any of that was new.
-    pub fn read(&mut self, page: &Catalog<'_>, kept: u32, is_wanted: impl Fn(&CatalogEntry<'_>) -> bool) -> bool {
+    pub fn read(&mut self, page: &Catalog<'_>, kept: u32, is_wanted: impl Fn(&CatalogItem<'_>) -> bool) -> bool {
         let from = self.read.max(kept);
-        let Some(seen) = from.checked_sub(page.first_topic) else { return false };
-        for (count, entry) in (from + 1..=MAX_TOPICS as u32).zip(page.entries.clone().skip(seen as usize)) {
+        for (count, entry) in page.items_after(from) {
             self.read = count;
             if is_wanted(&entry) {
                 (self.found, self.needed) = (count, self.needed.max(count));

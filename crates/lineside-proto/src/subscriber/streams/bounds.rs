@@ -64,6 +64,10 @@ struct Break {
 }
 
 impl Stamps {
+    fn is_empty(&self) -> bool {
+        self.starts.is_empty() && self.ends.is_empty() && self.breaks.is_empty()
+    }
+
     fn admit(&self, topic: TopicId, stamp: Stamp) -> bool {
         let is_in_break = |breaks: &VecDeque<Break>| {
             let next = breaks.get(breaks.partition_point(|it| it.stamps.end <= stamp));
@@ -146,6 +150,11 @@ impl Bounds {
         self.stamps.get_or_insert_default().ends.entry(topic).or_insert((Some(at), clocks.end_at(at)));
     }
 
+    /// The stream has passed the end of a retired topic, which is owed nothing more.
+    pub fn end(&mut self, topic: TopicId) {
+        self.stamps.get_or_insert_default().ends.insert(topic, (None, Stamp(0)));
+    }
+
     pub fn forget(&mut self, topic: TopicId) {
         self.first.take_if(|(first, _)| *first == topic);
         if let Some(stamps) = &mut self.stamps {
@@ -153,6 +162,7 @@ impl Bounds {
             stamps.ends.remove(&topic);
             stamps.breaks.remove(&topic);
         }
+        self.stamps.take_if(|it| it.is_empty());
     }
 
     pub fn is_parting(&self, topic: TopicId) -> bool {
@@ -188,6 +198,6 @@ impl Bounds {
             });
             !breaks.is_empty()
         });
-        self.stamps.take_if(|it| it.starts.is_empty() && it.ends.is_empty() && it.breaks.is_empty());
+        self.stamps.take_if(|it| it.is_empty());
     }
 }

@@ -5,14 +5,16 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Epoch, Instant, StreamId, TopicId};
+use crate::{Cause, Epoch, Instant, TopicId};
 
 /// An event as numbers. It gets its names when it is read.
 #[derive(Debug, Clone)]
 pub enum QueuedEvent {
     Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
-    Loss { stream: StreamId, topic: Option<TopicId>, first: u64, last: Option<u64>, cause: Cause },
-    LossOfUnnamed,
+    // The topic stands for its stream, unless only its own messages are meant.
+    Loss { topic: TopicId, is_of_topic: bool, first: u64, last: Option<u64>, cause: Cause },
+    LossOfUnnamed(Cause),
+    Retired { topic: TopicId, stamp: Stamp },
     NewEpoch,
     Silent,
     Back,
@@ -20,13 +22,35 @@ pub enum QueuedEvent {
     NameConflict,
     Served(Service),
     // These are of the feed that the slot's epoch is a member of. `topic` is the member's number, and `id` the feed's.
-    FeedMessage { epoch: Epoch, topic: TopicId, id: u16, seq: u64, stamp: Stamp, payload: Range<u32> },
-    FeedLoss { epoch: Epoch, topic: TopicId, id: u16, first: u64, last: Option<u64>, cause: Cause },
+    FeedMessage { epoch: Epoch, topic: TopicId, id: TopicId, seq: u64, stamp: Stamp, payload: Place },
+    FeedLoss { epoch: Epoch, topic: TopicId, id: TopicId, first: u64, last: Option<u64>, cause: Cause },
+    FeedRetired { epoch: Epoch, topic: TopicId, id: TopicId, stamp: Stamp },
     FeedBegan(Epoch),
     FeedClosed(Epoch),
     SpareLost,
     SpareBack,
     Disagreement { topic: TopicId, seq: u64 },
+}
+
+/// A range of a chunk's payloads in seven bytes, which keeps a feed's messages as small as any other event.
+#[derive(Debug, Clone, Copy)]
+pub struct Place {
+    start: [u8; 4],
+    len: [u8; 3],
+}
+
+impl Place {
+    #[inline]
+    pub fn new(range: Range<usize>) -> Self {
+        let [len @ .., _] = (range.len() as u32).to_le_bytes();
+        Self { start: (range.start as u32).to_le_bytes(), len }
+    }
+
+    #[inline]
+    pub fn range(self) -> Range<usize> {
+        let (start, [low, middle, high]) = (u32::from_le_bytes(self.start) as usize, self.len);
+        start..start + u32::from_le_bytes([low, middle, high, 0]) as usize
+    }
 }
 
 #[derive(Debug, Default)]

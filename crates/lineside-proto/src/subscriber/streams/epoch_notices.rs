@@ -2,6 +2,7 @@
 
 use super::chunk::QueuedEvent;
 use super::inbox::Inbox;
+use crate::Cause;
 use crate::wire::Service;
 
 #[derive(Debug, Clone, Copy)]
@@ -53,7 +54,7 @@ impl EpochNotices {
     pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) -> bool {
         let is_news = !std::mem::replace(&mut self.has_told_of_unnamed, true);
         if is_news {
-            inbox.push(self.slot, QueuedEvent::LossOfUnnamed);
+            inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::PublisherGone));
         }
         is_news
     }

@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::chunk::{Chunk, QueuedEvent};
-use crate::{Cause, Epoch, StreamId, TopicId};
+use super::chunk::{Chunk, Place, QueuedEvent};
+use crate::subscriber::presence::StreamKey;
+use crate::{Cause, Epoch, TopicId};
 
 /// A quiet stream has one in so many of the busiest one's messages at most, and all of them together one in so many of all.
 const QUIET_SHARE: usize = 16;
@@ -20,7 +21,7 @@ pub enum Fate {
     /// Those of a snapshot, which outlives the window.
     Kept,
     /// The notices of a stream of several topics span those that are not wanted, as any of its notices do.
-    Lost { stream: StreamId, has_other_topics: bool },
+    Lost { stream: StreamKey, has_other_topics: bool },
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,8 +33,8 @@ pub struct Expired {
 /// The messages that one loss notice can span.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Sequence {
-    Stream { slot: usize, stream: StreamId },
-    FeedTopic { epoch: Epoch, id: u16 },
+    Stream { slot: usize, stream: StreamKey },
+    FeedTopic { epoch: Epoch, id: TopicId },
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,7 +65,7 @@ impl QuietStreams {
                     topics.entry((*slot, topic)).or_default().add(1, payload.len())
                 }
                 QueuedEvent::FeedMessage { epoch, id, ref payload, .. } => {
-                    sequences.entry(Sequence::FeedTopic { epoch, id }).or_default().add(1, payload.len())
+                    sequences.entry(Sequence::FeedTopic { epoch, id }).or_default().add(1, payload.range().len())
                 }
                 _ => {}
             }
@@ -96,9 +97,9 @@ pub struct Summary<'a> {
     chunk: Chunk,
     quiet: &'a QuietStreams,
     /// By slot and stream, the place of the notice that may still grow.
-    growing: FxHashMap<usize, FxHashMap<StreamId, usize>>,
+    growing: FxHashMap<usize, FxHashMap<StreamKey, usize>>,
     /// The same for the topics of feeds, whichever members brought them.
-    growing_of_feeds: FxHashMap<(Epoch, u16), usize>,
+    growing_of_feeds: FxHashMap<(Epoch, TopicId), usize>,
 }
 
 impl<'a> Summary<'a> {
@@ -134,17 +135,21 @@ impl<'a> Summary<'a> {
                 sum.notices += 1;
                 growing.insert(stream, place);
                 let loss =
-                    QueuedEvent::Loss { stream, topic: None, first: seq, last: Some(seq), cause: Cause::Expired };
+                    QueuedEvent::Loss { topic, is_of_topic: false, first: seq, last: Some(seq), cause: Cause::Expired };
                 return self.chunk.push(slot, loss);
             }
-            QueuedEvent::Loss { stream, topic: None, last: Some(_), cause: Cause::Expired, .. } => {
-                _ = growing.insert(stream, place)
+            QueuedEvent::Loss { topic, .. } | QueuedEvent::Retired { topic, .. } => {
+                if let Fate::Lost { stream, .. } = fate(slot, topic) {
+                    let may_grow = matches!(
+                        event,
+                        QueuedEvent::Loss { is_of_topic: false, last: Some(_), cause: Cause::Expired, .. }
+                    );
+                    _ = if may_grow { growing.insert(stream, place) } else { growing.remove(&stream) };
+                }
             }
-            QueuedEvent::Loss { stream, .. } => _ = growing.remove(&stream),
             QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
                 if self.quiet.0.contains(&Sequence::FeedTopic { epoch, id }) {
-                    let place = self.keep(&payloads[payload.start as usize..payload.end as usize]);
-                    let payload = place.start as u32..place.end as u32;
+                    let payload = Place::new(self.keep(&payloads[payload.range()]));
                     return self.chunk.push(slot, QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, payload });
                 }
                 sum.messages += 1;
@@ -162,7 +167,9 @@ impl<'a> Summary<'a> {
             QueuedEvent::FeedLoss { epoch, id, last: Some(_), cause: Cause::Expired, .. } => {
                 _ = self.growing_of_feeds.insert((epoch, id), place)
             }
-            QueuedEvent::FeedLoss { epoch, id, .. } => _ = self.growing_of_feeds.remove(&(epoch, id)),
+            QueuedEvent::FeedLoss { epoch, id, .. } | QueuedEvent::FeedRetired { epoch, id, .. } => {
+                _ = self.growing_of_feeds.remove(&(epoch, id))
+            }
             // No notice may pass news of its epoch.
             _ => growing.clear(),
         }

@@ -5,20 +5,21 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::chunk::QueuedEvent;
+use crate::TopicId;
 use crate::wire::Stamp;
-use crate::{StreamId, TopicId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Waiting {
     Message(TopicId, Stamp),
-    Loss(StreamId),
+    /// On this topic's stream.
+    Loss(TopicId),
     LossOfUnnamed,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
     Topic(TopicId),
-    Stream(StreamId),
+    StreamOf(TopicId),
     Unnamed,
 }
 
@@ -37,11 +38,12 @@ impl Heads {
     pub fn note(&mut self, number: u64, slot: usize, event: &QueuedEvent) {
         self.noted_until = number + 1;
         let (subject, stamp) = match *event {
-            QueuedEvent::Message { topic, stamp, .. } | QueuedEvent::FeedMessage { topic, stamp, .. } => {
-                (Subject::Topic(topic), Some(stamp))
-            }
-            QueuedEvent::Loss { stream, .. } => (Subject::Stream(stream), None),
-            QueuedEvent::LossOfUnnamed => (Subject::Unnamed, None),
+            QueuedEvent::Message { topic, stamp, .. }
+            | QueuedEvent::FeedMessage { topic, stamp, .. }
+            | QueuedEvent::Retired { topic, stamp }
+            | QueuedEvent::FeedRetired { topic, stamp, .. } => (Subject::Topic(topic), Some(stamp)),
+            QueuedEvent::Loss { topic, .. } => (Subject::StreamOf(topic), None),
+            QueuedEvent::LossOfUnnamed(_) => (Subject::Unnamed, None),
             _ => return,
         };
         let runs = self.runs.entry((slot, subject)).or_default();
@@ -68,7 +70,7 @@ impl Heads {
             runs.shrink_to(if runs.capacity() > 8 * runs.len() { 2 * runs.len() } else { usize::MAX });
             heads.extend(runs.front().map(|&(number, stamp)| match subject {
                 Subject::Topic(topic) => (number, slot, Waiting::Message(topic, stamp)),
-                Subject::Stream(stream) => (number, slot, Waiting::Loss(stream)),
+                Subject::StreamOf(topic) => (number, slot, Waiting::Loss(topic)),
                 Subject::Unnamed => (number, slot, Waiting::LossOfUnnamed),
             }));
             !runs.is_empty()

@@ -25,7 +25,8 @@ impl MaxAges {
 
     pub fn set(&mut self, topic: TopicId, max_age: Duration) {
         if self.of(topic) != max_age {
-            Arc::make_mut(self.0.get_or_insert_default()).insert(topic, max_age);
+            let ages = Arc::make_mut(self.0.get_or_insert_default());
+            _ = if max_age == Duration::MAX { ages.remove(&topic) } else { ages.insert(topic, max_age) };
         }
     }
 }

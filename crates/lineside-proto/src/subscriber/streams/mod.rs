@@ -4,6 +4,7 @@
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
 //! `listings` say until when each stream's end is known.
+//! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
 //! The streams of a feed's members pass through a `merge` on their way.
 
 mod assembly;
@@ -11,6 +12,7 @@ mod bounds;
 mod chunk;
 mod deadline;
 mod early_starts;
+mod endings;
 mod epoch_notices;
 mod expiry;
 mod forgotten;
@@ -21,6 +23,7 @@ mod listings;
 mod locator;
 mod max_ages;
 mod merge;
+mod names;
 mod refusals;
 mod reorder_buffer;
 mod set;
@@ -33,6 +36,7 @@ mod stream;
 mod subscriptions;
 mod survey;
 mod too_old;
+mod turnover;
 mod verdicts;
 
 pub(super) use self::bounds::Clocks;

@@ -23,10 +23,10 @@ impl Refusals {
         self.topics.contains_key(&topic)
     }
 
-    /// Judges a topic that has just been named, and says whether it is refused.
-    pub fn refuse_new(&mut self, topic: TopicId, name: &str) -> bool {
+    /// Judges a topic that has just been named, and may have messages from `first` on. Says whether it is refused.
+    pub fn refuse_new(&mut self, topic: TopicId, name: &str, first: u64) -> bool {
         let is_refused = !self.permit(name);
-        self.topics.extend(is_refused.then_some((topic, 1)));
+        self.topics.extend(is_refused.then_some((topic, first)));
         is_refused
     }
 

@@ -3,8 +3,8 @@
 use super::merge::{Carrier, MemberLoss, Merger, Output};
 use super::{Hold, Inbox, QueuedEvent};
 use crate::subscriber::presence::Directory;
-use crate::wire::Record;
-use crate::{Cause, StreamId, SubscriberCounters, TopicId, TopicKind};
+use crate::wire::{Record, Stamp};
+use crate::{Cause, Position, StreamId, SubscriberCounters, TopicId, TopicKind};
 
 /// Lent by the subscriber, for one call.
 pub struct Sink<'a> {
@@ -25,6 +25,16 @@ pub struct Outlet<'a> {
     merger: Option<&'a mut Merger>,
 }
 
+/// What a loss notice is about.
+#[derive(Debug, Clone, Copy)]
+pub struct Subject {
+    pub stream: StreamId,
+    /// The next of its topics to end. In a member's stream, which has one topic at a time, the messages are that one's.
+    pub ends_next: Option<TopicId>,
+    /// Present if only this topic's messages are meant.
+    pub only: Option<TopicId>,
+}
+
 impl Sink<'_> {
     #[inline]
     pub fn outlet<'a>(&'a mut self, directory: &'a Directory, slot: usize) -> Outlet<'a> {
@@ -42,10 +52,20 @@ impl Outlet<'_> {
         self.directory.wanted_topics(stream)
     }
 
+    pub fn shares_stream(&self, topic: TopicId) -> bool {
+        let (name, stream_name) = self.directory.names(topic);
+        name != stream_name || self.directory.stream_of(topic).is_some_and(|it| self.directory.topics_of(it).len() > 1)
+    }
+
+    pub fn is_wanted(&self, topic: TopicId) -> bool {
+        self.directory.is_wanted(topic)
+    }
+
     /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
     #[inline]
     pub fn message(&mut self, record: &Record<'_>, payload: &[u8]) -> bool {
         let (slot, is_wanted) = (self.slot, self.directory.is_wanted(record.topic));
+        let record = &self.renumbered(record);
         if is_wanted && let Some((merger, directory, mut out)) = self.merge_of(record.topic) {
             merger.message(slot, (record, payload), directory, &mut out);
         } else if is_wanted {
@@ -59,23 +79,50 @@ impl Outlet<'_> {
     /// Gives a notice that stands for so many `messages`. What a member has lost, another may yet bring.
     pub fn loss(
         &mut self,
-        (stream, topic): (StreamId, Option<TopicId>),
+        Subject { stream, ends_next, only }: Subject,
         (first, last): (u64, Option<u64>),
         cause: Cause,
         messages: u64,
     ) {
-        let carrier = Carrier { slot: self.slot, topic: TopicId(stream.0) };
+        let only = only.filter(|&topic| self.directory.stream_of(topic).is_some());
+        let Some(topic) = only.or(ends_next).or(self.directory.topics_of(stream).back().copied()) else { return };
+        let renumbered = |seq: u64| seq.saturating_sub(self.directory.base_of(topic));
+        let (carrier, first, last) = (Carrier { slot: self.slot, topic }, renumbered(first), last.map(renumbered));
         if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {
             return merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
         }
         self.counters.count_loss(cause, messages);
-        self.inbox.push(self.slot, QueuedEvent::Loss { stream, topic, first, last, cause });
+        self.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: only.is_some(), first, last, cause });
+    }
+
+    /// Tells of a topic's end.
+    #[cold]
+    pub fn retired(&mut self, topic: TopicId, stamp: Stamp) {
+        let carrier = Carrier { slot: self.slot, topic };
+        match self.merge_of(topic) {
+            Some((merger, directory, mut out)) => merger.retire(carrier, stamp, directory, &mut out),
+            None => self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp }),
+        }
+    }
+
+    /// No later event may mention this topic.
+    pub fn forget(&mut self, topic: TopicId) {
+        let carrier = Carrier { slot: self.slot, topic };
+        self.merge_of(topic).into_iter().for_each(|(merger, _, mut out)| merger.forget(carrier, &mut out));
     }
 
     /// For a member of a feed: the first of its messages, up to this one, whose number may not have had its turn.
     pub fn first_needed(&mut self, record: &Record<'_>) -> Option<u64> {
-        let slot = self.slot;
-        self.merge_of(record.topic)?.0.first_needed(slot, record)
+        let (slot, renumbered) = (self.slot, self.renumbered(record));
+        let first = self.merge_of(record.topic)?.0.first_needed(slot, &renumbered)?;
+        Some(first + self.directory.base_of(record.topic))
+    }
+
+    /// With the number that the application knows it by.
+    #[inline]
+    fn renumbered<'a>(&self, record: &Record<'a>) -> Record<'a> {
+        let seq = record.position.seq.saturating_sub(self.directory.base_of(record.topic));
+        Record { position: Position { seq, ..record.position }, ..*record }
     }
 
     #[inline]

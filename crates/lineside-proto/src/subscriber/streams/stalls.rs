@@ -17,7 +17,7 @@ impl Streams {
         if !subscriptions.have_max_ages() && self.max_ages.is_empty() {
             return;
         }
-        for topic in (first_topic..self.directory.topic_count()).map(TopicId) {
+        for topic in self.directory.topics_from(first_topic) {
             if self.directory.is_wanted(topic)
                 && self.directory.kind(topic) != TopicKind::Snapshots
                 && let Some(max_age) = subscriptions.max_age(self.directory.names(topic).0)

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use super::assembly::Assembly;
 use super::bounds::Bounds;
+use super::endings::{Ending, Endings};
 use super::reorder_buffer::ReorderBuffer;
-use super::sink::Outlet;
+use super::sink::{Outlet, Subject};
 use super::skips::Skips;
 use super::{Hold, JoinPoint};
 use crate::subscriber::freshness::{Progress, PublisherClock};
@@ -69,6 +70,8 @@ pub struct Stream {
     stop: u64,
     /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
     told_until: u64,
+    /// Present while any of its topics is retired and not forgotten.
+    endings: Option<Box<Endings>>,
     /// The last message that came and was wanted by no subscription, or 0.
     pub last_unwanted: u64,
     pub bounds: Bounds,
@@ -103,6 +106,7 @@ impl Stream {
             progress: Progress::new(born_after.unwrap_or_default()),
             stop: u64::MAX,
             told_until: 1,
+            endings: None,
             last_unwanted: 0,
             bounds: Bounds::default(),
             skips: Skips::default(),
@@ -170,7 +174,11 @@ impl Stream {
     /// Whether it has passed this message, and has nothing to ask, fetch, put together or let go of.
     #[inline]
     pub fn has_had_all(&self, newest: u64) -> bool {
-        self.is_settled() && self.next.seq > newest && self.next.piece == 0 && self.bounds.parting_count() == 0
+        self.is_settled()
+            && self.next.seq > newest
+            && self.next.piece == 0
+            && self.bounds.parting_count() == 0
+            && self.endings.as_ref().is_none_or(|it| !it.needs_review)
     }
 
     /// The application has had all that was published before this uptime, which ends with this message.
@@ -239,6 +247,7 @@ impl Stream {
     }
 
     pub fn want(&mut self, join: JoinPoint) {
+        self.endings.iter_mut().for_each(|it| it.needs_review = true);
         match self.interest {
             Interest::None => self.interest = Interest::Locating(join),
             Interest::Locating(earlier) => self.interest = Interest::Locating(earlier.earliest(join)),
@@ -353,6 +362,7 @@ impl Stream {
             self.interest = Interest::Following;
             self.skip_to(seq);
             self.rewind.take_if(|_| self.skips.is_empty());
+            self.pass_endings_again(outlet);
             self.deliver_held(outlet);
         }
     }
@@ -414,10 +424,12 @@ impl Stream {
                 self.skip_to(unowed + 1);
             } else {
                 let resume = self.held.first_message_from(self.next.seq + 1).map_or(seq, |first| first.min(seq));
+                let resume = self.next_ending().map_or(resume, |it| resume.min(it.last.max(self.next.seq) + 1));
                 self.bounds.remove_floor();
                 self.report_loss(self.next.seq, Some(resume - 1), cause, outlet);
                 self.next = Position::start_of(resume);
             }
+            self.pass_endings(outlet);
             self.deliver_held(outlet);
         }
     }
@@ -520,6 +532,48 @@ impl Stream {
         }
     }
 
+    /// One of its topics has been retired.
+    pub fn retire(&mut self, ending: Ending, outlet: &mut Outlet<'_>) {
+        self.endings.get_or_insert_default().add(ending);
+        self.pass_endings(outlet);
+    }
+
+    /// A topic may have been taken up whose end it has passed, and which no rewind will bring it back to.
+    #[inline]
+    pub fn review_endings(&mut self, outlet: &mut Outlet<'_>) {
+        if self.endings.as_ref().is_some_and(|it| it.needs_review) && !self.is_rewinding() {
+            self.pass_endings_again(outlet);
+        }
+    }
+
+    /// The publisher has forgotten a wanted topic, which it had retired by this stamp. If it is not known where that
+    /// ended, the notice is open.
+    pub fn give_up_topic(&mut self, topic: TopicId, retired_by: Stamp, outlet: &mut Outlet<'_>) {
+        let ending = self.endings.as_ref().and_then(|it| it.of(topic));
+        let last = ending.map(|it| it.last).or_else(|| self.held.last_before(retired_by)).unwrap_or_default();
+        self.learn_of(last);
+        self.settle_before(last + 1, Cause::Expired, outlet);
+        if self.interest != Interest::Following {
+            self.skip_to(self.owed_from);
+            if self.next.seq <= last {
+                self.report_loss(self.next.seq, Some(last), Cause::Expired, outlet);
+                self.next = Position::start_of(last + 1);
+            }
+        }
+        if ending.is_none() && !self.has_parted(outlet) {
+            let subject =
+                Subject { stream: self.id, ends_next: Some(topic), only: outlet.shares_stream(topic).then_some(topic) };
+            outlet.loss(subject, (self.next.seq, None), Cause::Expired, 0);
+        }
+        if ending.is_none_or(|it| !it.is_told) && self.bounds.admit(topic, retired_by) {
+            outlet.retired(topic, retired_by);
+        }
+    }
+
+    pub fn forget_ending(&mut self, topic: TopicId) {
+        self.endings.take_if(|it| it.remove(topic));
+    }
+
     pub fn drop_held(&mut self, hold: &mut Hold) {
         self.held.clear(hold);
     }
@@ -535,6 +589,36 @@ impl Stream {
         if let Some(assembly) = self.assembly.take() {
             hold.end_assembly(&assembly);
         }
+    }
+
+    fn next_ending(&self) -> Option<&Ending> {
+        self.endings.as_ref()?.next()
+    }
+
+    fn subject(&self, only: Option<TopicId>) -> Subject {
+        Subject { stream: self.id, ends_next: self.next_ending().map(|it| it.topic), only }
+    }
+
+    /// Tells of the retirements that come before `next`.
+    #[inline]
+    fn pass_endings(&mut self, outlet: &mut Outlet<'_>) {
+        while let Some(endings) = &mut self.endings
+            && self.interest == Interest::Following
+            && let Some(ending) = endings.pass_before(self.next.seq)
+        {
+            if outlet.is_wanted(ending.topic) {
+                if self.bounds.admit(ending.topic, ending.at) && !std::mem::replace(&mut ending.is_told, true) {
+                    self.told_until = self.told_until.max(ending.last + 1);
+                    outlet.retired(ending.topic, ending.at);
+                }
+                self.bounds.end(ending.topic);
+            }
+        }
+    }
+
+    fn pass_endings_again(&mut self, outlet: &mut Outlet<'_>) {
+        self.endings.iter_mut().for_each(|it| it.go_back());
+        self.pass_endings(outlet);
     }
 
     fn is_parked(&self) -> bool {
@@ -559,7 +643,7 @@ impl Stream {
         let (overtaken, mut messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
         for (topic, range) in overtaken {
             let range = (range.start, Some(range.end - 1));
-            outlet.loss((self.id, topic), range, Cause::Overtaken, std::mem::take(&mut messages));
+            outlet.loss(self.subject(topic), range, Cause::Overtaken, std::mem::take(&mut messages));
         }
         let first = seq.max(self.told_until);
         if first < until {
@@ -567,6 +651,7 @@ impl Stream {
             self.skips.take(first..u64::MAX, 0);
             (self.next, self.dropped_until) = (Position::start_of(first), self.known);
             self.progress.go_back(rewind.join.since, rewind.join.rewind, rewind.start);
+            self.pass_endings_again(outlet);
         }
     }
 
@@ -604,6 +689,7 @@ impl Stream {
         let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
         self.note_passed(record, is_told);
         (self.next, self.parked_for) = (record.end(), None);
+        self.pass_endings(outlet);
         true
     }
 
@@ -632,6 +718,7 @@ impl Stream {
             self.note_passed(piece, is_told);
             self.abandon_assembly(outlet.hold);
             self.next.seq += 1;
+            self.pass_endings(outlet);
         }
         true
     }
@@ -650,6 +737,6 @@ impl Stream {
     fn report_loss(&mut self, first: u64, last: Option<u64>, cause: Cause, outlet: &mut Outlet<'_>) {
         self.keep(last.map_or(first, |last| last + 1));
         self.skips.close_runs();
-        outlet.loss((self.id, None), (first, last), cause, last.map_or(0, |last| last + 1 - first));
+        outlet.loss(self.subject(None), (first, last), cause, last.map_or(0, |last| last + 1 - first));
     }
 }

@@ -3,14 +3,15 @@
 use rustc_hash::FxHashMap;
 
 use super::chunk::{Chunk, QueuedEvent};
+use crate::subscriber::presence::StreamKey;
 use crate::wire::Stamp;
-use crate::{Cause, Epoch, StreamId, TopicId};
+use crate::{Cause, Epoch, TopicId};
 
 /// What is known of the messages that wait, by the slots of their epochs.
 pub trait Ages {
     fn is_too_old(&self, slot: usize, topic: TopicId, stamp: Stamp) -> bool;
     /// The topic's stream, and whether that may have other topics, which its notices span.
-    fn stream(&self, slot: usize, topic: TopicId) -> (StreamId, bool);
+    fn stream(&self, slot: usize, topic: TopicId) -> (StreamKey, bool);
 
     /// It is `None` for a notice.
     #[inline]
@@ -26,8 +27,8 @@ pub trait Ages {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
-    Stream(usize, StreamId),
-    TopicOfFeed(Epoch, u16),
+    Stream(usize, StreamKey),
+    TopicOfFeed(Epoch, TopicId),
 }
 
 /// Rewrites a row of chunks, each in its place.
@@ -62,14 +63,16 @@ impl Sieve {
         let (subject, seq, may_skip, notice) = match *event {
             QueuedEvent::Message { topic, seq, .. } => {
                 let (stream, has_other_topics) = ages.stream(*slot, topic);
-                let notice = QueuedEvent::Loss { stream, topic: None, first: seq, last: Some(seq), cause };
+                let notice = QueuedEvent::Loss { topic, is_of_topic: false, first: seq, last: Some(seq), cause };
                 (Subject::Stream(*slot, stream), seq, has_other_topics, notice)
             }
             QueuedEvent::FeedMessage { epoch, topic, id, seq, .. } => {
                 let notice = QueuedEvent::FeedLoss { epoch, topic, id, first: seq, last: Some(seq), cause };
                 (Subject::TopicOfFeed(epoch, id), seq, false, notice)
             }
-            QueuedEvent::Loss { stream, .. } => return Some(self.keep(Subject::Stream(*slot, stream), event.clone())),
+            QueuedEvent::Loss { topic, .. } | QueuedEvent::Retired { topic, .. } => {
+                return Some(self.keep(Subject::Stream(*slot, ages.stream(*slot, topic).0), event.clone()));
+            }
             QueuedEvent::FeedLoss { epoch, id, .. } => {
                 return Some(self.keep(Subject::TopicOfFeed(epoch, id), event.clone()));
             }

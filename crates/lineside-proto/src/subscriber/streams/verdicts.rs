@@ -2,6 +2,7 @@
 //!
 //! A topic that was followed ends in an open notice, and one that is let in begins with a notice of all that it has passed over.
 
+use super::sink::Subject;
 use super::{Clocks, Interest, JoinPoint, Sink, Streams, Subscriptions};
 use crate::{Cause, StreamId, TopicId};
 
@@ -50,7 +51,9 @@ impl Streams {
         // Its stream has run on for another topic's sake.
         if first < next {
             let range = (first, Some(next - 1));
-            self.with_stream(id, sink, |_, outlet| outlet.loss((id, Some(topic)), range, Cause::Refused, 0));
+            self.with_stream(id, sink, |_, outlet| {
+                outlet.loss(Subject { stream: id, ends_next: None, only: Some(topic) }, range, Cause::Refused, 0)
+            });
         }
         may_resume.then_some(id)
     }
@@ -62,7 +65,9 @@ impl Streams {
         self.refusals.topics.insert(topic, next);
         if is_wanted && is_delivering {
             let only = (self.directory.wanted_topics(id) > 1).then_some(topic);
-            self.with_stream(id, sink, |_, outlet| outlet.loss((id, only), (next, None), Cause::Refused, 0));
+            self.with_stream(id, sink, |_, outlet| {
+                outlet.loss(Subject { stream: id, ends_next: Some(topic), only }, (next, None), Cause::Refused, 0)
+            });
         }
         if is_wanted {
             self.let_go(topic, sink.hold);

@@ -1,6 +1,6 @@
 //! One feed of several members, as the application sees it: a publisher with epochs, topics and notices of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -15,7 +15,7 @@ use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
 use crate::time::ms;
 use crate::wire::Record;
-use crate::{Cause, Epoch, Instant, Loss, SubscriberCounters};
+use crate::{Cause, Epoch, Instant, Loss, MAX_TOPICS, SubscriberCounters, TopicId, TopicMap};
 
 /// When a desk's link blinks, members go and come back up to a heartbeat apart. That is no lost spare.
 const MISSED_AFTER: Duration = ms(120);
@@ -49,14 +49,19 @@ pub struct Group {
     /// Present from its `NewEpoch` on.
     epoch: Option<Epoch>,
     epochs: u64,
-    topics: Vec<Topic>,
-    by_name: FxHashMap<CompactString, u16>,
+    pub(super) topics: TopicMap<Topic>,
+    topics_begun: u32,
+    /// Oldest first. A name has several only if it has been retired and declared again.
+    pub(super) by_name: FxHashMap<CompactString, Vec<TopicId>>,
+    /// Those that are not retired.
+    pub(super) live: BTreeSet<TopicId>,
+    pub(super) swept_at: Instant,
     lag_of_unnamed: Option<Duration>,
     /// The members that are not live though another is: since when, and whether that has been told.
     missed: BTreeMap<CompactString, (Instant, bool)>,
     /// How many disagreements have been told since a time.
     alarms: (u32, Instant),
-    reviewed_at: Instant,
+    pub(super) reviewed_at: Instant,
 }
 
 impl Group {
@@ -66,36 +71,51 @@ impl Group {
 
     /// The feed's number for a member's topic. There is none if the feed has more topics than a publisher can.
     #[inline]
-    pub fn find(&mut self, Carrier { slot, topic }: Carrier, names: &Directory, members: &mut Members) -> Option<u16> {
-        let (known, index) = (&mut members[slot].topics, topic.0 as usize);
-        known.resize(known.len().max(index + 1), None);
-        if known[index].is_none() {
-            let name = names.names(topic).0;
-            known[index] = self.by_name.get(name).copied().or_else(|| {
-                let id = u16::try_from(self.topics.len()).ok()?;
-                self.topics.push(Topic::new(name));
-                self.by_name.insert(name.into(), id);
-                Some(id)
-            });
-        }
-        known[index]
+    pub fn find(&mut self, carrier: Carrier, names: &Directory, members: &mut Members) -> Option<TopicId> {
+        let known = members[carrier.slot].topics.get(&carrier.topic).filter(|&&id| self.topics.get(id).is_some());
+        known.copied().or_else(|| self.find_by_name(carrier, names.names(carrier.topic).0, members))
     }
 
-    pub fn topic(&self, id: u16) -> &Topic {
-        &self.topics[usize::from(id)]
+    #[cold]
+    fn find_by_name(&mut self, carrier: Carrier, name: &str, members: &mut Members) -> Option<TopicId> {
+        let namesakes = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
+        let same = namesakes.iter().copied().find(|&id| !self.topic(id).is_before(carrier, &members[carrier.slot]));
+        let (id, follows) = (same.unwrap_or(TopicId(self.topics_begun)), namesakes.last().copied());
+        if same.is_none() {
+            self.topics_begun = self.topics_begun.checked_add(1).filter(|_| self.live.len() < MAX_TOPICS)?;
+            self.topics.push(id, Topic::new(name));
+            self.topic_mut(id).follows = follows;
+            self.by_name.entry(name.into()).or_default().push(id);
+            self.live.insert(id);
+        }
+        members[carrier.slot].topics.insert(carrier.topic, id);
+        Some(id)
+    }
+
+    #[inline]
+    pub fn topic(&self, id: TopicId) -> &Topic {
+        self.topics.get(id).expect("a topic outlives all mention of it")
+    }
+
+    #[inline]
+    pub(super) fn topic_mut(&mut self, id: TopicId) -> &mut Topic {
+        self.topics.get_mut(id).expect("a topic outlives all mention of it")
     }
 
     pub fn release(&mut self, slot: usize) -> bool {
-        if self.topics.iter().any(|it| it.sequence.holds_any_of(slot)) {
+        if self.live.iter().any(|&id| self.topic(id).sequence.holds_any_of(slot)) {
             return false;
         }
-        self.topics.iter_mut().for_each(|topic| topic.tracks.retain(|it| it.carrier.slot != slot));
+        for topic in self.topics.values_mut() {
+            topic.tracks.retain(|it| it.carrier.slot != slot);
+            topic.passed_by.retain(|&it| it != slot);
+        }
         self.slots.retain(|&it| it != slot);
         true
     }
 
     pub fn start_anew(&mut self, is_new: impl Fn(&str) -> bool) {
-        for topic in self.topics.iter_mut().filter(|it| is_new(&it.name)) {
+        for topic in self.topics.values_mut().filter(|it| is_new(&it.name)) {
             (topic.starts_anew, topic.began_at) = (topic.sequence.next().is_some(), None);
         }
     }
@@ -103,7 +123,7 @@ impl Group {
     #[inline]
     pub fn message(
         &mut self,
-        (id, carrier): (u16, Carrier),
+        (id, carrier): (TopicId, Carrier),
         (record, payload): (&Record<'_>, &[u8]),
         members: &mut Members,
         out: &mut Output<'_>,
@@ -112,6 +132,7 @@ impl Group {
         if !members[carrier.slot].has_brought_any {
             self.meet(id, carrier, (number, payload), members, out);
         }
+        self.make_way(id, (carrier, number), members, out);
         let (now, may_alarm) = (self.reviewed_at, self.alarms.0 < ALARMS_PER_SECOND);
         members[carrier.slot].brought_at = now;
         let (topic, mut tell) = self.teller(id, members, out);
@@ -149,7 +170,13 @@ impl Group {
         }
     }
 
-    pub fn loss(&mut self, (id, carrier): (u16, Carrier), loss: MemberLoss, members: &Members, out: &mut Output<'_>) {
+    pub fn loss(
+        &mut self,
+        (id, carrier): (TopicId, Carrier),
+        loss: MemberLoss,
+        members: &Members,
+        out: &mut Output<'_>,
+    ) {
         let (now, MemberLoss { first, last, cause }) = (self.reviewed_at, loss);
         let (topic, mut tell) = self.teller(id, members, out);
         let track = topic.track(carrier);
@@ -172,15 +199,15 @@ impl Group {
         }
     }
 
-    pub fn note_lag(&mut self, id: u16, carrier: Carrier, lag: Duration, max_age: Duration) {
-        let topic = &mut self.topics[usize::from(id)];
+    pub fn note_lag(&mut self, id: TopicId, carrier: Carrier, lag: Duration, max_age: Duration) {
+        let topic = self.topic_mut(id);
         topic.max_age = Some(max_age).filter(|&it| it < Duration::MAX);
         let track = topic.track(carrier);
         (track.surveyed, track.is_refused) = (Some(lag), false);
     }
 
-    pub fn note_waiting(&mut self, id: u16, published_at: Instant) {
-        let from = self.topics[usize::from(id)].waiting_from.get_or_insert(published_at);
+    pub fn note_waiting(&mut self, id: TopicId, published_at: Instant) {
+        let from = self.topic_mut(id).waiting_from.get_or_insert(published_at);
         *from = published_at.min(*from);
     }
 
@@ -190,8 +217,8 @@ impl Group {
             self.alarms = (0, now);
         }
         let mut room_bytes = out.room_bytes;
-        for id in (0..=u16::MAX).take(self.topics.len()) {
-            self.topics[usize::from(id)].tracks.iter_mut().for_each(|it| it.lag = it.surveyed.take());
+        for id in Vec::from_iter(self.live.iter().copied()) {
+            self.topic_mut(id).tracks.iter_mut().for_each(|it| it.lag = it.surveyed.take());
             self.give_up_gaps(id, members, out);
             let (topic, mut tell) = self.teller(id, members, out);
             while topic.sequence.held_bytes() > room_bytes {
@@ -203,9 +230,16 @@ impl Group {
             {
                 tell(carrier, Outcome::Loss { first: topic.sequence.next().unwrap_or(1), last: None, cause });
             }
+            drop(tell);
+            if self.topic(id).may_retire(members) {
+                self.end_topic(id, members, out);
+            }
         }
+        self.sweep(members);
+        self.tell_of_unseen(members, out);
         self.close_if_all_have(members, out.inbox);
-        for topic in &mut self.topics {
+        for &id in &self.live {
+            let Some(topic) = self.topics.get_mut(id) else { continue };
             topic.finish_survey(now, members);
             topic.note_who_trails(now, members);
         }
@@ -220,7 +254,7 @@ impl Group {
     }
 
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
-        let named = self.topics.iter().filter_map(|it| Some((it.name.as_str(), it.lag?)));
+        let named = self.live.iter().map(|&id| self.topic(id)).filter_map(|it| Some((it.name.as_str(), it.lag?)));
         let all = named.chain(self.lag_of_unnamed.map(|lag| (Loss::UNNAMED, lag)));
         all.map(move |(topic, lag)| (topic, lag.saturating_add(now - self.reviewed_at)))
     }
@@ -228,10 +262,17 @@ impl Group {
     /// A member brings its first message. If every other had gone before it was born, and it gives an old number to
     /// something new, the source has begun its numbering again.
     #[cold]
-    fn meet(&mut self, id: u16, carrier: Carrier, message: (u64, &[u8]), members: &mut Members, out: &mut Output<'_>) {
+    fn meet(
+        &mut self,
+        id: TopicId,
+        carrier: Carrier,
+        message: (u64, &[u8]),
+        members: &mut Members,
+        out: &mut Output<'_>,
+    ) {
         let ((number, payload), born_at) = (message, members[carrier.slot].born_at);
         let mut earlier = self.slots.iter().map(|&slot| &members[slot]).filter(|it| it.has_brought_any);
-        let sequence = &self.topics[usize::from(id)].sequence;
+        let sequence = &self.topic(id).sequence;
         if earlier.all(|it| it.vitals.open_until < born_at && !it.vitals.is_live)
             && sequence.next().is_none_or(|next| number < next && sequence.agrees(number, payload) != Some(true))
             && self.epoch.is_some()
@@ -243,7 +284,7 @@ impl Group {
 
     /// The members that have gone may have published more than came.
     fn end_epoch(&mut self, heir: usize, members: &mut Members, out: &mut Output<'_>) {
-        for id in (0..=u16::MAX).take(self.topics.len()) {
+        for id in Vec::from_iter(self.live.iter().copied()) {
             let (topic, mut tell) = self.teller(id, members, out);
             while topic.sequence.first_early().is_some() {
                 topic.sequence.give_up_gap(&mut tell);
@@ -257,15 +298,14 @@ impl Group {
     }
 
     fn forget_numbers(&mut self, members: &mut Members) {
-        self.topics.iter_mut().for_each(Topic::forget_numbers);
+        self.topics.values_mut().for_each(Topic::forget_numbers);
         self.slots.iter().for_each(|&slot| members[slot].has_brought_any = false);
         self.epoch = None;
     }
 
-    fn give_up_gaps(&mut self, id: u16, members: &Members, out: &mut Output<'_>) {
-        while self.topics[usize::from(id)].has_hopeless_gap(self.reviewed_at, &self.slots, members)
-            || self.topics[usize::from(id)].runs_out_of_time(self.reviewed_at)
-        {
+    fn give_up_gaps(&mut self, id: TopicId, members: &Members, out: &mut Output<'_>) {
+        let now = self.reviewed_at;
+        while self.topic(id).has_hopeless_gap(now, &self.slots, members) || self.topic_mut(id).runs_out_of_time(now) {
             let (topic, mut tell) = self.teller(id, members, out);
             topic.sequence.give_up_gap(&mut tell);
         }
@@ -273,9 +313,9 @@ impl Group {
 
     /// A topic, and the way to tell the application of it.
     #[inline]
-    fn teller<'a>(
+    pub(super) fn teller<'a>(
         &'a mut self,
-        id: u16,
+        id: TopicId,
         members: &'a Members,
         Output { inbox, counters, .. }: &'a mut Output<'_>,
     ) -> (&'a mut Topic, impl FnMut(Carrier, Outcome<'_>)) {
@@ -298,9 +338,10 @@ impl Group {
                     counters.count_loss(cause, last.map_or(0, |it| it + 1 - first));
                     inbox.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
                 }
+                Outcome::Retired(stamp) => inbox.push(slot, QueuedEvent::FeedRetired { epoch, topic, id, stamp }),
             }
         };
-        (&mut topics[usize::from(id)], tell)
+        (topics.get_mut(id).expect("a topic outlives all mention of it"), tell)
     }
 
     fn tell_of_spares(&mut self, now: Instant, members: &Members, inbox: &mut Inbox) {
@@ -311,7 +352,7 @@ impl Group {
         }
         self.missed.retain(|name, (_, is_told)| *is_told || by_name.contains_key(name));
         let is_fed = by_name.values().any(|&slot| members[slot].vitals.is_live)
-            && self.topics.iter().any(|topic| topic.lag.is_some());
+            && self.live.iter().any(|&id| self.topic(id).lag.is_some());
         for (name, slot) in by_name {
             match self.missed.get_mut(name) {
                 Some((_, true)) if now - members[slot].trailed_at >= BACK_AFTER => {

@@ -1,11 +1,12 @@
 //! What the merge knows of each epoch that is a member of a feed.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use compact_str::CompactString;
+use rustc_hash::FxHashMap;
 
-use crate::{Epoch, Instant, Source};
+use crate::{Epoch, Instant, Source, TopicId};
 
 const HUNG_AFTER: Duration = Duration::from_millis(250);
 
@@ -39,7 +40,11 @@ pub struct Member {
     /// The last review before its latest message.
     pub brought_at: Instant,
     /// By its own number for a topic, the group's.
-    pub topics: Vec<Option<u16>>,
+    pub topics: FxHashMap<TopicId, TopicId>,
+    /// The last time in which it may have had topics that it forgot before they were known here.
+    pub unseen: Option<Range<Instant>>,
+    /// Whether it has yet to be shown that another member has brought those.
+    pub is_unseen_in_doubt: bool,
     /// It has brought a message in the feed's present epoch.
     pub has_brought_any: bool,
     /// It closed with all the others, so it is not missed.
@@ -59,6 +64,8 @@ impl Member {
             trailed_at: born_at,
             brought_at: born_at,
             topics,
+            unseen: None,
+            is_unseen_in_doubt: false,
             has_brought_any,
             is_retired,
         }

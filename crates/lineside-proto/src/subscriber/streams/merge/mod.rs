@@ -2,12 +2,15 @@
 //!
 //! Every member is always followed, and none is preferred. A `group` is one feed. Each of its `topic`s knows how far every
 //! `member` has got, and puts their numbers in one `sequence`. Changes to keyed state pass by, for a watcher to merge.
+//! A topic's `retirement` is told once, as its messages are.
 
 mod group;
 mod member;
+mod retirement;
 mod sequence;
 mod topic;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use self::group::Group;
@@ -16,7 +19,7 @@ pub use self::member::Vitals;
 use self::member::{Member, Members};
 pub use self::sequence::Carrier;
 use crate::subscriber::presence::Directory;
-use crate::wire::Record;
+use crate::wire::{Record, Stamp};
 use crate::{Instant, Source};
 
 #[derive(Debug, Default)]
@@ -80,7 +83,7 @@ impl Merger {
     /// The first message of a member's plain stream, up to this one, whose number may not have had its turn.
     pub fn first_needed(&self, slot: usize, record: &Record<'_>) -> Option<u64> {
         let member = &self.members[slot];
-        self.groups[member.group].topic((*member.topics.get(record.topic.0 as usize)?)?).first_needed(slot, record)
+        self.groups[member.group].topics.get(*member.topics.get(&record.topic)?)?.first_needed(slot, record)
     }
 
     /// Takes in a loss on a member's plain stream.
@@ -89,6 +92,26 @@ impl Merger {
         if let Some(topic) = group.find(carrier, names, &mut self.members) {
             group.loss((topic, carrier), loss, &self.members, out);
         }
+    }
+
+    /// Takes in the end of a member's plain topic.
+    pub fn retire(&mut self, carrier: Carrier, stamp: Stamp, names: &Directory, out: &mut Output<'_>) {
+        let group = &mut self.groups[self.members[carrier.slot].group];
+        if let Some(topic) = group.find(carrier, names, &mut self.members) {
+            group.retire((topic, carrier), stamp, &self.members, out);
+        }
+    }
+
+    /// The member has forgotten the topic, and no later event may mention it.
+    pub fn forget(&mut self, carrier: Carrier, out: &mut Output<'_>) {
+        if let Some(topic) = self.members[carrier.slot].topics.remove(&carrier.topic) {
+            self.groups[self.members[carrier.slot].group].forget((topic, carrier), &self.members, out);
+        }
+    }
+
+    /// In this time a member may have had topics that it has since forgotten.
+    pub fn note_unseen(&mut self, slot: usize, time: Range<Instant>) {
+        (self.members[slot].unseen, self.members[slot].is_unseen_in_doubt) = (Some(time), true);
     }
 
     /// These topics were not wanted, and now are.

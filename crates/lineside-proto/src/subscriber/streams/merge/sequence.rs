@@ -23,6 +23,7 @@ pub struct Carrier {
 pub enum Outcome<'a> {
     Message { number: u64, stamp: Stamp, payload: &'a [u8] },
     Loss { first: u64, last: Option<u64>, cause: Cause },
+    Retired(Stamp),
 }
 
 /// A number that is ahead of its turn.
@@ -69,6 +70,11 @@ impl Sequence {
     pub fn agrees(&self, number: u64, payload: &[u8]) -> Option<bool> {
         let index = (self.digests.len() as u64).checked_sub(self.next?.checked_sub(number)?)?;
         self.digests.get(index as usize).filter(|&&it| it != 0).map(|&it| it == digest(payload))
+    }
+
+    /// Later copies are not compared.
+    pub fn forget_contents(&mut self) {
+        self.digests = VecDeque::new();
     }
 
     /// Nothing before this number is owed, unless it is waiting already.

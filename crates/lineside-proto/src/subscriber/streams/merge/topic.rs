@@ -9,14 +9,17 @@ use super::sequence::{Carrier, Sequence};
 use crate::member::split_number;
 use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::time::ms;
-use crate::wire::Record;
-use crate::{Cause, Instant};
+use crate::wire::{Record, Stamp};
+use crate::{Cause, Instant, TopicId};
 
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
 const SKEW: Duration = ms(100);
 
 /// A member whose stream lags the feed by more than this, which allows for lost heartbeats, is not current.
 const TRAILS_AFTER: Duration = ms(200);
+
+/// A member that has been live and current for this long has no copies left to bring of a retired topic.
+pub const COPIES_COME_WITHIN: Duration = Duration::from_secs(10);
 
 /// One member's stream of the topic.
 #[derive(Debug)]
@@ -38,6 +41,8 @@ pub struct Track {
     pub has_brought_old: bool,
     /// The member may no longer publish the topic, so nothing waits for it.
     pub is_refused: bool,
+    /// Present once the member has retired the topic, and brings no more.
+    pub retired_at: Option<Stamp>,
 }
 
 #[derive(Debug, Default)]
@@ -46,6 +51,12 @@ pub struct Topic {
     pub sequence: Sequence,
     pub tracks: Vec<Track>,
     pub max_age: Option<Duration>,
+    /// When the application was told that it is retired. It is kept so that slower members' copies are known for what they are.
+    pub retired_at: Option<Instant>,
+    /// The members that have no track, and whose next topic of this name is a later one.
+    pub passed_by: Vec<usize>,
+    /// An earlier topic of its name, which must end before this begins.
+    pub follows: Option<TopicId>,
     /// It has been subscribed to again, so the numbers until the next one are not owed.
     pub starts_anew: bool,
     /// Delivery began here, with a member's first message. An older member that is found later may have owed ones.
@@ -68,7 +79,12 @@ impl Topic {
     }
 
     pub fn forget_numbers(&mut self) {
-        *self = Self { lag: self.lag, waiting_from: self.waiting_from, ..Self::new(&self.name) };
+        *self = Self {
+            lag: self.lag,
+            waiting_from: self.waiting_from,
+            retired_at: self.retired_at,
+            ..Self::new(&self.name)
+        };
     }
 
     #[inline]
@@ -84,6 +100,7 @@ impl Topic {
                 surveyed: None,
                 has_brought_old: false,
                 is_refused: false,
+                retired_at: None,
             });
             self.tracks.len() - 1
         });
@@ -114,6 +131,23 @@ impl Topic {
                 members[track.carrier.slot].trailed_at = now;
             }
         }
+    }
+
+    /// Whether a member's topic of this name is a later one than this.
+    pub fn is_before(&self, carrier: Carrier, member: &Member) -> bool {
+        self.passed_by.contains(&carrier.slot)
+            || self.track_of(carrier.slot).is_some_and(|it| it.carrier != carrier)
+            || self.retired_at.is_some_and(|at| member.born_at > at + COPIES_COME_WITHIN)
+    }
+
+    /// Whether a member has retired it, and no other can have more to tell.
+    pub fn may_retire(&self, members: &Members) -> bool {
+        let mut retired = self.tracks.iter().filter(|it| it.retired_at.is_some());
+        let is_whole =
+            |it: &Track| it.doubt.is_none() && it.reached.is_some_and(|last| self.sequence.next() == Some(last + 1));
+        let is_done = |it: &Track| it.retired_at.is_some() || !members[it.carrier.slot].vitals.is_live;
+        (retired.clone().next().is_some() && self.sequence.first_early().is_none())
+            && (retired.any(is_whole) || self.tracks.iter().all(is_done))
     }
 
     /// Whether it has a gap that no member can fill any more.
@@ -198,7 +232,7 @@ impl Topic {
         self.lag = best.max(self.waiting_from.take().map(|at| now - at)).max(held_since.map(|at| now - at));
     }
 
-    fn track_of(&self, slot: usize) -> Option<&Track> {
+    pub fn track_of(&self, slot: usize) -> Option<&Track> {
         self.tracks.iter().find(|it| it.carrier.slot == slot)
     }
 }

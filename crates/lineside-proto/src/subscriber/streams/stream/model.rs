@@ -138,7 +138,8 @@ proptest! {
         let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
         let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
         let mut directory = Directory::default();
-        let topic = directory.add(&CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None }).unwrap();
+        directory.add_stream();
+        let topic = directory.add(&CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None }, Default::default());
         let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
         stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
         let outlet = &mut sink.outlet(&directory, 0);

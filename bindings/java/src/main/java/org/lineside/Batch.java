@@ -17,6 +17,7 @@ final class Batch {
     private static final byte UNICAST = 12, OVER_BUDGET = 13, MULTICAST = 14, BLACKOUT = 15, OTHER_FORMAT = 16;
     private static final byte PATH_DOWN = 17, PATH_UP = 18, SPARE_LOST = 19, SPARE_BACK = 20, DISAGREEMENT = 21;
     private static final byte REFUSED = 22;
+    private static final byte RETIRED = 23;
 
     private final List<Message.Names> slots = new ArrayList<>();
     private ByteBuffer records;
@@ -83,6 +84,7 @@ final class Batch {
         Epoch epoch = new Epoch(records.getLong());
         return switch (tag) {
             case NAMES -> {
+                slots.subList(records.getInt(), slots.size()).clear();
                 slots.add(new Message.Names(publisher, epoch, nextText(), nextText()));
                 yield next();
             }
@@ -103,6 +105,7 @@ final class Batch {
             case SPARE_BACK -> new Event.SpareBack(publisher, epoch);
             case DISAGREEMENT -> new Event.Disagreement(publisher, epoch, nextText(), records.getLong());
             case REFUSED -> new Event.Refused(publisher, epoch, nextText(), nextText());
+            case RETIRED -> new Event.Retired(publisher, epoch, nextText());
             case SILENT -> new Event.Silent(publisher, epoch);
             case BACK -> new Event.Back(publisher, epoch);
             case CLOSED -> new Event.Closed(publisher, epoch);

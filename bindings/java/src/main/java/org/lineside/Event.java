@@ -76,6 +76,8 @@ public interface Event {
         public static final Cause REFUSED = new Cause("REFUSED");
         /** The messages could not be handed over within the subscription's {@code maxAge}. */
         public static final Cause TOO_OLD = new Cause("TOO_OLD");
+        /** A watched topic has been retired. Its keys are deleted next. */
+        public static final Cause RETIRED = new Cause("RETIRED");
         /** Nothing is heard, or no publisher that answers. */
         public static final Cause NO_PUBLISHER = new Cause("NO_PUBLISHER");
         /** Only traffic under another key is heard. To have no key is to have another. */
@@ -90,7 +92,7 @@ public interface Event {
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
             Stream<Cause> known = Stream.of(
-                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD,
+                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD, RETIRED,
                     NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
@@ -261,4 +263,13 @@ public interface Event {
      * @param topic the first such topic; nothing of any is delivered
      */
     record Refused(String publisher, Epoch epoch, String host, String topic) implements FromPublisher {}
+
+    /**
+     * A publisher has retired a topic, and each of its messages has been delivered or reported lost.
+     *
+     * @param publisher its name
+     * @param epoch its epoch
+     * @param topic the topic
+     */
+    record Retired(String publisher, Epoch epoch, String topic) implements FromPublisher {}
 }

@@ -41,6 +41,8 @@ final class Native {
     /** A message if the key is null, and a delete if the bytes are. */
     static native long sendNumbered(long publisher, int topic, long number, String key, byte[] bytes);
 
+    static native void retire(long publisher, int topic);
+
     static native void alive(long publisher);
 
     static native void sourceGone(long publisher);

@@ -213,6 +213,15 @@ public final class Publisher implements AutoCloseable {
         }
     }
 
+    void retire(int topic) {
+        long address = handle.acquire();
+        try {
+            Native.retire(address, topic);
+        } finally {
+            handle.release();
+        }
+    }
+
     /** A null value deletes the key. */
     long change(int topic, String key, byte[] value) {
         requireFits(value == null ? 0 : value.length);

@@ -127,6 +127,14 @@ public final class StateTopic {
         return key;
     }
 
+    /**
+     * Ends the topic. Watchers delete its keys, and after two windows it takes no more
+     * memory. Any further call is refused. Its name may be declared again, as a new topic.
+     */
+    public void retire() {
+        publisher.retire(id);
+    }
+
     @Override
     public String toString() {
         return name;

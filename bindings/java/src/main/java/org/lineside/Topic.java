@@ -119,6 +119,14 @@ public final class Topic {
         return publisher.tryNumbered(id, number, null, Objects.requireNonNull(payload));
     }
 
+    /**
+     * Ends the topic. Desks get {@link Event.Retired} after its last message, and after two windows it takes no more
+     * memory. Any further call is refused. Its name may be declared again, as a new topic.
+     */
+    public void retire() {
+        publisher.retire(id);
+    }
+
     @Override
     public String toString() {
         return name;

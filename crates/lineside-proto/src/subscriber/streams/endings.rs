@@ -1,0 +1,63 @@
+//! Where in a stream its retired topics end. Each end is told in its place, as if it were a message.
+
+use std::collections::VecDeque;
+
+use crate::TopicId;
+use crate::wire::Stamp;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Ending {
+    pub topic: TopicId,
+    /// It comes after this message.
+    pub last: u64,
+    pub at: Stamp,
+    pub is_told: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Endings {
+    /// In the stream's order.
+    list: VecDeque<Ending>,
+    /// How many of them the stream has passed.
+    passed: usize,
+    /// One of those may have come to be wanted since.
+    pub needs_review: bool,
+}
+
+impl Endings {
+    pub fn add(&mut self, ending: Ending) {
+        // Most streams only ever have one.
+        self.list.reserve_exact(usize::from(self.list.capacity() == 0));
+        self.list.push_back(ending);
+    }
+
+    /// The first that has not been passed.
+    pub fn next(&self) -> Option<&Ending> {
+        self.list.get(self.passed)
+    }
+
+    pub fn of(&self, topic: TopicId) -> Option<Ending> {
+        self.list.iter().find(|it| it.topic == topic).copied()
+    }
+
+    /// Passes the next, if it comes before this message.
+    pub fn pass_before(&mut self, seq: u64) -> Option<&mut Ending> {
+        let ending = self.list.get_mut(self.passed).filter(|it| it.last < seq)?;
+        self.passed += 1;
+        Some(ending)
+    }
+
+    /// Has them all passed again.
+    pub fn go_back(&mut self) {
+        (self.passed, self.needs_review) = (0, false);
+    }
+
+    /// Says whether none is left.
+    pub fn remove(&mut self, topic: TopicId) -> bool {
+        if let Some(place) = self.list.iter().position(|it| it.topic == topic) {
+            self.list.remove(place);
+            self.passed -= usize::from(place < self.passed);
+        }
+        self.list.is_empty()
+    }
+}

@@ -1,0 +1,51 @@
+//! The retired topics of one epoch, on their way out: first they are forgotten, and then their names are dropped.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::TopicId;
+use crate::subscriber::presence::Contact;
+
+#[derive(Debug, Default)]
+pub struct Turnover {
+    /// The publisher has retired some topic.
+    pub has_begun: bool,
+    /// The publisher has forgotten the topics that so many items of its catalog retire.
+    pub forgotten: u32,
+    /// The uptime at which the application was last told that topics had come and gone unseen.
+    pub gap_told_at: Option<Duration>,
+    /// Those that are not forgotten here, each with the count of items up to its retirement.
+    retired: VecDeque<(u32, TopicId)>,
+    /// Those that are, each with the number after the last event that may mention it.
+    mentioned: VecDeque<(u64, TopicId)>,
+}
+
+impl Turnover {
+    pub fn note_retired(&mut self, items: u32, topic: TopicId) {
+        self.retired.push_back((items, topic));
+    }
+
+    /// Whether one is remembered here that the first so many items retire.
+    pub fn remembers_any_of(&self, items: u32) -> bool {
+        self.retired.front().is_some_and(|it| it.0 <= items)
+    }
+
+    /// The next to forget.
+    pub fn take_due(&mut self) -> Option<TopicId> {
+        self.retired.pop_front_if(|it| it.0 <= self.forgotten).map(|it| it.1)
+    }
+
+    pub fn note_forgotten(&mut self, events: u64, topic: TopicId) {
+        self.mentioned.push_back((events, topic));
+    }
+
+    /// The next whose names can go, once the events before this number have been taken.
+    pub fn take_unmentioned(&mut self, position: u64) -> Option<TopicId> {
+        self.mentioned.pop_front_if(|it| it.0 <= position).map(|it| it.1)
+    }
+
+    /// An uptime after which no topic that is forgotten by now has had a message.
+    pub fn retired_by(&self, contact: &Contact, window: Duration) -> Duration {
+        contact.uptime().saturating_sub(window)
+    }
+}

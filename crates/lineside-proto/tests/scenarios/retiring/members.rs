@@ -1,0 +1,110 @@
+//! A feed's topic ends once, whichever of its members retire it and however late.
+
+use super::{start_desk, told};
+use crate::harness::{Bus, Node, ms};
+
+fn start_member(bus: &mut Bus, name: &str) -> Node {
+    let member = bus.start_publisher(name);
+    bus.publisher(member).0.pledge(ms(1_000_000), true).unwrap();
+    member
+}
+
+fn publish(bus: &mut Bus, member: Node, topic: &str, numbers: &[u64], retires: bool) {
+    let (publisher, now) = bus.publisher(member);
+    let id = publisher.declare(now, topic).unwrap();
+    numbers.iter().for_each(|number| _ = publisher.publish(now, id, &number.to_le_bytes()).unwrap());
+    if retires {
+        publisher.retire(now, id).unwrap();
+    }
+}
+
+/// The desk has had number 1 of topic "t" from both.
+fn feed() -> (Bus, [Node; 2], Node) {
+    let mut bus = Bus::new();
+    let (members, desk) = (["feed/a", "feed/b"].map(|name| start_member(&mut bus, name)), start_desk(&mut bus, ">"));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[1], false));
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 1"]);
+    (bus, members, desk)
+}
+
+#[test]
+fn the_first_member_to_retire_a_topic_ends_it_and_a_late_ones_copies_are_dropped() {
+    for (delay, hangs) in [(100, false), (30_000, true)] {
+        let (mut bus, [a, b], desk) = feed();
+        if hangs {
+            bus.pause(b);
+        }
+        publish(&mut bus, a, "t", &[2, 3], true);
+        publish(&mut bus, a, "u", &[1], true);
+        bus.run(ms(100));
+        let mut all = told(&mut bus, desk);
+        all.sort_by_key(|it| it.as_bytes()[0]);
+        assert_eq!(all, ["t 2", "t 3", "t retired", "u 1", "u retired"]);
+        bus.run(ms(delay));
+        bus.resume(b);
+        publish(&mut bus, b, "t", &[2, 3], true);
+        publish(&mut bus, b, "u", &[1], true);
+        bus.run(ms(1000));
+        assert_eq!(told(&mut bus, desk), [""; 0], "after {delay} ms");
+    }
+}
+
+#[test]
+fn a_feeds_name_that_is_declared_again_may_begin_its_numbers_anew() {
+    for wait in [0, 15_000, 40_000] {
+        let (mut bus, members, desk) = feed();
+        members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], true));
+        bus.run(ms(wait.min(100)));
+        let mut all = told(&mut bus, desk);
+        bus.run(ms(wait));
+        for member in members {
+            publish(&mut bus, member, "t", &[1, 2], false);
+            bus.run(ms(300));
+        }
+        all.extend(told(&mut bus, desk));
+        assert_eq!(all, ["t 2", "t retired", "t 1", "t 2"], "after {wait} ms");
+    }
+}
+
+#[test]
+fn a_member_that_had_none_of_a_topic_does_not_end_it_before_anothers_last_message() {
+    let (mut bus, [a, b], desk) = feed();
+    publish(&mut bus, a, "u", &[1], false);
+    bus.run(ms(100));
+    publish(&mut bus, b, "u", &[], true);
+    bus.run(ms(100));
+    publish(&mut bus, a, "u", &[2], true);
+    bus.run(ms(100));
+    assert_eq!(told(&mut bus, desk), ["u 1", "u 2", "u retired"]);
+}
+
+/// Topics come and go for 30 s while a node is cut off, and for 5 s more.
+fn turnover_with_a_cut(choose: impl Fn([Node; 2], Node) -> Node) -> Vec<String> {
+    let ((mut bus, members, desk), mut all) = (feed(), Vec::new());
+    bus.net.cut(choose(members, desk));
+    for second in 0..35 {
+        members.into_iter().for_each(|member| publish(&mut bus, member, &format!("u.{second}"), &[1], true));
+        bus.run(ms(1000));
+        all.extend(told(&mut bus, desk));
+        if second == 29 {
+            bus.net.heal();
+        }
+    }
+    all
+}
+
+#[test]
+fn a_member_that_is_cut_off_while_topics_come_and_go_costs_the_desk_nothing() {
+    let expected = (0..35).flat_map(|second| [format!("u.{second} 1"), format!("u.{second} retired")]);
+    assert_eq!(turnover_with_a_cut(|[a, _], _| a), Vec::from_iter(expected));
+}
+
+#[test]
+fn a_desk_that_is_cut_off_from_every_member_is_told_of_the_topics_that_came_and_went() {
+    let all = turnover_with_a_cut(|_, desk| desk);
+    assert!(all.iter().any(|it| it == "> 1.. Expired"), "{all:?}");
+    let about = |topic: &str| Vec::from_iter(all.iter().filter_map(|it| it.strip_prefix(topic)));
+    assert_eq!(about("u.15 "), ["1.. Expired", "retired"]);
+    assert_eq!(about("u.25 "), ["1", "retired"]);
+}

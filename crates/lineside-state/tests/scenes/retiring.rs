@@ -1,0 +1,139 @@
+//! A retired topic takes its keys with it.
+
+use lineside_proto::Error;
+use lineside_state::{Change, Pace, WatchId};
+
+use crate::bus::Bus;
+
+fn retire(bus: &mut Bus, node: usize, topic: &str) {
+    let (now, feed) = (bus.now(), bus.feed(node));
+    let id = feed.keeper.declare(now, &mut feed.publisher, topic).unwrap();
+    feed.keeper.retire(now, &mut feed.publisher, id).unwrap();
+}
+
+fn topics_shown(bus: &mut Bus, desk: usize) -> Vec<String> {
+    Vec::from_iter(bus.desk(desk).screen.panes.keys().map(|it| it.2.clone()))
+}
+
+fn two_trains(pace: Pace) -> (Bus, usize, usize, WatchId) {
+    let mut bus = Bus::new(1);
+    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(pace));
+    ["train.1", "train.2"].into_iter().for_each(|topic| bus.put(feed, topic, "at", "York"));
+    bus.complete(feed);
+    let watch = bus.watch(desk, "train.>", &[]);
+    bus.run(500);
+    (bus, feed, desk, watch)
+}
+
+#[test]
+fn watchers_delete_a_retired_topics_keys_and_stay_complete() {
+    for pace in [Pace::Every, Pace::Latest] {
+        let (mut bus, feed, desk, watch) = two_trains(pace);
+        let (bytes, id) = (bus.feed(feed).keeper.bytes(), bus.declare(feed, "train.1"));
+        retire(&mut bus, feed, "train.1");
+        for _ in 0..100 {
+            bus.run(1);
+            assert_eq!(bus.synced(desk, watch).as_deref(), Some("box"));
+        }
+        assert_eq!((topics_shown(&mut bus, desk), bus.get(desk, "train.1", "at")), (vec!["train.2".into()], None));
+        let (now, feed) = (bus.now(), bus.feed(feed));
+        assert_eq!(feed.keeper.bytes(), bytes / 2);
+        assert_eq!(feed.keeper.change((now, now), &mut feed.publisher, id, b""), Err(Error::TopicRetired { id: id.0 }));
+    }
+}
+
+/// Cuts last for up to twice the time for which the publisher remembers a retired topic.
+#[test]
+fn watchers_that_start_or_are_cut_off_while_topics_come_and_go_end_with_exactly_the_live_ones() {
+    for seed in 0..12 {
+        let mut bus = Bus::new(seed);
+        (bus.loss, bus.jitter_ms) = (0.02, seed % 3);
+        let (feed, mut live, mut desks) = (bus.start_feed("box"), Vec::new(), Vec::new());
+        bus.complete(feed);
+        for step in 0..400 {
+            if step % 90 == 0 {
+                let desk = bus.start_desk([Pace::Every, Pace::Latest][desks.len() % 2]);
+                desks.push((desk, bus.watch(desk, "train.>", &[])));
+            }
+            live.push(format!("train.{step:03}"));
+            for _ in 0..3 {
+                let (topic, key) = (&live[bus.dice.usize(..live.len())], bus.dice.u8(..4).to_string());
+                bus.put(feed, topic, &key, &step.to_string());
+            }
+            bus.declare(feed, &live[live.len() - 1]);
+            if live.len() > 20 {
+                let topic = live.remove(bus.dice.usize(2..live.len()));
+                retire(&mut bus, feed, &topic);
+                let epoch = bus.feed(feed).publisher.epoch();
+                bus.diaries.get_mut(&epoch).unwrap().retired.insert(topic, bus.ms);
+            }
+            for &(desk, _) in &desks {
+                bus.nodes[desk].is_cut ^= bus.dice.u8(..70) == 0;
+            }
+            bus.run(50);
+        }
+        desks.iter().for_each(|it| bus.heal(it.0));
+        bus.run(2000);
+        for (desk, watch) in desks {
+            assert_eq!(
+                (topics_shown(&mut bus, desk), bus.synced(desk, watch)),
+                (live.clone(), Some("box".into())),
+                "{seed}"
+            );
+            live.iter().for_each(|topic| bus.assert_shows(desk, watch, feed, topic));
+        }
+    }
+}
+
+/// The bus's own record has one history for each name and no members, so these are judged by lookups alone.
+fn put_unrecorded(bus: &mut Bus, node: usize, number: Option<u64>, key: &str) {
+    let (now, feed) = (bus.now(), bus.feed(node));
+    let id = feed.keeper.declare(now, &mut feed.publisher, "train.1").unwrap();
+    let mut payload = Vec::from_iter(number.into_iter().flat_map(Change::numbering));
+    Change { key, value: Some(b"Leeds") }.write(&mut payload);
+    feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
+    bus.is_checked = false;
+}
+
+#[test]
+fn a_name_that_is_declared_again_has_only_its_new_keys() {
+    for (wait, is_cut) in [(0, false), (0, true), (1000, false), (5000, false), (5000, true)] {
+        let (mut bus, feed, desk, watch) = two_trains(Pace::Every);
+        bus.nodes[desk].is_cut = is_cut;
+        bus.put(feed, "train.1", "at", "Hull");
+        retire(&mut bus, feed, "train.1");
+        bus.run(wait);
+        put_unrecorded(&mut bus, feed, None, "from");
+        bus.run(100);
+        bus.heal(desk);
+        bus.run(1000);
+        let values = ["at", "from"].map(|key| bus.get(desk, "train.1", key));
+        assert_eq!(values, [None, Some(("Leeds".into(), true))], "{wait} {is_cut}");
+        assert!(bus.status(desk, watch).is_complete);
+    }
+}
+
+#[test]
+fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
+    let mut bus = Bus::new(1);
+    let (members, desk) = (["box/a", "box/b"].map(|name| bus.start_feed(name)), bus.start_desk(Pace::Every));
+    for member in members {
+        bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+        put_unrecorded(&mut bus, member, Some(1), "at");
+        bus.complete(member);
+    }
+    let watch = bus.watch(desk, "train.>", &["box"]);
+    bus.run(500);
+    assert_eq!(bus.get(desk, "train.1", "at"), Some(("Leeds".into(), true)));
+    bus.nodes[members[1]].is_paused = true;
+    retire(&mut bus, members[0], "train.1");
+    bus.run(1000);
+    assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
+    bus.heal(members[1]);
+    bus.run(1000);
+    assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
+    retire(&mut bus, members[1], "train.1");
+    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), "from"));
+    bus.run(1000);
+    assert_eq!(["at", "from"].map(|key| bus.get(desk, "train.1", key)), [None, Some(("Leeds".into(), true))]);
+}
