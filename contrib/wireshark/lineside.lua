@@ -21,7 +21,7 @@ local layouts = {
     Extension = { "extension bytes" },
     Lane = { "group number", "number number", "listeners number", "sent_at time", "trail ?Trail" },
     Trail = { "slot number", "marks bytes" },
-    Data = { "lane Lane", "patience time", "is_private flag", "is_wary flag", "record *record" },
+    Data = { "lane Lane", "patience time", "is_private flag", "record *record" },
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
     Nak = {
         "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "is_of_outage flag",
