@@ -157,8 +157,8 @@ impl Feed {
             // A repair will wait in the queue as it is now.
             self.backoff.delay = self.calm.hear(desk.came_at, header.sent_at, is_new_gap, bench.rng);
             // Unicast repair is elastic too. Once a path has been full, its room is left to the shadows until they have done.
-            // While lanes are at their cheapest, symbols mend all who are behind it for less.
-            let is_scarce = controller.are_shadows_in_use() || self.is_cheapest;
+            // Where even the cheapest lanes are a tight fit, symbols mend all who are behind it for less.
+            let is_scarce = self.calm.is_tight(now, self.is_cheapest) || controller.are_shadows_in_use();
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
