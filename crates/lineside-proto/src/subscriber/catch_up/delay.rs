@@ -157,6 +157,10 @@ impl Delay {
         if !is_slight || self.delay.abs_diff(self.level.0) > STANDING_QUEUE + self.delay / 16 {
             self.level = (self.delay, now);
         }
+        // Whoever began a queue, one that overflows must be yielded to. On a tight link even slight fetching makes it swing.
+        if controller.has_heavy_loss() {
+            self.foreign = Duration::ZERO;
+        }
         let is_others_doing = is_slight || (controller.is_slight() && controller.loss() < HEAVY_LOSS / 2.0);
         self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
         // A queue that nobody holds at its limit wanders by many packets in a step.

@@ -46,7 +46,6 @@ impl Feed {
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
             self.calm.start_afresh(now);
-            self.grew_longer_at = Some(now);
             self.contact.way_back.note_longer_route();
         }
         self.calm.jitter = self.catch_up.delay.disorder;

@@ -10,7 +10,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::live::{Symptoms, Workbench};
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, CURED_WITHIN, LARGE_AUDIENCE, LONGEST_OUTAGE, STANDING_QUEUE, STARVED_SPEED};
+use crate::tuning::{CAUTIOUS_BACKOFF, LARGE_AUDIENCE, LONGEST_OUTAGE, STANDING_QUEUE, STARVED_SPEED};
 use crate::wire::{Body, LaneHeader, List, Reader, Record};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
@@ -62,7 +62,6 @@ impl Feed {
             has_backlog: self.catch_up.has_large_debt || is_policed,
             is_lossy: controller.is_lossy_by_nature(),
             is_hopeless: controller.is_hopeless(now),
-            was_mistaken: self.grew_longer_at.is_some_and(|at| now - at < CURED_WITHIN) && !self.calm.is_congested(now),
         };
         self.vote.review(now, symptoms)
     }

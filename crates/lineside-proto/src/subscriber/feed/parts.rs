@@ -97,8 +97,6 @@ pub(in crate::subscriber) struct Feed {
     /// Its lanes are at their cheapest price.
     pub(super) is_cheapest: bool,
     pub(super) vote: Vote,
-    /// When a delay was last found to be the length of the path.
-    pub(super) grew_longer_at: Option<Instant>,
     /// What this publisher was last told.
     pub(super) width: Width,
     pub has_other_groups: bool,
@@ -185,7 +183,6 @@ impl Feed {
             came_late: false,
             is_cheapest: false,
             vote: Vote::default(),
-            grew_longer_at: None,
             width: Width::default(),
             has_other_groups: beat.groups != desk.groups.limit(),
             tuned_at: now,

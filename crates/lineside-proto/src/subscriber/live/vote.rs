@@ -25,8 +25,6 @@ pub struct Symptoms {
     pub is_lossy: bool,
     /// More is lost than any price would cure.
     pub is_hopeless: bool,
-    /// What passed for a queue has turned out to be a longer route.
-    pub was_mistaken: bool,
 }
 
 #[derive(Debug, Default)]
@@ -51,8 +49,7 @@ impl Vote {
 
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, was_mistaken } =
-            symptoms;
+        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless } = symptoms;
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }
@@ -69,7 +66,6 @@ impl Vote {
             _ if now < self.uncured_until => Verdict::Uncured,
             true => Verdict::Congested,
             false if self.needs_room => Verdict::Starved,
-            false if was_mistaken => Verdict::Uncured,
             false => Verdict::Content,
         };
         let is_news = std::mem::replace(&mut self.verdict, verdict) != verdict;
