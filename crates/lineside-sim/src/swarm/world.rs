@@ -65,7 +65,7 @@ impl World {
 
 impl Conditions {
     /// One small seed in eight has the least memory that a subscriber may be given, and two in five have coarse timers.
-    pub(super) fn of_small_seed(seed: u64) -> Self {
+    pub fn of_small_seed(seed: u64) -> Self {
         let (held_kib, timer_tick_us) = ((seed % 8 == 7).then_some(64), [0, 0, 0, 100, 1000][(seed % 5) as usize]);
         Self { held_kib, timer_tick_us, ..Self::default() }
     }

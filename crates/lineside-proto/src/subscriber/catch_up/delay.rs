@@ -119,6 +119,11 @@ impl Delay {
         }
     }
 
+    /// How much longer the route is than it has been at its shortest.
+    pub fn detour(&self) -> Duration {
+        self.usual
+    }
+
     pub fn queue(&self) -> Duration {
         self.delay.saturating_sub(self.usual.max(self.foreign) + self.disorder)
     }

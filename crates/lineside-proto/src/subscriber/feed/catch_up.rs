@@ -46,7 +46,8 @@ impl Feed {
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
             self.calm.start_afresh(now);
-            self.contact.way_back.note_longer_route();
+            self.contact.note_longer_route(self.catch_up.delay.detour());
+            self.backoff.round_trip = self.contact.round_trip();
         }
         self.calm.jitter = self.catch_up.delay.disorder;
         self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
