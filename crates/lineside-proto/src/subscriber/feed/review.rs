@@ -85,18 +85,19 @@ impl Feed {
         }
     }
 
-    /// Only heartbeats say what has expired. If a full path crowds out any page of them, the lanes of all feeds give way
-    /// for a few beats.
+    /// Only heartbeats say what has expired. If a full path crowds out any page of them, its lanes give way for a few
+    /// beats. Once notices may soon be due, so do those of the other feeds.
     fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
         let is_full = desk.controller.is_hopeless(now)
             || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss());
         let is_unlisted = || {
             self.liveness.is_silent() || self.multicast_echo.saturating_sub(self.streams.listed_until()) > SILENT_AFTER
         };
-        if is_full && is_unlisted() && self.is_being_heard(now) {
+        let is_crowded_out = is_full && is_unlisted() && self.is_being_heard(now);
+        if is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2 {
             desk.makes_room_until = now + STEP * 2;
         }
-        if now < desk.makes_room_until {
+        if is_crowded_out || now < desk.makes_room_until {
             self.lanes.leave_all(&mut desk.groups);
             self.tuned_at = now;
         }
