@@ -42,6 +42,9 @@ impl Feed {
     /// Ends a step for its path, and tells the desk's controller of it. One that cannot be fetched from has no say.
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
         self.reckon_debt();
+        if desk.controller.has_just_stopped() && !desk.controller.runs_in_fits() {
+            self.calm.forget_depth();
+        }
         self.catch_up.depth = self.calm.depth();
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
