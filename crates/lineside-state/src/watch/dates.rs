@@ -28,7 +28,7 @@ impl Span {
     }
 
     pub fn precedes(self, other: Self) -> bool {
-        self.until + SLACK < other.from
+        other.follows(self) && !self.follows(other)
     }
 }
 
