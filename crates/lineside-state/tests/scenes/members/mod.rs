@@ -498,3 +498,32 @@ fn with_max_age_a_gap_does_not_wait_for_a_silent_member() {
     assert!(world.settled >= Some(world.made_at.len() as u64 - 2));
     assert!(world.take_notices().contains(&format!("lost 5 of {MESSAGES} TooOld")));
 }
+
+/// Near its top speed, a member gains only an eighth of a second in each second.
+#[test]
+fn a_member_that_slowly_clears_its_backlog_costs_no_delay_if_the_other_dies_as_soon_as_it_is_a_spare() {
+    for seed in 0..4 {
+        let mut world = World::new(seed, 2);
+        (world.every_ms, world.members[0].is_hung) = (1, true);
+        world.run(1000);
+        (world.members[0].is_hung, world.members[0].lag_ms) = (false, 1000);
+        for lag_ms in (0..1000).rev().chain([0; 50]) {
+            world.members[0].lag_ms = lag_ms;
+            world.run(8);
+            if world.take_notices().contains(&"spare back feed/0".into()) {
+                world.kill(1);
+            }
+        }
+        assert!(world.members[1].node.is_none() && world.worst_delay_ms <= 20, "{} ms late", world.worst_delay_ms);
+    }
+}
+
+#[test]
+fn a_member_that_is_always_a_little_behind_is_a_spare_again_in_the_end() {
+    let mut world = World::new(1, 2);
+    (world.members[0].is_hung, world.members[0].lag_ms) = (true, 70);
+    world.run(1000);
+    world.members[0].is_hung = false;
+    world.run(3500);
+    assert!(world.take_notices().contains(&"spare back feed/0".into()));
+}

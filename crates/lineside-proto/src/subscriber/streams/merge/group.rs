@@ -20,9 +20,6 @@ use crate::{Cause, Epoch, Instant, Loss, MAX_TOPICS, SubscriberCounters, TopicId
 /// When a desk's link blinks, members go and come back up to a heartbeat apart. That is no lost spare.
 const MISSED_AFTER: Duration = ms(120);
 
-/// A lost spare is back once it has been live and current for so long. Its first heartbeat may precede its backlog.
-const BACK_AFTER: Duration = ms(100);
-
 /// Members that are fed by different sources disagree about everything.
 const ALARMS_PER_SECOND: u32 = 64;
 
@@ -136,9 +133,8 @@ impl Group {
         let (now, may_alarm) = (self.reviewed_at, self.alarms.0 < ALARMS_PER_SECOND);
         members[carrier.slot].brought_at = now;
         let (topic, mut tell) = self.teller(id, members, out);
-        let is_old = topic.is_old(number);
         let track = topic.track(carrier);
-        track.has_brought_old |= is_old;
+        track.first_brought.get_or_insert(number);
         let (lost, follows_another) = (std::mem::take(&mut track.lost), track.reached.is_some());
         (track.reached, track.seq, track.doubt) = (Some(number), record.position.seq, None);
         if topic.sequence.next().is_some_and(|next| number < next) {
@@ -355,7 +351,7 @@ impl Group {
             && self.live.iter().any(|&id| self.topic(id).lag.is_some());
         for (name, slot) in by_name {
             match self.missed.get_mut(name) {
-                Some((_, true)) if now - members[slot].trailed_at >= BACK_AFTER => {
+                Some((_, true)) if members[slot].is_spare(now) => {
                     self.missed.remove(name);
                     inbox.push(slot, QueuedEvent::SpareBack);
                 }

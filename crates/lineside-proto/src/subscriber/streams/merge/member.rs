@@ -8,6 +8,12 @@ use rustc_hash::FxHashMap;
 
 use crate::{Epoch, Instant, Source, TopicId};
 
+/// A lost spare is back once it has been live and level for so long. Its first heartbeat may precede its backlog.
+const BACK_AFTER: Duration = Duration::from_millis(100);
+
+/// One that stays a little behind for so long is simply further from the source.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
 const HUNG_AFTER: Duration = Duration::from_millis(250);
 
 /// How a member stood at the last survey.
@@ -37,6 +43,8 @@ pub struct Member {
     pub vitals: Vitals,
     /// When it was last seen not to be live, or to be behind the feed on some topic.
     pub trailed_at: Instant,
+    /// The same for one that was only a little behind.
+    pub skewed_at: Instant,
     /// The last review before its latest message.
     pub brought_at: Instant,
     /// By its own number for a topic, the group's.
@@ -62,6 +70,7 @@ impl Member {
             born_at,
             vitals,
             trailed_at: born_at,
+            skewed_at: born_at,
             brought_at: born_at,
             topics,
             unseen: None,
@@ -69,6 +78,11 @@ impl Member {
             has_brought_any,
             is_retired,
         }
+    }
+
+    /// Whether the others could fail now at no cost, or at none that a longer wait would cure.
+    pub fn is_spare(&self, now: Instant) -> bool {
+        now - self.trailed_at.max(self.skewed_at) >= BACK_AFTER || now - self.trailed_at >= SETTLED_AFTER
     }
 
     /// Whether it has broken its pledge, and is not merely working through a backlog.

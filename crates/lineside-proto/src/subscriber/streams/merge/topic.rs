@@ -15,6 +15,9 @@ use crate::{Cause, Instant, TopicId};
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
 const SKEW: Duration = ms(100);
 
+/// A member is level with the feed if its numbers come no later than this, or than the time between two reviews.
+const LEVEL_WITHIN: Duration = ms(15);
+
 /// A member whose stream lags the feed by more than this, which allows for lost heartbeats, is not current.
 const TRAILS_AFTER: Duration = ms(200);
 
@@ -37,12 +40,12 @@ pub struct Track {
     pub lag: Option<Duration>,
     /// The same, from a survey that is under way.
     pub surveyed: Option<Duration>,
-    /// Since the last review, it has brought a number that [is old](Topic::is_old).
-    pub has_brought_old: bool,
     /// The member may no longer publish the topic, so nothing waits for it.
     pub is_refused: bool,
     /// Present once the member has retired the topic, and brings no more.
     pub retired_at: Option<Stamp>,
+    /// The first number that it has brought since the last review.
+    pub first_brought: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -69,8 +72,8 @@ pub struct Topic {
     pub lag: Option<Duration>,
     /// The sequence's next number at the last review, and since when it has been that.
     advanced: (Option<u64>, Instant),
-    /// The sequence's next number at two times [`SKEW`] apart, and the later of those times.
-    marks: ([Option<u64>; 2], Instant),
+    /// The sequence's next number at two times [`LEVEL_WITHIN`] apart, and the later of those. Then the same for [`SKEW`].
+    marks: [([Option<u64>; 2], Instant); 2],
 }
 
 impl Topic {
@@ -98,9 +101,9 @@ impl Topic {
                 doubt: None,
                 lag: None,
                 surveyed: None,
-                has_brought_old: false,
                 is_refused: false,
                 retired_at: None,
+                first_brought: None,
             });
             self.tracks.len() - 1
         });
@@ -115,20 +118,20 @@ impl Topic {
         Some(record.position.seq.saturating_sub(number.saturating_sub(next)))
     }
 
-    /// Whether it had its turn over [`SKEW`] ago.
-    #[inline]
-    pub fn is_old(&self, number: u64) -> bool {
-        Some(number) < self.marks.0[0]
-    }
-
     pub fn note_who_trails(&mut self, now: Instant, members: &mut Members) {
-        if now - self.marks.1 >= SKEW {
-            self.marks = ([self.marks.0[1], self.sequence.next()], now);
-        }
         let limit = self.lag.map(|it| it.saturating_add(TRAILS_AFTER));
         for track in &mut self.tracks {
-            if std::mem::take(&mut track.has_brought_old) || track.lag > limit {
-                members[track.carrier.slot].trailed_at = now;
+            let (member, brought) = (&mut members[track.carrier.slot], track.first_brought.take());
+            let [is_late, is_old] = self.marks.map(|(next, _)| brought.is_some() && brought < next[0]);
+            if is_old || track.lag > limit {
+                member.trailed_at = now;
+            } else if is_late {
+                member.skewed_at = now;
+            }
+        }
+        for ((next, at), interval) in self.marks.iter_mut().zip([LEVEL_WITHIN, SKEW]) {
+            if now - *at >= interval {
+                (*next, *at) = ([next[1], self.sequence.next()], now);
             }
         }
     }
