@@ -82,3 +82,23 @@ What `sub`, `watch` and `record` gave was held against what was sent. Each of th
 | `replay --onto` gave desks losses, and state under a member's name | Members were staged as publishers |
 
 The last six runs, of about 5,500 numbers and eight faults each, lost, repeated and reordered nothing. In them 9 of 48 desks that started during a fault were briefly behind on `>`, which was not traced.
+
+## A member must say that it is level
+
+A lone member that published a backlog looked current: 1.4 s old in a real run. Only the member can know.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| A call that states the source's time | A program that does not use it is as wrong as before, and many sources have no time |
+| The desk extrapolates from how far it trailed the other | A guess, and none at all for a desk that starts later |
+| Only `alive` ends a lapse | A program that calls it only when idle works until its first hang, and is then stale for good. One that slowly falls behind is missed |
+| **Only `alive` counts, for a member** | Chosen. No new call or field, and a program that omits it is stale in its first trial |
+
+A gap still waits for a member that has lapsed while it brings messages. A desk that follows only state now gets `MemberBack` no sooner than the member says that it is level.
+
+## The 20 ms
+
+- **With no fault, on the new recovery,** three seeds of 16 were 21 to 25 ms behind the source. A thin lane spaced its short packets by up to 16 ms. That is now 4 (fake clock: 0 of 150 new seeds fail).
+- **Just after `SpareBack`** the member could be 0.2 s behind. It must now be within about 25 ms for 100 ms, or within 0.2 s for 3 s, since some are simply further from the source. With one that gains an eighth of a second in each second, the other's death at that notice costs at most 20 ms (fake clock, 1,000 messages a second).
+- **Before `SpareBack`** no bus can help: the only living member has not published the messages.
+- **The benchmark was not measured again.** In its one run the host took 44% of the cores, and members reached a quarter of the rate with no fault. The desk called them stale throughout, as it should.

@@ -79,7 +79,7 @@ On b32e1e1b, on 6 cores beside a load of 65 to 100, `selftest`, `sleepers`, `sle
 **In `past-the-window` two desks lost 113 messages without an excuse,** with notices: the example still had 1.7 s of its window when its cut ended. Noise was 67. Two later runs did not show it, nor one of f6e956b.
 
 On a234956e (A), **one healthy desk lost 4 messages in `twins`,** with notices. The example was published 6 ms before its publisher was stopped, and was called gone when the successor began, though the elder came back.
-That fits the limit of promise 5 on an epoch that is taken for dead, but was not traced further. Three later runs passed, as did three of f6e956b.
+That fits the limit of promise 5 on an epoch that is taken for dead, and [was later reproduced](what-a-desk-cannot-know.md), as was the loss in `past-the-window`. Three later runs passed, as did three of f6e956b.
 
 These passed their one run on A: `languages`, `pubs-past-the-window`, `polls-after-a-cut`, `fits-busy`, `first-notices`, `close-in-cut`, `peers-cut`, `cuts-on-copies`, `tunnel`, `shared-hosts`, `state-close`, `state-twins`, `state-screen`, `heartbeats-lost`, `dead-publisher`, `narrow-1.5x-slow-desk`, `late-hellos`, `key-rotation`, `selftest-ends`. The table has the rest, in order, with the longest wait and p99.9. A failure with no rule named broke `healthy-p99.9` alone.
 

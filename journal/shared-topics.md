@@ -60,8 +60,24 @@ In each of the 13 a feed moved and then hung while it or the desk was cut off, s
 A restarted feed that differs from a hung one is a newcomer too, so if it dies again the hung one's value is live.
 After a long cut, a hung feed that is back in step first is live until the other is too: 0.2 s in one real run. The watch is not complete meanwhile.
 
+## Dates
+
+The last section's verdict, that a desk cannot order changes that a cut held up, was wrong: every message has an age. Each change on a shared topic now has a date by the desk's clock (`watch/dates.rs`).
+A snapshot's is a span, from when its stream was last known to be whole, or its epoch began, to the last change or loss. Another's value takes over only if it is surely later. If it may be, neither is live, even after a death.
+
+The search is kept this time, with cuts of publishers and the stricter judge, but no deletes (`a_count_neither_falls_…`, fake clock).
+
+| Version | Failed |
+|---|---|
+| A dead publisher's first state disputes nothing, so that a stray's leaves no trace | 2 of 1,000: a hung feed's value was live beside a later one |
+| It disputes too, and a snapshot is dated by its arrival | An older test: a spare that began with the desk never took over |
+| **It is dated by the last change that it can show** | Chosen |
+
+The price is that a stray which has gone leaves its keys disputed in a watch that names nobody, until they are put again or it is forgotten. So does either of two that already differed when the desk began.
+A shared topic's keys are stored twice, outside `watched_bytes`. The time that this adds to a change was not measured.
+
 ## Limits
 
-- Order is as the desk saw it. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.
+- Order is that of publication. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.
 - A desk that never saw the live publisher have a key cannot tell a delete from a divided topic. It keeps the dead one's, grey, until `forget`.
 - A hung application's values are disputed only where another's differ. Alone, it looks live.

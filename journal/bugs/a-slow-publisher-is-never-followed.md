@@ -39,3 +39,5 @@ It could be answered with messages at once, except for a desk with `peers`. Nor 
 **In the end.** The rest is a limit ([why](../unseen-lives.md)), stated in docs/promises.md. `a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_round_trips` replaces the test. The extra round trips under "Left", and the one that a key could save, were not worked on: what they cost is named in a notice.
 
 **That, checked by someone else:** it is a limit of this protocol, and not of every bus. The first request arrives after 6 s, when every message is still in the window. A publisher could hold them for that asker, or multicast them, and neither is aimed at a bystander. Both have costs that may rule them out, but the test is not impossible, so it is back as an expected failure: `a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing`.
+
+[The argument as it stands](../what-a-desk-cannot-know.md) rests on two rules of the bus, and leaves out a key and a thin feed.

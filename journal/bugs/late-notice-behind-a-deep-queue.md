@@ -19,7 +19,7 @@ That would throw away repairs that are on their way, so it is a trade and no imp
 
 **A closer look** (simulated, two seeds of each). In the first test notices come 3.51 s after publication, which is a window after the desk could first see the gap. No repair that it asks for can arrive before 3 s, which is the judge's deadline.
 So to meet that, it would have to give up every message that needs a request. In the second, a message that was scheduled at 6.99 s has its notice at 18.22 s, and the publisher was sending a backlog until about 10 s.
-A window begins at first sending, and the judge counts from the schedule. So that notice is probably on time, though no single message was traced.
+A window begins at first sending, and the judge counts from the schedule. [A trace](../what-a-desk-cannot-know.md) has since shown that such notices are on time.
 
 ## On a hopeless port
 

@@ -10,7 +10,7 @@ Real, in Python, with 30 ms for each message and two bursts of 100: 178 messages
 **Python's list now judges its first loop.** A subscriber inserts the notice into the list itself, so later passes see it too. A list that has been indexed or copied is left alone, or the program could miss the notice.
 A watcher's list ends early, as Rust's does. The iterator is native, so that a signal's handler never raises inside it.
 
-**C's array has as many events as the program has shown that it can take** in eight of its frames, and in twice `behind_after` at most. Messages that are older than `behind_after` have had their `Behind`, and are never held back, so the bound cannot lose any.
+**C's array then had as many events as the program had shown that it could take** in eight of its frames, and in twice `behind_after` at most. Messages that are older than `behind_after` have had their `Behind`, and are never held back, so the bound cannot lose any.
 
 | Option for C, weighed on paper | Verdict |
 |---|---|
@@ -30,7 +30,19 @@ Doubling was built first, and made a screen `Behind` at every burst. Real, in C 
 | 30 ms for each message: oldest with no `Behind`, in ms (how many over 300) | 453 (6) | 694 (28) | 693 (20) | 452 (12) |
 | 30 ms for one message in 20, of 3,000 | 332 (5) | 392 (91) | 843 (818) | 422 (125) |
 
-The fourth and last rows are still worse than on f6e956b.
+**The last row had a cause.** The estimate of the frame crept up whenever two batches running were not both quick. Long batches made it so, and were then allowed to be longer.
+Now only a batch of one event can show that the frame has grown, and the rest of a batch's time must fit an eighth of `behind_after`. That alone left random slowness at 569 and 591 ms, since one lucky batch doubled the next.
+So a program with no frames also gets no more than half the events that lie between its slow batches. The same C program, on busy cores:
+
+| | f6e956b | Now |
+|---|---|---|
+| Frames of 16, 50 and 100 ms: mean age in ms (`Behind` notices), one run | 32 (0), 103 (1), 243 (1) | 44 (0), 62 (0), 88 (1) |
+| Frames that turn from 0.1 to 100 ms | 115 (1) | **140 (3)** |
+| 30 ms for each message: oldest with no `Behind` (how many over 300), two runs | 457 (6), 459 (6) | 274 (0), 276 (0) |
+| For every 20th, of 4,000 | 279 (0), 312 (9) | 287 (0), 279 (0) |
+| For one in 20 at random | 353 (16), 339 (6) | 306 (2), 310 (3) |
+
+A program that begins to draw frames needs eight of them before they are timed, and is told `Behind` meanwhile.
 
 **Tests.** `a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst`, `test_a_slow_loop_over_a_list_is_told_before_its_first_old_message` and the two after that.
 
