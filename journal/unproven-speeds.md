@@ -23,7 +23,7 @@ Messages lost at desks with no fault, in a smaller copy of that world (100 desks
 | Cheapest parity spans 100 ms, not two intervals | 302, 0, 196 |
 | With the other changes below, and one new seed | 569 in that seed |
 | At the cheapest price, a packet that may be on its way is not multiplied by the sharers | 3, 36, 111 |
-| Slow start goes by the time between rationed fetches | 0, 0, 0 |
+| Slow start goes by the time between rationed fetches (since kept for the cheapest price alone: it slowed a crowd on an empty network, whose ration a cut had left) | 0, 0, 0; as kept, 8 and 5 |
 
 Healthy desks there still freeze for 4 to 5 s of a window of 5, so the margin is small.
 
