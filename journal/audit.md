@@ -9,7 +9,7 @@ Every run is listed in [audit-runs.md](audit-runs.md), and every change to the j
 
 ## Where it stands
 
-**[The audit fails](../docs/promises.md#what-the-audit-shows).** The rest of this section is of the first recovery, two designs ago.
+**[The audit failed](audit-runs.md),** and has since been [folded into `outside/`](one-outside-judge.md). The rest of this section is of the first recovery, two designs ago.
 
 | | |
 |---|---|

@@ -94,7 +94,7 @@ the pace. Numbering the fetches lost 1.
 - **It can still collapse behind a narrow link.** Of 200 seeds of `lineside-lab swarm --narrow --from 2000`, 120 fail a test of stability, and 39 of those lose
   messages that could have been saved. (At `round-1`, 156 of 200 failed.) Two causes are known. On a link that is always narrow, block time falls until the link
   overflows and then rises again. And a minority behind such a link cannot move the median.
-- **[The audit fails](../docs/promises.md#what-the-audit-shows).** The keyed `medley` and the plain `slow` passed at 4e739f7 and not at 44fa071, under different load. Look there first.
+- **[The audit fails](audit-runs.md).** The keyed `medley` and the plain `slow` passed at 4e739f7 and not at 44fa071, under different load. Look there first.
 - **Large worlds are no better than before.** One batch of 16 (`--large --commit 4e739f7`) had one stable. Seeds 82262519000000, 2, 5, 7 and 11 were unstable, and none has been
   diagnosed. Seven ran out of 28 GiB: desks now hold live data while they catch up, and the simulator stores every desk's copy.
 - **Two rows got slower.** `core-outage` went from 4.5 s to 5.6 (7.3 on another seed, at 4e739f7), and `hiccups` from 2.75 s to 3.5. We suspect flooded shadows in the

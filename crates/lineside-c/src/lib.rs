@@ -4,22 +4,14 @@
 #![allow(clippy::missing_safety_doc, reason = "one contract, stated above, covers every function")]
 
 mod arguments;
+mod config;
+mod counters;
+mod event;
 mod map;
 mod member;
-
-// Public so that the audit can call the C functions from Rust (crates/lineside-audit/c-api).
-#[doc(hidden)]
-pub mod config;
-#[doc(hidden)]
-pub mod counters;
-#[doc(hidden)]
-pub mod event;
-#[doc(hidden)]
-pub mod publisher;
-#[doc(hidden)]
-pub mod status;
-#[doc(hidden)]
-pub mod subscriber;
+mod publisher;
+mod status;
+mod subscriber;
 mod update;
 mod warnings;
 mod watcher;

@@ -12,7 +12,7 @@ type Name = Vec<String>;
 type Imports = BTreeMap<Name, Vec<Name>>;
 
 /// This crate, and those that test it.
-const CRATES: [&str; 6] = ["proto", "audit", "check", "fuzz", "sim", "workload"];
+const CRATES: [&str; 5] = ["proto", "check", "fuzz", "sim", "workload"];
 
 #[test]
 fn no_modules_import_each_other_in_a_circle() {

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::harness::{Bus, Fate, Node, ms};
 
-/// What the audit allows a desk that has no trouble of its own.
+/// What `outside/` allows a desk that has no trouble of its own.
 const CURRENT: Duration = ms(250);
 
 fn with_least_hold(topics: &[&str]) -> (Bus, Node, Node) {

@@ -1,4 +1,4 @@
-//! The audit's case `tight` on the fake clock, where no busy machine can be to blame: 48 desks want all of a feed
+//! `dealt-narrow-tight` of `outside/` on the fake clock, where no busy machine can be to blame: 48 desks want all of a feed
 //! whose own link has room for it one and a half times, with a queue of 20 ms.
 
 use std::cell::Cell;

@@ -280,7 +280,7 @@ fn old_messages_that_the_application_has_yet_to_take_are_not_withdrawn() {
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5)]);
 }
 
-/// The audit found it: the epoch's open notices came before the subscription, so none of them named the topic.
+/// The epoch's open notices came before the subscription, so none of them named the topic.
 #[test]
 fn an_epoch_that_was_taken_for_dead_and_comes_back_pays_what_a_dropped_topic_was_owed() {
     let (mut bus, old, _) = Bus::pair();

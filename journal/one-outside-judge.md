@@ -1,0 +1,54 @@
+# One judge of real processes
+
+## The problem
+
+[The audit](audit.md), a crate of 5,800 lines, and `outside/` both held real processes against the promises. Each had scenes and limits that the other lacked, so neither could be trusted alone,
+and every new event had to be taught to both. The audit also linked the bus's own crates. `outside/` was kept, since it shares no code with the bus and also drives Python and Java.
+
+## Rule by rule
+
+Where the limits differed, the stricter now holds. *New* and *tightened* say what `outside/` gained. A selftest spoils a good record for each new rule but `unexercised`.
+
+| The audit's | In `outside/` |
+|---|---|
+| Numbered | `exit`: a publisher checks each number. New: after a refusal too |
+| Genuine, InOrder | `content`, `phantom`, `order` |
+| Wanted | `unasked`, new for notices, `Behind` and `Current`. New: `ends-late` |
+| NoSilentGap | `gap`, `tail`, `tail-unnamed`, `unfinished`, `life-untold`, `rewind-*` |
+| ExactNotice | `early-loss`, `epoch`, `open-after-close`. `phantom`, new for a notice that comes before its message, or begins past the end |
+| NoHistory | New: `starts-early`, at 100 ms where `unasked` allows 250 |
+| SilenceTold | `silent-untold`, tightened from 550 ms to 500 |
+| SilenceTrue | `silent-false`, which now wants 200 ms of trouble and not just any. `back-late`. New: `out-of-turn` |
+| FullWindow | `early-loss` and `close-short`, without their 20 ms of slack |
+| Repaired | `healthy-lost`, `needless-loss`. New: `unrepaired`, in the scenes that were the audit's |
+| NoStall | `stall`, at 0.6 s where the audit allowed 1 |
+| RefusedOnlyWhenFull, Bounded | New: `refused-early`, `unbounded` |
+| NeverWaits, Survives | `publisher-waited`, `exit` |
+| Undisturbed | `healthy-late`, new for changes of state. `slow-recovery` and `join-late`, with the audit's shorter allowances in its scenes |
+| Spared, CaughtUp, Prompt | `healthy-lost`, `slow-recovery`, `healthy-p99.9`. The last allows 50 ms, where the audit added the queue and up to 200 more |
+| Announced, Unmixed | `epoch`, new for a reused epoch, and for `Silent`, `Back`, `Closed` or an expiry outside one |
+| Ended | `end-untold`, `open-after-close`. `no-open-notice`, new for `>` and for streams of which nothing had come |
+| Twins | `false-conflict`. New: `conflict-untold`, and the probe `twins-know` |
+| NeverYounger, LittleOlder | `age-young`, tightened from 100 µs to 10. `age-old`, from 100 ms to 50 |
+| BehindTold, WarnedFirst | `behind-untold`. New: `behind-unknowable`, `old-unwarned` |
+| BehindTrue, Alternating | `current-untold`. New: `behind-false`, `out-of-turn` |
+| AnswerTrue | `lag-small`, tightened from 2 ms to 10 µs, and new for a wrong or missing answer |
+| DeafTold, DeafTrue | `deaf-untold`, from 600 ms to 550. `deaf-false` and `back-late`, from 1.5 s to 1, and new for a false cause. `blackout-untold`, new for its length. `blackout-false` |
+| DetourTold | `unicast-untold`, from 1.1 s to 1. `multicast-untold`, from 2.5 s to 2 |
+| MapTrue, EveryChange | `state-wrong`. `state-order`, new for an `InStep` that skips |
+| StaleTold | `stale-untold`, from 300 ms to 275, and at every recorded poll |
+| LookupTrue, Heals | New: `lookup-wrong`, `fresh-untold`. `state-late`, `screen-stale` |
+| SyncedTrue | `synced-false`, new for a missing topic or publisher, and for screens |
+| Private | `key-leak`. `phantom`, with new impostors. The probes `spoilt-datagrams` and `buses-stay-apart` |
+
+Its scenes are `dealt-medley`, `-crowd`, `-tight-crowd`, `-catch-up`, `-unicast`, `-state` and `-old-screens` (its `slow`), each with a key and without, and the thirteen `dealt-narrow-*`.
+
+## What is not the same
+
+- The audit's clients called Rust. These call C, which wraps it, so a Rust `Batch` read slowly under faults is left to `crates/lineside/tests`.
+- Streams of several topics, messages of under 80 bytes, `has_twin`, another bus's name and what can be read on the wire are checked by probes, with fewer faults around them than in the medley.
+  Patterns with `*`, and `flush`, are not used.
+- The medley's desks have hosts of their own, as `shared-hosts` covers the other case, and its elder twin is not paused, as `twins` covers that. A desk's events are not checked for a `Blackout` that is too long.
+- The audit subtracted starvation from each wait, and called a run with over a fifth of it unproven. `outside/` subtracts none, and calls the run `STARVED`.
+- `unbounded` allows for the wait behind a stopped publisher's backlog, since a window now begins at first sending.
+- `recording-believed` gained one exception: the notice for `>` of a life that a new desk's rewind reaches. No older scene had restarted a desk just after a publisher's crash.
