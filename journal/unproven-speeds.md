@@ -24,6 +24,7 @@ Messages lost at desks with no fault, in a smaller copy of that world (100 desks
 | With the other changes below, and one new seed | 569 in that seed |
 | At the cheapest price, a packet that may be on its way is not multiplied by the sharers | 3, 36, 111 |
 | Slow start goes by the time between rationed fetches (since kept for the cheapest price alone: it slowed a crowd on an empty network, whose ration a cut had left) | 0, 0, 0; as kept, 8 and 5 |
+| Rationed desks' small debts may use the shadows, which deletes a rule | 5 and 0, with a tenth of the notices. `thin-lines` loses 932, not 8,175 |
 
 Healthy desks there still freeze for 4 to 5 s of a window of 5, so the margin is small.
 
