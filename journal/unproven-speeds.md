@@ -51,5 +51,6 @@ Those ports can all carry the heartbeats one and a half times. In a first set wi
 ## What we got wrong
 
 - **That a shadow's probes pass its data in a lower class.** They go with it. Treating them as live packets cost 252,211 messages.
+- **That a page is missing if it is 400 ms behind the newest packet.** A publisher with a backlog lists only what it has sent, so desks left their lanes and lost 7,000 messages. Pages are compared with each other.
 - **A smaller gain for policed crowds** changed nothing.
 - **That the six older rules for policed crowds were now needless.** Without them, healthy desks lost 1,579 and not 569 in one world, and 277 and not 0 in another.

@@ -90,9 +90,7 @@ impl Feed {
     fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
         let is_full = desk.controller.is_hopeless(now)
             || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss());
-        let is_unlisted = || {
-            self.liveness.is_silent() || self.multicast_echo.saturating_sub(self.streams.listed_until()) > SILENT_AFTER
-        };
+        let is_unlisted = || self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER;
         let is_crowded_out = is_full && is_unlisted() && self.is_being_heard(now);
         if is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2 {
             desk.makes_room_until = now + STEP * 2;
