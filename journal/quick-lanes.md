@@ -41,9 +41,9 @@ The trial was unsafe wherever repair itself could fill a link. Each of these men
 
 We counted only the first gap of each burst as loss, so that one outage would not pass for congestion. That hid two thirds of a policer's loss.
 
-## Who is wary after an outage
+## Who was wary after an outage
 
-Scouts alone draw about eight NAKs for a shared loss, so after an outage requests are spread as in NORM. Each cell is the mean NAKs for a shared loss, in one of the `strained` tests.
+This has since [been deleted](#why-wariness-went). Scouts alone draw about eight NAKs for a shared loss, so after an outage requests are spread as in NORM. Each cell is the mean NAKs for a shared loss, in one of the `strained` tests.
 
 | | Short outages | Outages under ticks, two draws | Desks that wait for a core |
 |---|---|---|---|
@@ -79,10 +79,70 @@ six of them at one publisher, and two publishers never stopped being wary. So wa
 
 No other limit or seed was tried. A busy publisher whose outages show only four or five scouts now drops its guard sooner, and may draw more NAKs. That was not measured.
 
-**Full size has not been run again, and this may be only part of the cause.** No small copy showed its long freezes, its 5.2 million repairs in place of 6.3, or its 1.58 bytes a byte in place of 1.54. These did not explain them:
+**At full size it gained nothing: 27589224 still gave 32.2 ms,** with a p99 of 10.1 and freezes of 198 and 70 ms. No small copy showed its long freezes, its 5.2 million repairs in place of 6.3, or its 1.58 bytes a byte in place of 1.54. These did not explain them:
 
 - **The ration, or the price.** All publishers and all desks at `--rate-div 40` sent no parity and latched nothing in 0.9 s (27d46ed7).
 - **The limit on NAKs.** One publisher with 880 desks is just at it, and has a p99 of 0.76 ms once it is not wary (0.84 at 3aa5074e). At 1.5% loss and forced to stay wary it has 14 ms and freezes for 61, but sends more repairs than 3aa5074e.
+
+## Why wariness went
+
+It bought five NAKs for a shared loss in place of ten, and the aim is about ten. It cost every lone loss several milliseconds, at every desk, for seconds after anybody's outage.
+So it was deleted in bedc0e49, with its flag on the wire.
+
+| | With it | Without |
+|---|---|---|
+| `peak` at full size: p99 of all, ms | 10.1 (3 s, at 27589224) | 0.78 to 0.79 (1.1 s, three seeds) |
+| NAKs for a shared loss: short outages | 5 or less | 10 to 11.3 |
+| ... outages under ticks | 5 or less | 9.2 to 9.7 |
+| ... desks that wait for a core | 10 or less | 7.6 to 8.4 |
+
+The three tests of five NAKs are unchanged, as expected failures. A new one holds the same worlds to 13.
+
+Our mistake was to trust a copy with few desks. What chance does among a thousand shows only among a thousand.
+
+## Thin lanes at the cheapest price
+
+A thin lane with many listeners needs about one repair for each packet, and its share pays for one in eight. Desks that had once turned cautious stayed so for as long as the price held,
+so they starved on a link that was a quarter full. Each cell is the longest freeze behind the link in ms, over three seeds, in a one-publisher copy of `desks_behind_a_nearly_full_link_get_over_a_stall`.
+
+| Each alone, with a round of 40 ms | After the stall | `parting`, whose link is tight: worst p99.9 |
+|---|---|---|
+| Always stay cautious | 244 to 310 | 109 to 145 |
+| Fetch after 40 ms, not 100 | 209 to 225 | 103 to 111 |
+| No probes from the share | 240 to 270 | 109 to 145 |
+| A share of 0.25 | 162 to 229 | 116 to 134 |
+| Never stay cautious | 61 to 85 | 203 to 704 |
+| Stay only after trouble at that price | 82 to 102 | 121 to 234 |
+| **Stay after trouble, or a wait of 2 ms** (with repeats that double) | **63 to 115** | **121 to 127** |
+
+A cautious desk repeats a NAK after 25, 50 and 100 ms, where it was 25, 25, 50 and 75. The busiest second of `parting` had 407 to 430 NAKs, and has 370.
+
+**At 5% loss the share itself was too small.** Repairs queued until they were too old to decode, and then everybody fetched. In `lossy-surge`, where old freezes for 145 ms:
+
+| Seed 1 | Longest freeze, ms |
+|---|---|
+| A share of 0.12 | 1,305 |
+| Repair paced at 0.7 of the lane, not 0.3 | 1,248 |
+| Quicker repeats, or a shorter first caution | 1,137 to 1,295 |
+| A share of 0.6 while no NAK tells of a queue | 1,812, since it came too late |
+| A fixed share of 0.3 | 290 |
+| **Six times what the typical desk lost while lanes were quick** | **367** (209 to 849 over five seeds) |
+
+The last changes nothing below 2% loss, where tight links need the room. It is still worse than old, and does not help a load that latches before any loss has been reported.
+
+## A lone narrow port
+
+One host cannot latch the price. On quiet lanes a probe follows every packet, and probes took a third of a port that the messages filled to 0.55. It lost 3,280 messages in 22 s, and none with old.
+A quiet lane now sends one probe, 40 ms late, for 10 s after a listener has reported a full link. That desk loses nothing, and freezes for 30 ms. Other listeners of that lane may find a last packet's loss 40 ms later.
+A lone host that needs full packets as well is still not helped.
+
+Across routers the same ports lost the probes of new lanes, and so held up, for as much as 5 s, the move that would have relieved them. They now have no vote on that.
+Of 25 fresh seeds of `routed_publishers_that_start_together_…`, two lost messages. The vote cured one, and the probes the other. We had blamed the pacer, but with a backlog sent at 1.2 or 1.5 times the feed two of 21 still lost.
+
+## A desk in fits
+
+It fetches every hole at once, and its NAKs brought second copies, which took 9% of a socket that had a quarter to spare. It now sends none while it has a large debt.
+Of 24 seeds at 10% loss, 12 ended over a second behind, and now 5 do. The test has four seeds, so it passes partly by luck.
 
 ## Thousands of desks at 5% loss
 
@@ -99,8 +159,7 @@ That is no sure cure: two nearly equal builds gave 108 and 626 ms.
 
 ## What it costs
 
-At 5% loss a publisher is always wary, so a loss takes about 15 ms to mend and not 1.
+These tests passed with the old design, and are expected failures:
 
-One test that passed with the old design is an expected failure:
-
+- **A loss that all desks share** draws 9 to 11 NAKs, where three tests allow 5.
 - **30% loss at 200 desks, with a window of 0.7 s,** loses 1% of the messages, with notices. A crowd gives way first, in case it is behind a policer. With the default window, 21.5 s of that loss costs nothing.

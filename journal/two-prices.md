@@ -41,6 +41,25 @@ A desk that goes on losing a quarter of its packets says *uncured*, and has no s
 
 A desk is starved if its debt would take a third of the window. With a half, a rack behind an uplink with little room needed 2.8 s to get over a cut of 0.5.
 
+## The round
+
+A cheapest lane had a turn every 64 ms, so a message could wait 80. But a desk is current only within 50 ms, so no desk behind a jam ever was. The round is now 40 ms.
+A lane of 60 messages a second then has 2.4 in a packet, not 3.8. On the tight link below, three seeds of five froze bystanders for seconds with either round.
+
+## Why tight links collapsed
+
+On a link with 1.3 times the room, with four desks cut off in turn, healthy desks lost messages. We had blamed the share of repair, but with a share of 0.5 two seeds lost nothing once the cause was mended.
+There even slight fetching makes the queue swing by 32 ms, which desks took for other people's traffic. They then ignored it, took their loss for the path's nature, and overflowed the link for good.
+
+| Added in turn, ten seeds | Healthy desks lose | Longest freeze of the rest, s |
+|---|---|---|
+| At 20730e92 | 2 | 9.7 |
+| A desk no longer withdraws its report when a level queue passes for a longer route | 1 | 9.4 |
+| **Heavy loss ends the excuse for a queue** | **0** | **2.8** |
+| ... and for a longer route too (not kept) | 0 | 4.6 |
+
+The withdrawal had turned lanes quick about once a second. Without it `longer-route` is no worse, but a route that lengthens in a load's first 1.5 s keeps the cheapest price for a minute.
+
 ## Not done
 
 The latch is for a whole publisher, and not only for the lanes that those hosts hear. `top` does not yet say for whom it is set.
