@@ -264,7 +264,7 @@ Read as far as 2cad3cff, by someone who wrote none of it.
 | `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
 | `a_desk_that_starts_behind_deep_queues_…` | A new test, at first expected to fail | A silent gap, [since mended](bugs/a-start-behind-deep-queues-skips-a-number.md). It passes with its body unchanged |
 | `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
-| `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. Its author reports one scaled run with no loss. The checker's did not finish |
+| `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. Scaled in full, to 21.4 s of loss, it loses nothing (one seed), so the mark is allowed |
 
 ### Long lists of streams
 
@@ -295,3 +295,20 @@ By reading, by someone who wrote none of them.
 | `forged_memory.rs`, `forged_tables.rs` | As strict. The forger gives its true uptime and no bound on topics, so neither new field spares the victim anything. Limits are the same |
 | `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` | The sums hold: the judge's deadline is 3 s, and so is the earliest repair. But the judge accepts a notice from 2 s, so the test can be met, at the cost of repairs that promise 3 offers. It is a trade, and the test stays |
 | `so_it_is_on_an_overfull_port_…` | Not shown. The judge does count from the schedule, and promise 3 from first sending, so a wait of 0.23 s in the publisher would excuse that notice. But no first sending was recorded, and two seeds of eight were looked at. The test stays |
+
+## The new recovery, read again
+
+From f6e956b to 2c0b4703, by someone who wrote none of it. The verdicts above stand, with these added.
+
+| Test or judge | Verdict |
+|---|---|
+| `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_…` | Tests of behaviour, so they could not go. Restored in `tunnels.rs`, without the count of probes. **Both fail,** and are expected to. The first one's first half passes, as a test of its own |
+| `the_smallest_hold_loses_no_large_message`, `nor_does_it_freeze_a_screen` | Their marks would have hidden a broken promise. `the_smallest_hold_breaks_no_promise_…` now would not |
+| `one_desks_tunnel_loses_nothing_…` | Its lag of under 100 ms was tried on its successor, which has 155 ms with a `max_datagram` of 1,472. Not restored, since at the default that tunnel drops nothing |
+| The twins of `a_site_behind_a_short_queue_often_…` and `desks_with_small_holds_…` | Each is cut short. Run for longer, with the cut's start scaled too, neither loses anything (one seed each), so the marks are allowed. The second is 3.9 s late after its allowance |
+| The three tests of five NAKs for a shared loss | Expected failures, unchanged. A trade, and no loss. Their passing twin allows 13, which is more than the 10 that `outside/` does |
+| The checker's rules for `max_age` and refused publishers | As strict for every workload that has neither: a skip without a `max_age` is a breach |
+| The lab judges a real run by when link faults were really lifted | Sound: the fault did last that long. A fault that begins late still excuses from its planned start, as before |
+| `…_dawdles_…`, `a_publisher_refuses_messages_for_as_long_as_…`, `a_members_death_is_no_loss_…` | By their author's account only the set-up waits longer. The second was read, and is as strict |
+| `two_lans.rs` passes over a `Loss` of another epoch | As strict for the publisher under test. Its cause is a guess, and a false notice of an unknown epoch would now go unseen there |
+| The scenarios' story, the scenes' diary and members' world, `blackouts.rs` | As strict or stricter |

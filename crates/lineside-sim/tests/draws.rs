@@ -56,13 +56,19 @@ fn stragglers_do_not_hide_a_restart_from_a_desk_with_peers() {
     assert_of_draws(include_str!("found/stragglers_at_a_desk_with_peers.toml"), 1..=12, None, freezes_under_a_second);
 }
 
+const LARGE_MESSAGES: [&str; 2] =
+    [include_str!("found/large_messages_from_afar.toml"), include_str!("found/large_messages_and_a_short_window.toml")];
+
+#[test]
+fn the_smallest_hold_breaks_no_promise_with_large_messages() {
+    for (seed, report) in LARGE_MESSAGES.into_iter().flat_map(|text| draws(text, 1..=40, Some(64))) {
+        assert!(report.kept_promises(), "--seed {seed}: {report}");
+    }
+}
+
 #[test]
 fn a_healthy_desk_with_the_default_hold_loses_no_large_message() {
-    let worlds = [
-        include_str!("found/large_messages_from_afar.toml"),
-        include_str!("found/large_messages_and_a_short_window.toml"),
-    ];
-    for (seed, report) in worlds.into_iter().flat_map(|text| draws(text, 1..=40, None)) {
+    for (seed, report) in LARGE_MESSAGES.into_iter().flat_map(|text| draws(text, 1..=40, None)) {
         assert!(report.kept_promises() && report.healthy_lost == 0, "--seed {seed}: {report}");
     }
 }

@@ -1,11 +1,14 @@
 //! A bus whose `max_datagram` has been raised, and paths that do not carry so much.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
+
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, Node, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, ms};
 
 const ETHERNET: usize = 1500 - 28;
 const JUMBO: usize = 9000 - 28;
@@ -131,4 +134,57 @@ fn a_path_that_is_only_a_few_bytes_too_narrow_costs_under_a_second() {
     }
     assert!(!too_long.borrow().is_empty());
     assert_all_served(&mut bus, feed, &[desk]);
+}
+
+fn reports_of_a_small_mtu(bus: &mut Bus) -> Rc<RefCell<Vec<Datagram>>> {
+    bus.net.record(|it| matches!(it.body(), Body::Hello(hello) if hello.report.gets_only_short))
+}
+
+fn assert_reports_an_mtu_below_1280() -> Bus {
+    let (mut bus, feed, _) = Bus::pair();
+    bus.net.lose(|it| it.bytes.len() > 1000);
+    let reports = reports_of_a_small_mtu(&mut bus);
+    bus.try_publish(feed, "a", 1400).unwrap();
+    bus.run(ms(8000));
+    assert!(!reports.borrow().is_empty(), "no report tells of its path");
+    bus
+}
+
+/// `top`, and `doctor` on any other host, know only what the desk reports.
+#[test]
+fn a_desk_reports_an_mtu_below_1280_while_it_lacks_a_long_message() {
+    assert_reports_an_mtu_below_1280();
+}
+
+#[test]
+#[should_panic(expected = "its reports are out of date")]
+fn a_desk_reports_an_mtu_below_1280_until_its_path_is_mended() {
+    let mut bus = assert_reports_an_mtu_below_1280();
+    for is_mended in [false, true] {
+        if is_mended {
+            bus.net.heal();
+        }
+        bus.run(ms(if is_mended { 1500 } else { 10_000 }));
+        let reports = reports_of_a_small_mtu(&mut bus);
+        bus.run(ms(2000));
+        assert_eq!(reports.borrow().is_empty(), is_mended, "its reports are out of date");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it blames the MTU, with messages of 1300 bytes")]
+fn a_desk_whose_fetches_go_unanswered_for_another_reason_reports_no_small_mtu() {
+    let no_unicast: fn(&Datagram) -> bool =
+        |it| matches!(it.body(), Body::Welcome(_) | Body::SizeProbe(_) | Body::Fetch(_));
+    let passed_over: fn(&Datagram) -> bool = |it| matches!(it.body(), Body::SizeProbe(_) | Body::Fetch(_));
+    for (is_lost, bytes) in [(no_unicast, 100), (passed_over, 1300)] {
+        let (mut bus, feed, _) = Bus::pair();
+        bus.keep_publishing(feed, "a", bytes, ms(700));
+        bus.run(ms(1000));
+        let reports = reports_of_a_small_mtu(&mut bus);
+        bus.net.lose(move |it| is_lost(it) || matches!(it.purpose, Purpose::Repair | Purpose::Parity));
+        bus.net.lose_next(1, Purpose::Data);
+        bus.run(ms(9000));
+        assert!(reports.borrow().is_empty(), "it blames the MTU, with messages of {bytes} bytes");
+    }
 }
