@@ -51,4 +51,5 @@ Its scenes are `dealt-medley`, `-crowd`, `-tight-crowd`, `-catch-up`, `-unicast`
 - The medley's desks have hosts of their own, as `shared-hosts` covers the other case, and its elder twin is not paused, as `twins` covers that. A desk's events are not checked for a `Blackout` that is too long.
 - The audit subtracted starvation from each wait, and called a run with over a fifth of it unproven. `outside/` subtracts none, and calls the run `STARVED`.
 - `unbounded` allows for the wait behind a stopped publisher's backlog, since a window now begins at first sending.
+- In the audit's scenes, `epoch` excuses an open notice as the audit did: after several faults that add up to a window, or one that strikes before the first answer.
 - `recording-believed` gained one exception: the notice for `>` of a life that a new desk's rewind reaches. No older scene had restarted a desk just after a publisher's crash.
