@@ -161,7 +161,8 @@ impl Feed {
         if self.contact.token().is_none() {
             self.early_names.keep(page);
         } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
-            self.note_selection(known, desk);
+            self.streams.note_max_ages(|names| names.topics_from(known).collect(), &desk.subscriptions);
+            self.look_for_offence(known, desk);
             self.lookup.note_page(now, page, self.contact.answer_time());
             self.follow_up(now, desk);
         }

@@ -34,10 +34,11 @@ impl Feed {
                 desk.guard.unfed.insert(name.into(), (self.epoch, fed_at));
             }
         }
-        if self.streams.refusals.topics.is_empty() && self.offends {
+        let has_offended = self.offends;
+        self.look_for_offence(0, desk);
+        if has_offended && !self.offends {
             desk.guard.pardon(&self.name, *address.ip());
         }
-        self.note_selection(0, desk);
         if self.streams.needs_tuning {
             self.leaves_open_at = self.leaves_open_at.min(now + self.liveness.window());
             self.follow_up(now, desk);
@@ -50,9 +51,8 @@ impl Feed {
     }
 
     /// Other subscriptions may now select its topics, from this one on.
-    pub(super) fn note_selection(&mut self, first_topic: u32, desk: &mut Desk) {
+    pub(super) fn look_for_offence(&mut self, first_topic: u32, desk: &mut Desk) {
         let Desk { guard, subscriptions, counters, inbox, .. } = desk;
-        self.streams.note_max_ages(first_topic, subscriptions);
         let directory = &self.streams.directory;
         let Some(pass) = &self.streams.refusals.pass else { return };
         let mut refused =

@@ -30,7 +30,8 @@ impl Feed {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.finish_partings(&mut desk.hold);
         self.streams.subscribe(pattern, join, clocks, &desk.subscriptions);
-        self.note_selection(0, desk);
+        self.streams.note_max_ages(|names| names.topics_matching(pattern), &desk.subscriptions);
+        self.look_for_offence(0, desk);
         self.subscribed_at = now;
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
         let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
@@ -116,7 +117,8 @@ impl Feed {
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
         let is_closed = self.standing == Standing::Closed;
         self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
-        self.note_selection(0, desk);
+        self.streams.note_max_ages(|names| names.topics_matching(pattern), &desk.subscriptions);
+        self.look_for_offence(0, desk);
         if self.streams.needs_tuning || self.lacks_names() {
             self.follow_up(now, desk);
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Sink, Streams, Subscriptions};
 use crate::subscriber::freshness::PublisherClock;
+use crate::subscriber::presence::Directory;
 use crate::{Cause, Instant, StreamId, TopicId, TopicKind};
 
 /// Since when each of an epoch's streams that have a `max_age` has lacked something.
@@ -12,12 +13,12 @@ use crate::{Cause, Instant, StreamId, TopicId, TopicKind};
 pub struct Stalls(BTreeMap<StreamId, Instant>);
 
 impl Streams {
-    /// Other subscriptions may now select the topics from this one on. One that none selects keeps what it had.
-    pub fn note_max_ages(&mut self, first_topic: u32, subscriptions: &Subscriptions) {
+    /// Other subscriptions may now select these topics. One that none selects keeps what it had.
+    pub fn note_max_ages(&mut self, topics: impl FnOnce(&Directory) -> Vec<TopicId>, subscriptions: &Subscriptions) {
         if !subscriptions.have_max_ages() && self.max_ages.is_empty() {
             return;
         }
-        for topic in self.directory.topics_from(first_topic) {
+        for topic in topics(&self.directory) {
             if self.directory.is_wanted(topic)
                 && self.directory.kind(topic) != TopicKind::Snapshots
                 && let Some(max_age) = subscriptions.max_age(self.directory.names(topic).0)

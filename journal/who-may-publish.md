@@ -1,0 +1,43 @@
+# Who may publish what
+
+**Problem.** Any process with the key could put a value on every screen. A watch that names its publishers keeps out other names, but not a namesake on another host, and does nothing for subscribers.
+
+## Options
+
+They were weighed by argument, and only the chosen ones were built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where | When a topic's name is learnt. A refused topic is one that no subscription selects, so a message costs nothing more | A filter before the inbox: the offender's traffic would be joined and fetched, and would count for freshness |
+| What is refused | A topic of an epoch | The whole publisher: one forgotten topic would blank a real feed |
+| Patterns that overlap | The most specific counts | Their union: `signal.north.>` could not be narrower than `signal.>`. The first: order would matter |
+| A half-written file | One TOML array, which is an error without its closing bracket | `[[rules]]` tables, or a rule on each line: the first half is a valid list. Waiting for the file to be still: a writer can die |
+| A publisher that is let in | A notice for all that was passed over | Fetching its window: what it published while it was refused would be shown |
+| A stray's first offence | `Refused`, and no `Loss` | A notice for each topic: any trainee could grey every screen |
+
+## What leaving the topic out did not cover
+
+These were found by reading, and each has a test.
+
+- A refused namesake would succeed a dead publisher, whose topics would then be `Current`. Now epochs succeed each other only if they may publish the same of each other's topics.
+- A watcher would follow the younger namesake, find it complete with no topics, and delete the keys.
+- A topic whose only publisher was refused would have no lag, and so be called current.
+- A refused member would count as a live spare, gaps would wait for it, and its high numbers would keep its picture up.
+
+A random test found one more: the notice for a publisher that was let in came before its `NewEpoch`.
+
+## Cost
+
+CPU time to open a subscriber, in real processes on busy cores, one run each. Each rule has two names and two addresses. A changed file is parsed on a thread of its own.
+
+| Rules | C | Python | Java | The command, whole |
+|---|---|---|---|---|
+| 3 | 2 ms | 2 ms | 2 ms | 6 ms |
+| 10,000 | 95 ms | 79 ms | 95 ms | 93 ms |
+| 100,000 | 950 ms | 800 ms | 1,020 ms | 900 ms |
+
+A Python desk of 10,000 topics spent 4.0 µs on a message, with a list of 10,000 and with none.
+
+## Left
+
+Messages that already wait for the application when a list takes their topic away are still handed over. A stray's crash brings a wildcard subscription the usual notices for `>`.
