@@ -101,4 +101,5 @@ A gap still waits for a member that has lapsed while it brings messages. A desk 
 - **With no fault, on the new recovery,** three seeds of 16 were 21 to 25 ms behind the source. A thin lane spaced its short packets by up to 16 ms. That is now 4 (fake clock: 0 of 150 new seeds fail).
 - **Just after `SpareBack`** the member could be 0.2 s behind. It must now be within about 25 ms for 100 ms, or within 0.2 s for 3 s, since some are simply further from the source. With one that gains an eighth of a second in each second, the other's death at that notice costs at most 20 ms (fake clock, 1,000 messages a second).
 - **Before `SpareBack`** no bus can help: the only living member has not published the messages.
-- **The benchmark was not measured again.** In its one run the host took 44% of the cores, and members reached a quarter of the rate with no fault. The desk called them stale throughout, as it should.
+- **The benchmark failed four runs of four, with no fault,** one of them at 150,000 messages a second. The machine was overloaded, and its host took 27 to 44% of the cores. Members reached 100,000 to 160,000, with their sending threads full. The desk called them stale throughout, as it should.
+  That may not all be the machine's doing: there `pub` took 2.8 and 3.1 s over a million messages on the new recovery, in the quick profile, and 1.9 and 2.0 s in f6e956b's release.

@@ -71,7 +71,7 @@ The search is kept this time, with cuts of publishers and the stricter judge, bu
 |---|---|
 | A dead publisher's first state disputes nothing, so that a stray's leaves no trace | 2 of 1,000: a hung feed's value was live beside a later one |
 | It disputes too, and a snapshot is dated by its arrival | An older test: a spare that began with the desk never took over |
-| **It is dated by the last change that it can show** | Chosen |
+| **It is dated by the last change that it can show** | 0 of 1,400 new seeds |
 
 The price is that a stray which has gone leaves its keys disputed in a watch that names nobody, until they are put again or it is forgotten. So does either of two that already differed when the desk began.
 A shared topic's keys are stored twice, outside `watched_bytes`. The time that this adds to a change was not measured.
