@@ -17,3 +17,5 @@ At 1.3 times the room that did not help: the neighbours lost about 70,000 messag
 It is worth trying again once the sum of leases is bounded. It was not measured with more room.
 
 **Attacked by someone else:** on fresh worlds. With 1.3 times the room, four desks that lose multicast still cost their neighbours as much as before, and two with a small MTU cost them hundreds of messages ([the test](a-rack-with-little-room-loses-messages.md)).
+
+**In the new recovery** such a desk [goes no faster than its neighbours](../unproven-speeds.md#signs-that-were-misread). At 1.3 times the room they lost nothing in twelve simulated draws, but froze for up to 3 s. It has not been run on real processes.
