@@ -43,6 +43,12 @@ fn until_received(desk: &mut Subscriber, messages: u64) {
     until(|| desk.poll_at_most(0, Duration::ZERO).is_ok() && desk.counters().messages_delivered >= messages);
 }
 
+/// It makes no poll. The first packet alone takes a mebibyte, for those that parity may need.
+fn let_the_thread_read(publish: &dyn Fn(u64), desk: &Subscriber) {
+    publish(6000);
+    until(|| desk.memory_bytes() > 6000 * 500);
+}
+
 fn seq(event: Event<'_>) -> Option<u64> {
     if let Event::Message(message) = event { Some(message.seq.0) } else { None }
 }
@@ -103,8 +109,7 @@ fn the_descriptor_is_readable_for_what_the_thread_has_read() {
     with_pair(config(), |publish, mut desk| {
         _ = desk.as_fd();
         desk.poll(Duration::ZERO).unwrap().for_each(drop);
-        publish(2000);
-        until(|| desk.memory_bytes() > 2000 * 500);
+        let_the_thread_read(publish, &desk);
         for _ in 0..20 {
             sleep(Duration::from_millis(7));
             assert_eq!(poll(&mut [PollFd::new(desk.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO), Ok(1));
@@ -176,8 +181,7 @@ fn a_forked_child_gets_an_error_and_leaves_its_parent_undisturbed() {
             }
             ForkResult::Parent { child } => assert_eq!(waitpid(child, None), Ok(WaitStatus::Exited(child, 0))),
         }
-        publish(2000);
-        until(|| desk.memory_bytes() > 2000 * 500);
+        let_the_thread_read(publish, &desk);
     });
 }
 
