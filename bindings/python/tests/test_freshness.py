@@ -89,11 +89,12 @@ def burst_in_one_list(subscriber: Subscriber, publisher: Publisher) -> list[Even
     """Fifty messages, on a topic that is current."""
     give_up = time.monotonic() + 60
     while time.monotonic() < give_up:
-        for _ in range(50):
-            publisher.publish("signal.17", b"")
+        published = [publisher.publish("signal.17", b"") for _ in range(50)]
         time.sleep(0.05)
         batch, freshness = subscriber.poll(0), subscriber.freshness("signal.17")
-        if len(batch) == 50 and freshness and not freshness.is_behind:
+        # The list's own iterator would count as its first loop.
+        seqs = [getattr(event, "seq", None) for event in list.__iter__(batch)]
+        if seqs == published and freshness and not freshness.is_behind:
             return batch
     raise TimeoutError
 
