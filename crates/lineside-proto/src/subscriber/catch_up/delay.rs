@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::controller::Controller;
 use crate::Instant;
-use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
+use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, HOPELESS_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
 const DRIFT: i64 = 2000;
@@ -66,6 +66,8 @@ pub struct Delay {
     route: Route,
     /// A long queue has gone so fast that the link must now be mostly idle, since this was last cleared.
     pub has_widened: bool,
+    /// The greatest delay since the path was last empty.
+    peak: Duration,
     /// How much of it packets that overtake each other would explain.
     pub disorder: Duration,
     /// The sum of this step's waits and their number, and the mean of the last step's.
@@ -94,6 +96,7 @@ impl Delay {
             delay: Duration::ZERO,
             route: Route { length: i64::MIN, last: i64::MIN, level: None },
             has_widened: false,
+            peak: Duration::ZERO,
             disorder: Duration::ZERO,
             waits: (0.0, 0.0),
             mean_wait: Duration::ZERO,
@@ -149,7 +152,10 @@ impl Delay {
         self.low_at += elapsed.saturating_sub(STEP * 2);
         self.delay =
             Duration::from_nanos(std::mem::replace(&mut self.least, i64::MAX).saturating_sub(self.base) as u64);
-        let was_swamped = before > STANDING_QUEUE && controller.loss() > SWAMPED;
+        // A reading may catch a long queue half gone. Had it drained at the link's speed, its loss would be forgotten.
+        let was_swamped = (before > STANDING_QUEUE && controller.loss() > SWAMPED)
+            || (self.peak > USUAL_AFTER && controller.loss() > HOPELESS_LOSS);
+        self.peak = if self.delay < EMPTY_QUEUE { Duration::ZERO } else { self.peak.max(self.delay) };
         self.has_widened |= self.delay < EMPTY_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
         let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
