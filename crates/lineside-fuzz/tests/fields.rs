@@ -18,7 +18,7 @@ use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 /// `?(..)` is optional, `!(..)` rare, `*(..)` a list to the end, and `[..]` a list inside bytes.
 fn layout(kind: u8) -> &'static str {
     match kind & 0x7f {
-        1 | 2 => "nnnn?(nb)nnn*(r)",
+        1 | 2 => "nnnn?(nb)nn*(r)",
         3 => "nnnn?(nb)",
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
