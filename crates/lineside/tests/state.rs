@@ -54,6 +54,12 @@ fn poll_until(watcher: &mut Watcher, mut test: impl FnMut(Update<'_>) -> bool) {
     }
 }
 
+/// A watch that expects nobody is first complete with no publisher, if a busy machine has held up the heartbeats.
+fn watch_until_synced_with_box(watcher: &mut Watcher) {
+    watcher.watch("signal.>").unwrap();
+    poll_until(watcher, |it| matches!(it, Update::Synced { publishers, .. } if publishers == ["box"]));
+}
+
 fn poll_for(watcher: &mut Watcher, time: Duration, mut show: impl FnMut(Update<'_>)) {
     let started = Instant::now();
     while started.elapsed() < time {
@@ -108,11 +114,11 @@ fn a_watcher_that_turns_slow_is_told_before_its_next_update() {
     let network = Network::with_hosts(2).unwrap();
     let publisher = signal_box(&network, 0);
     let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
-    watcher.watch("signal.>").unwrap();
-    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    watch_until_synced_with_box(&mut watcher);
     (0..200).for_each(|n| put(&publisher, "signal.north", "N17", &n.to_string()));
-    let (mut values, mut is_stale) = (Vec::new(), false);
+    let (started, mut values, mut is_stale) = (Instant::now(), Vec::new(), false);
     while values.len() < 200 {
+        assert!(started.elapsed() < PATIENCE, "only {values:?} came");
         for update in watcher.poll(PATIENCE).unwrap() {
             match update {
                 Update::Stale { .. } | Update::Fresh { .. } => is_stale = matches!(update, Update::Stale { .. }),
@@ -135,8 +141,7 @@ fn a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame() {
     let network = Network::with_hosts(2).unwrap();
     let publisher = signal_box(&network, 0);
     let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
-    watcher.watch("signal.>").unwrap();
-    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    watch_until_synced_with_box(&mut watcher);
     let (mut taken, mut frames) = (0, 0);
     while taken < 20_000 {
         assert!(frames < 300, "{taken} changes in {frames} frames");
@@ -153,8 +158,7 @@ fn so_does_one_whose_pattern_also_brings_many_plain_messages() {
     let publisher = signal_box(&network, 0);
     let plain = publisher.declare("signal.alarms").unwrap();
     let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
-    watcher.watch("signal.>").unwrap();
-    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    watch_until_synced_with_box(&mut watcher);
     let (mut taken, mut frames) = (0, 0);
     while taken < 150 {
         assert!(frames < 100, "{taken} changes in {frames} frames");
@@ -175,8 +179,7 @@ fn a_watcher_reads_what_has_come_before_it_calls_a_stream_stale() {
     let network = Network::with_hosts(2).unwrap();
     let _publisher = signal_box(&network, 1);
     let mut watcher = network.host(1).run(|| Watcher::open(&config())).unwrap();
-    watcher.watch("signal.>").unwrap();
-    poll_until(&mut watcher, |it| matches!(it, Update::Synced { .. }));
+    watch_until_synced_with_box(&mut watcher);
     let is_told_nothing = |_| {
         while watcher.poll(Duration::from_millis(100)).unwrap().count() > 0 {}
         sleep(PAUSE);
