@@ -250,6 +250,8 @@ pub(crate) struct Timing {
     pub(crate) intervals: Vec<Histogram>,
     /// By publisher: when a message of theirs was on its way that would come too late to count as current.
     pub(crate) behind: Vec<Spans>,
+    /// When one was on its way that would be old enough for an alarm, though its path is so slow that it counts as current.
+    pub(crate) alarming: Spans,
     /// Owed pairs that only an impairment can excuse.
     pub(crate) overdue: Vec<Overdue>,
     /// By publisher: owed pairs that were a backlog when the feeds stopped, and came only afterwards.

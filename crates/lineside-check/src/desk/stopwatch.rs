@@ -119,6 +119,8 @@ impl Stopwatch {
         }
         if latency > self.current {
             self.delivered_late(plan, now, stamp, class);
+        } else if latency >= super::screen::LIMIT {
+            self.timing.alarming.insert(Span { from: stamp.at, until: now });
         }
         latency
     }

@@ -38,7 +38,12 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
         }
     }
     if !record.long_alarms.is_empty() || !record.silences.is_empty() {
-        let late = record.timing.behind.iter().chain(&audit.waited).fold(Spans::default(), |all, late| all.union(late));
+        let late = record
+            .timing
+            .behind
+            .iter()
+            .chain(&audit.waited)
+            .fold(record.timing.alarming.clone(), |all, late| all.union(late));
         let own = late.union(&distant(world, Process::Subscriber(record.subscriber)));
         let causes: Vec<Spans> = (audit.impaired.iter().enumerate())
             .map(|(index, impaired)| own.union(impaired).union(&distant(world, Process::Publisher(index))))
