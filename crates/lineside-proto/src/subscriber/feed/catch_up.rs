@@ -175,6 +175,13 @@ impl Feed {
                 desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
             }
         }
+        // A long round trip slows a backlog's start, and may have been measured in the queue that caused it.
+        if !was_fetching && !lacking.is_empty() && self.contact.round_trip() > STEP * 4 {
+            self.reckon_debt();
+            if !self.catch_up.is_small(self.backlog as f64 * self.message_bytes) {
+                self.contact.measure_afresh(now);
+            }
+        }
         if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.is_cheapest {
             desk.controller.make_up_for_stops(now, self.catch_up.delay.mean_wait);
         }
