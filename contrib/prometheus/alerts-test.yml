@@ -16,10 +16,11 @@ tests:
       - { series: 'lineside_subscriber_unheard_hosts{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_over_budget{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_without_multicast{instance="desk7",name="panel"}', values: 0x20 1x20 }
-      - { series: 'lineside_subscriber_small_mtu{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_offenders_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_bad_publishers_file{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_lan_a_paths_down{instance="desk7",name="panel"}', values: 0x20 40x20 }
       - { series: 'lineside_subscriber_lan_a_interface_down{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_lan_b_expected_total{instance="desk7",name="panel"}', values: 0+1000x41 }
@@ -45,10 +46,11 @@ tests:
           - { labels: '{alertname="DeskMissesAPublisher"}', value: 1 }
           - { labels: '{alertname="DeskOverBudget"}', value: 1 }
           - { labels: '{alertname="DeskWithoutMulticast"}', value: 1 }
-          - { labels: '{alertname="DeskBehindSmallMtu"}', value: 1 }
           - { labels: '{alertname="GroupTableFull"}', value: 1 }
           - { labels: '{alertname="SwitchForgetsGroups"}', value: 1 }
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }
+          - { labels: '{alertname="StrayPublisher"}', value: 1 }
+          - { labels: '{alertname="BadPublishersFile"}', value: 1 }
           - { labels: '{alertname="LanDown"}', value: 1 }
           - { labels: '{alertname="LanLoss"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }

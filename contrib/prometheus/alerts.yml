@@ -58,13 +58,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lives on unicast copies"
           cure: "unless it relies on peers, check the publishers' ttl and multicast routing with lineside doctor --probe"
-      - alert: DeskBehindSmallMtu
-        expr: lineside_subscriber_small_mtu > 0
-        for: 5m
-        labels: { severity: ticket }
-        annotations:
-          summary: "long packets do not reach {{ $labels.instance }}"
-          cure: "lower max_datagram to the path's MTU less 28, or raise that MTU"
       - alert: GroupTableFull
         expr: lineside_subscriber_silent_lanes > 0
         for: 1m
@@ -88,6 +81,19 @@ groups:
 
   - name: lineside-lans
     rules:
+      - alert: StrayPublisher
+        expr: increase(lineside_subscriber_offenders_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has refused a publisher"
+          cure: "its log has the name and the host: stop that, or add it to publishers_file"
+      - alert: BadPublishersFile
+        expr: lineside_subscriber_bad_publishers_file > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} cannot use its publishers_file, and would not start again"
+          cure: "its log says what is wrong with the file"
       - alert: LanDown
         expr: >
           max by (instance, name, lan) (label_replace(label_replace({__name__=~"lineside_.*_lan_._(paths|interface)_down"},

@@ -191,6 +191,8 @@ typedef struct lineside_update {
     uint64_t seq;
     const struct lineside_text *publishers;
     size_t publisher_count;
+    struct lineside_text host;
+    struct lineside_text interface_name;
 } lineside_update;
 
 /**
@@ -225,7 +227,8 @@ typedef struct lineside_event {
      */
     uint64_t last_seq;
     /**
-     * For a message, LINESIDE_BEHIND or LINESIDE_CURRENT. A loss that has one means only that topic's messages.
+     * For a message, LINESIDE_RETIRED, LINESIDE_BEHIND or LINESIDE_CURRENT.
+     * A loss that has one means only that topic's messages.
      */
     struct lineside_text topic;
     /**
@@ -246,6 +249,10 @@ typedef struct lineside_event {
      * For LINESIDE_PATH_DOWN or LINESIDE_PATH_UP: one of the setting `interfaces`.
      */
     struct lineside_text interface_name;
+    /**
+     * For LINESIDE_REFUSED: the publisher's address.
+     */
+    struct lineside_text host;
 } lineside_event;
 
 /**
@@ -384,6 +391,17 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_DISAGREEMENT 21
 
 /**
+ * `publishers_file` does not let the publisher, at `host`, publish `topic`. Nothing of such topics is delivered. This
+ * comes once for a name and host, and overtakes waiting messages.
+ */
+#define LINESIDE_REFUSED 22
+
+/**
+ * The publisher has retired `topic`, and each of its messages has been delivered or reported lost.
+ */
+#define LINESIDE_RETIRED 23
+
+/**
  * The event has no cause to give.
  */
 #define LINESIDE_CAUSE_NONE 0
@@ -433,6 +451,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * No member of the feed has published these numbers.
  */
 #define LINESIDE_CAUSE_NO_MEMBER 9
+
+/**
+ * `publishers_file` has changed: the publisher may no longer publish these, or was refused them before it was let in.
+ */
+#define LINESIDE_CAUSE_REFUSED 10
+
+/**
+ * The messages could not be handed over within the subscription's `max_age_ns`.
+ */
+#define LINESIDE_CAUSE_TOO_OLD 11
+
+/**
+ * A watched topic has been retired. Its keys are deleted next.
+ */
+#define LINESIDE_CAUSE_RETIRED 12
 
 /**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
@@ -498,6 +531,21 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
  * After change `seq`, the member `publisher` had other keys on `topic` than another member.
  */
 #define LINESIDE_MEMBER_DIFFERS 13
+
+/**
+ * `publishers_file` does not let `publisher`, at `host`, publish `topic`. It is told once.
+ */
+#define LINESIDE_OFFENDER 14
+
+/**
+ * The LAN of `interface_name` no longer joins this desk and `publisher` well, for the reason in `cause`.
+ */
+#define LINESIDE_LAN_DOWN 15
+
+/**
+ * That path works again.
+ */
+#define LINESIDE_LAN_UP 16
 
 #ifdef __cplusplus
 extern "C" {
@@ -579,7 +627,8 @@ void lineside_map_close(struct lineside_map *map);
 /**
  * Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
  * `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
- * member of the feed `name`, and must use the calls that end in _numbered.
+ * member of the feed `name`, and must use the calls that end in _numbered. A member's publishing does not count, since
+ * that may be of a backlog: it must call lineside_alive() whenever it is level with its source.
  */
 enum lineside_status lineside_publisher_open_as(const struct lineside_config *config,
                                                 const char *name,
@@ -594,7 +643,7 @@ enum lineside_status lineside_publisher_open_as(const struct lineside_config *co
 enum lineside_status lineside_alive(const struct lineside_publisher *publisher);
 
 /**
- * Makes its topics stale at once, until it next publishes or calls lineside_alive().
+ * Makes its topics stale at once, until it next calls lineside_alive() or, if it is no member, publishes.
  */
 enum lineside_status lineside_source_gone(const struct lineside_publisher *publisher);
 
@@ -692,6 +741,12 @@ enum lineside_status lineside_publisher_open(const struct lineside_config *confi
 enum lineside_status lineside_declare(const struct lineside_publisher *publisher,
                                       const char *topic,
                                       uint32_t *topic_id);
+
+/**
+ * Ends a topic. Desks get LINESIDE_RETIRED after its last message, and watchers delete any keys that it has. After two
+ * windows it takes no more memory. Its id is refused from now on. Its name may be declared again, as a new topic.
+ */
+enum lineside_status lineside_retire(const struct lineside_publisher *publisher, uint32_t topic_id);
 
 /**
  * Declares `count` topics that form one stream, so that their messages keep their order against each other.
@@ -837,6 +892,16 @@ enum lineside_status lineside_subscribe(struct lineside_subscriber *subscriber,
                                         uint64_t *subscription_id);
 
 /**
+ * Like lineside_subscribe(), for the present rather than the past. No message is older than `max_age_ns`, which is at
+ * least 10 ms, when it is handed over. What cannot come within it is named with LINESIDE_CAUSE_TOO_OLD, and is not
+ * fetched. Of the subscriptions that select a topic, the most patient counts.
+ */
+enum lineside_status lineside_subscribe_within(struct lineside_subscriber *subscriber,
+                                               const char *pattern,
+                                               uint64_t max_age_ns,
+                                               uint64_t *subscription_id);
+
+/**
  * Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
  */
 enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
@@ -967,13 +1032,15 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #undef LINESIDE_SPARE_LOST
 #undef LINESIDE_SPARE_BACK
 #undef LINESIDE_DISAGREEMENT
+#undef LINESIDE_REFUSED
+#undef LINESIDE_RETIRED
 #endif
 
 /**
  * Stores the events that wait, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is
  * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
  * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so batches
- * begin with 8 events and grow if you are quick. More may wait even if `count` is less than `capacity`.
+ * begin with one event and grow if you are quick. More may wait even if `count` is less than `capacity`.
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {

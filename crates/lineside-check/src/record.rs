@@ -1,5 +1,7 @@
 //! What each process leaves behind. Records are small, and say nothing that depends on another process.
 
+use std::collections::BTreeSet;
+
 use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +103,12 @@ pub struct SubscriberRecord {
     /// Each `PathDown` and `PathUp`: its time, its publisher, its LAN, and whether it is the former.
     #[serde(default)]
     pub(crate) paths: Vec<(Nanos, usize, usize, bool)>,
+    /// Each `Refused`.
+    #[serde(default)]
+    pub(crate) offences: Vec<Tiding>,
+    /// The stream, epoch and first number of each notice with the cause `TooOld`.
+    #[serde(default)]
+    pub(crate) skips: BTreeSet<(usize, u64, u64)>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -242,6 +250,8 @@ pub(crate) struct Timing {
     pub(crate) intervals: Vec<Histogram>,
     /// By publisher: when a message of theirs was on its way that would come too late to count as current.
     pub(crate) behind: Vec<Spans>,
+    /// When one was on its way that would be old enough for an alarm, though its path is so slow that it counts as current.
+    pub(crate) alarming: Spans,
     /// Owed pairs that only an impairment can excuse.
     pub(crate) overdue: Vec<Overdue>,
     /// By publisher: owed pairs that were a backlog when the feeds stopped, and came only afterwards.

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! Message   slot: i32, seq: i64, published: i64, payload: bytes           `published` is a `Moment`
-//! Names     source, stream: bytes, topic: bytes                   fills the next slot; NewEpoch empties them all
+//! Names     source, slot: i32, stream: bytes, topic: bytes        fills a slot, and empties those after it; NewEpoch empties them all
 //! Loss      source, stream: bytes, first: i64, last: i64, cause: bytes, topic: bytes      `last` may be 0, and `topic` empty, for none
 //! Behind    topic: bytes, lag_ns: i64
 //! Current   topic: bytes
@@ -14,6 +14,8 @@
 //! PathDown  source, interface: bytes, cause: bytes
 //! PathUp    source, interface: bytes
 //! Disagreement  source, topic: bytes, seq: i64
+//! Refused   source, host: bytes, topic: bytes
+//! Retired   source, topic: bytes
 //! others    source                                                          which is publisher: bytes, epoch: i64
 //! ```
 
@@ -21,6 +23,9 @@ use std::time::Duration;
 
 use lineside::{Cause, Deafness, Epoch, Event, Loss, Message, Moment, Source, TopicId};
 use rustc_hash::FxHashMap;
+
+/// More than a subscriber knows at once. No event tells of the end of a topic that is no longer subscribed to.
+const MOST_SLOTS: usize = 5 * lineside::MAX_TOPICS;
 
 #[repr(u8)]
 enum Tag {
@@ -46,6 +51,8 @@ enum Tag {
     SpareLost,
     SpareBack,
     Disagreement,
+    Refused,
+    Retired,
 }
 
 #[derive(Default)]
@@ -53,6 +60,8 @@ pub struct BatchWriter {
     pub bytes: Vec<u8>,
     /// Java makes a topic's strings once, and its messages then refer to them by slot.
     slots: FxHashMap<(Epoch, TopicId), u32>,
+    /// How many topics have been retired since the slots were last given out afresh.
+    retired: usize,
 }
 
 impl BatchWriter {
@@ -95,6 +104,16 @@ impl BatchWriter {
                 self.sized(it.topic.as_bytes());
                 self.bytes.extend(it.seq.0.to_le_bytes());
             }
+            Event::Refused(it) => {
+                self.begin(Tag::Refused, it.source);
+                self.sized(it.host.as_bytes());
+                self.sized(it.topic.as_bytes());
+            }
+            Event::Retired(it) => {
+                self.retired += 1;
+                self.begin(Tag::Retired, it.source);
+                self.sized(it.topic.as_bytes());
+            }
             Event::Hearing => self.bytes.push(Tag::Hearing as u8),
             Event::Blackout(length) => {
                 self.bytes.push(Tag::Blackout as u8);
@@ -115,10 +134,15 @@ impl BatchWriter {
 
     #[inline]
     fn message(&mut self, message: Message<'_>, now: Moment) {
+        if self.retired > self.slots.len() / 2 || self.slots.len() == MOST_SLOTS {
+            self.slots.clear();
+            self.retired = 0;
+        }
         let next_slot = self.slots.len() as u32;
         let slot = *self.slots.entry((message.source.epoch, message.topic_id)).or_insert(next_slot);
         if slot == next_slot {
             self.begin(Tag::Names, message.source);
+            self.bytes.extend(slot.to_le_bytes());
             self.sized(message.stream.as_bytes());
             self.sized(message.topic.as_bytes());
         }
@@ -141,6 +165,8 @@ impl BatchWriter {
             Cause::PublisherGone => b"PUBLISHER_GONE",
             Cause::NoMember => b"NO_MEMBER",
             Cause::Overtaken => b"OVERTAKEN",
+            Cause::Refused => b"REFUSED",
+            Cause::TooOld => b"TOO_OLD",
             _ => b"UNKNOWN",
         });
         self.sized(loss.topic.unwrap_or_default().as_bytes());

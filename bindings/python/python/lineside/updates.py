@@ -52,7 +52,7 @@ class OutOfDate(StreamUpdate):
     """Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`."""
 
     cause: str
-    """Why: "loss" beyond the publisher's window, or "epoch_ended". Later versions add causes."""
+    """Why: "loss" beyond the publisher's window, "epoch_ended" or "retired". Later versions add causes."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -111,3 +111,30 @@ class MemberDiffers(Update):
     member: str
     topic: str
     seq: int
+
+
+@dataclass(frozen=True, slots=True)
+class Offender(Update):
+    """`publishers_file` does not let this publisher, on this host, publish a watched topic. It is told once."""
+
+    publisher: str
+    host: str
+    topic: str
+
+
+@dataclass(frozen=True, slots=True)
+class LanDown(Update):
+    """One of two LANs no longer joins this desk and a publisher well. Nothing is lost while the other does."""
+
+    publisher: str
+    interface: str
+    cause: str
+    """As in `PathDown`."""
+
+
+@dataclass(frozen=True, slots=True)
+class LanUp(Update):
+    """That path works again."""
+
+    publisher: str
+    interface: str

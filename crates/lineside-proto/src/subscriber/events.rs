@@ -5,17 +5,34 @@ use std::time::Duration;
 
 use super::feed::Feed;
 use super::freshness::Notice;
-use super::streams::{Entries, Inbox, QueuedEvent};
+use super::presence::StreamKey;
+use super::streams::{Ages, Entries, Inbox, QueuedEvent};
 use crate::wire::{Service, Stamp};
-use crate::{Disagreement, Event, Instant, Loss, Message, Seq, Source, StreamId, TopicId, TopicKind, member};
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Source, TopicId, TopicKind, member};
 
 /// What an epoch's events need in order to be read.
 pub(super) trait Names {
     fn source(&self) -> Source<'_>;
     /// Its name, its stream's name and its kind.
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind);
-    fn stream(&self, stream: StreamId) -> &str;
     fn age(&self, now: Instant, stamp: Stamp) -> Duration;
+    fn max_age(&self, topic: TopicId) -> Duration;
+}
+
+/// The feeds, at some time.
+pub(super) struct AgesAt<'a>(pub Instant, pub &'a [Option<Feed>]);
+
+impl Ages for AgesAt<'_> {
+    #[inline]
+    fn is_too_old(&self, slot: usize, topic: TopicId, stamp: Stamp) -> bool {
+        self.1[slot].as_ref().is_some_and(|feed| feed.age(self.0, stamp) > feed.max_age(topic))
+    }
+
+    fn stream(&self, slot: usize, topic: TopicId) -> (StreamKey, bool) {
+        let directory = self.1[slot].as_ref().expect("a feed outlives its events").directory();
+        let (name, stream_name) = directory.names(topic);
+        (directory.stream_key(topic), name != stream_name)
+    }
 }
 
 impl Names for Feed {
@@ -30,13 +47,14 @@ impl Names for Feed {
         (name, stream, self.directory().kind(topic))
     }
 
-    fn stream(&self, stream: StreamId) -> &str {
-        self.directory().stream_name(stream)
-    }
-
     #[inline]
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         self.survey.clock.age(now, stamp.uptime())
+    }
+
+    #[inline]
+    fn max_age(&self, topic: TopicId) -> Duration {
+        self.streams().max_ages.of(topic)
     }
 }
 
@@ -87,18 +105,20 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
     let of_feed = |epoch| Source { publisher: member::feed_of(source.publisher).unwrap_or_default(), epoch };
     match *event {
         QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
-            let (topic, stream, kind) = names.topic(topic_id);
+            let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id));
             let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
-            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
-        QueuedEvent::Loss { stream, topic, first, last, cause } => {
-            let (stream, topic) = (names.stream(stream), topic.map(|topic| names.topic(topic).0));
+        QueuedEvent::Loss { topic, is_of_topic, first, last, cause } => {
+            let (name, stream, _) = names.topic(topic);
+            let topic = is_of_topic.then_some(name);
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
         }
-        QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
-            let ((topic, stream, kind), source, topic_id) = (names.topic(topic), of_feed(epoch), TopicId(id.into()));
-            let (payload, age) = (&payloads[payload.start as usize..payload.end as usize], names.age(now, stamp));
-            Event::Message(Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+        QueuedEvent::FeedMessage { epoch, topic, id: topic_id, seq, stamp, payload } => {
+            let max_age = names.max_age(topic);
+            let ((topic, stream, kind), source) = (names.topic(topic), of_feed(epoch));
+            let (payload, age) = (&payloads[payload.range()], names.age(now, stamp));
+            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
         QueuedEvent::FeedLoss { epoch, topic, first, last, cause, .. } => {
             Event::Loss(Loss::new(of_feed(epoch), names.topic(topic).0, Seq(first), last.map(Seq), cause))
@@ -110,7 +130,13 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
         QueuedEvent::Disagreement { topic, seq } => {
             Event::Disagreement(Disagreement::new(source, names.topic(topic).0, Seq(seq)))
         }
-        QueuedEvent::LossOfUnnamed => Event::Loss(Loss::of_unnamed(source)),
+        QueuedEvent::Retired { topic: topic_id, .. } => {
+            Event::Retired(Retired { source, topic: names.topic(topic_id).0, topic_id })
+        }
+        QueuedEvent::FeedRetired { epoch, topic, id: topic_id, .. } => {
+            Event::Retired(Retired { source: of_feed(epoch), topic: names.topic(topic).0, topic_id })
+        }
+        QueuedEvent::LossOfUnnamed(cause) => Event::Loss(Loss { cause, ..Loss::of_unnamed(source) }),
         QueuedEvent::NewEpoch => Event::NewEpoch(source),
         QueuedEvent::Silent => Event::Silent(source),
         QueuedEvent::Back => Event::Back(source),
@@ -120,4 +146,13 @@ pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], na
         QueuedEvent::Served(Service::Unicast) => Event::Unicast(source),
         QueuedEvent::Served(Service::OverBudget) => Event::OverBudget(source),
     }
+}
+
+/// A message can grow too old in a batch that the application is reading.
+#[inline]
+fn unless_older(max_age: Duration, it: Message<'_>) -> Event<'_> {
+    if it.age > max_age {
+        return Event::Loss(Loss::new(it.source, it.stream, it.seq, Some(it.seq), Cause::TooOld));
+    }
+    Event::Message(it)
 }

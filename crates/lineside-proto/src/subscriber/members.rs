@@ -6,7 +6,7 @@ use super::freshness::Monitor;
 use super::presence::Standing;
 use super::streams::{Carrier, Vitals, Waiting};
 use crate::wire::Heartbeat;
-use crate::{Instant, Loss, TopicId, TopicKind};
+use crate::{Instant, Loss, TopicKind};
 
 /// Takes in any pledge that a heartbeat has. It must come before the epoch's first message.
 pub(super) fn hear(
@@ -38,17 +38,19 @@ pub(super) fn survey(
     let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
     for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
         desk.merger.note_vitals(slot, vitals(now, feed, desk));
-        let (names, streams) = (feed.directory(), feed.streams().all());
-        let topics = (0..names.topic_count()).map(TopicId).take_while(|_| !feed.survey.is_spent());
+        let (names, streams) = (feed.directory(), feed.streams());
+        let topics = names.topics_from(0).take_while(|_| !feed.survey.is_spent());
         for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
-            let lag = feed.survey.lag_of_stream(now, topic, names, streams);
-            lag.into_iter().for_each(|lag| desk.merger.note_lag(Carrier { slot, topic }, lag, names));
+            if let Some(lag) = feed.survey.lag_of_stream(now, topic, streams) {
+                desk.merger.note_lag(Carrier { slot, topic }, lag, streams.max_ages.of(topic), names);
+            }
         }
     }
     for &(slot, waiting) in heads {
         // A change of state that waits is one member's copy, and counts only in that member's lag.
         if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting)
             && feed.directory().kind(topic) == TopicKind::Plain
+            && !feed.streams().has_ended(topic)
         {
             let published_at = now - feed.survey.clock.age(now, stamp.uptime());
             desk.merger.note_waiting(Carrier { slot, topic }, published_at, feed.directory());
@@ -68,14 +70,19 @@ pub(super) fn survey(
 }
 
 fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
+    // A stray that has taken the feed's name is none of its members.
+    if feed.is_barred() && !feed.is_announced() {
+        return Vitals { is_gone: true, ..Vitals::default() };
+    }
     let lapse = feed.survey.lapse(now);
     Vitals {
         is_live: feed.standing == Standing::Current
             && !feed.is_stale()
+            && !feed.offends
             && !feed.liveness.has_closed()
             && lapse.is_none(),
         has_answered: feed.contact.token().is_some(),
-        is_gone: feed.is_over() || feed.liveness.has_expired(now),
+        is_gone: feed.is_over() || feed.liveness.has_expired(now) || feed.is_barred(),
         is_closed: feed.standing == Standing::Closed,
         open_until: feed.liveness.open_until(&feed.contact),
         lapse,

@@ -7,12 +7,14 @@ use super::codec::layout;
 use crate::StreamId;
 
 layout! {
-    /// Says which of a run of streams have moved lately. Only freshness depends on it.
+    /// Says which of a run of streams have moved lately.
     pub struct Digest<'a> {
         /// A stream that is passed over has the `newest` that it had at any time from this uptime on.
         pub since: Duration,
         /// Each `newest` counts every message published before this uptime.
         pub until: Duration,
+        /// As in [`Turnover`](super::Turnover), or 0.
+        pub forgotten: u32,
         /// Where the run begins. It ends with the last that is listed.
         pub first_stream: StreamId,
         /// The streams that may have moved.

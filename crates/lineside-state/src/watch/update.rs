@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Epoch, Seq, SubscriptionId};
+use lineside_proto::{Epoch, PathFault, Seq, SubscriptionId};
 
 /// Names a watch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,7 +41,7 @@ pub enum Update<'a> {
     InStep { origin: Origin<'a>, seq: Seq },
     /// Changes have been missed. The keys keep their last values, until the differences are told and then `InStep`.
     OutOfDate { origin: Origin<'a>, cause: Lapse },
-    /// The stream is no more, and its keys have been deleted: its publisher came back without it, or was forgotten.
+    /// The stream is no more, and its keys have been deleted: its publisher retired it, came back without it, or was forgotten.
     Removed { origin: Origin<'a> },
     /// The stream cannot be shown to be within `behind_after` of the present. This and `Fresh` overtake the rest.
     Stale { origin: Origin<'a> },
@@ -59,6 +59,12 @@ pub enum Update<'a> {
     MemberBack { watch: WatchId, member: &'a str },
     /// After the change numbered `seq`, this member's keys were not another's. It is told once a second at most for a topic.
     MemberDiffers { watch: WatchId, member: &'a str, topic: &'a str, seq: Seq },
+    /// `publishers_file` does not let this publisher, on this host, publish a topic that some watch selects. It is told once.
+    Offender { watch: WatchId, publisher: &'a str, host: &'a str, topic: &'a str },
+    /// One of two LANs no longer joins this desk and a publisher well. Nothing is lost while the other does.
+    LanDown { watch: WatchId, publisher: &'a str, interface: &'a str, fault: PathFault },
+    /// That path works again.
+    LanUp { watch: WatchId, publisher: &'a str, interface: &'a str },
 }
 
 /// Why a stream is out of date.
@@ -69,6 +75,8 @@ pub enum Lapse {
     Loss,
     /// The publisher has closed or been unheard for a window, or another life has taken its name.
     EpochEnded,
+    /// The publisher has retired the topic. Nothing has been missed: its keys are deleted next, and then it is `Removed`.
+    Retired,
 }
 
 /// Which changes an application is told of.

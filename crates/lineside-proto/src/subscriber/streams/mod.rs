@@ -3,6 +3,8 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
+//! `listings` say until when each stream's end is known.
+//! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
 //! The streams of a feed's members pass through a `merge` on their way.
 
 mod assembly;
@@ -10,23 +12,32 @@ mod bounds;
 mod chunk;
 mod deadline;
 mod early_starts;
+mod endings;
 mod epoch_notices;
 mod expiry;
 mod forgotten;
 mod heads;
 mod hold;
 mod inbox;
+mod listings;
 mod locator;
+mod max_ages;
 mod merge;
+mod names;
+mod refusals;
 mod reorder_buffer;
 mod set;
 mod sink;
 mod skips;
 mod snapshots;
 mod spent;
+mod stalls;
 mod stream;
 mod subscriptions;
 mod survey;
+mod too_old;
+mod turnover;
+mod verdicts;
 
 pub(super) use self::bounds::Clocks;
 pub(super) use self::chunk::{Chunk, Entries, QueuedEvent};
@@ -37,10 +48,13 @@ pub(super) use self::heads::Waiting;
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
+pub(super) use self::max_ages::MaxAges;
 pub(super) use self::merge::{Carrier, Merger, Vitals};
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;
+pub(super) use self::stalls::Stalls;
 pub(super) use self::stream::{Interest, Stream};
 pub(super) use self::subscriptions::{GRACE, JoinPoint, Subscriptions};
 pub(super) use self::survey::Survey;
+pub(super) use self::too_old::Ages;

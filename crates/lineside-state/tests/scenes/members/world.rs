@@ -32,6 +32,8 @@ pub struct Member {
     pub is_hung: bool,
     /// How long after the source it publishes.
     pub lag_ms: u64,
+    /// It knows that this is a backlog, and so does not say that it is alive.
+    pub has_backlog: bool,
     pub next: u64,
     /// It garbles this number.
     pub wrong_about: u64,
@@ -180,11 +182,13 @@ impl World {
             self.change(node, number, (key, wrong.or(value)));
             self.members[index].next = number + 1;
         }
-        self.bus.feed(node).publisher.note_alive(now);
-        self.members[index].alive_ms = self.bus.ms;
+        if !self.members[index].has_backlog {
+            self.bus.feed(node).publisher.note_alive(now);
+            self.members[index].alive_ms = self.bus.ms;
+        }
     }
 
-    fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {
+    pub fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {
         let (now, mut payload, feed) = (self.bus.now(), Change::numbering(number).to_vec(), self.bus.feed(node));
         Change { key: &key, value: value.as_deref().map(str::as_bytes) }.write(&mut payload);
         feed.keeper.change((now, now), &mut feed.publisher, feed.topics[STATE], &payload).unwrap();

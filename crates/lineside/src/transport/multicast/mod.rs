@@ -144,7 +144,7 @@ impl Multicast {
             may_be_away: false,
             is_one_of_two: false,
             standby: config.protocol_settings().standby_group(),
-            inbox: Inbox::new(config.max_datagram),
+            inbox: Inbox::new(config.max_datagram.max(libc::ETH_DATA_LEN as usize - IP_AND_UDP_HEADER_BYTES)),
             outbox: Outbox::new(&to_groups),
             marking: Marking::new(config),
             egress: Egress::default(),
@@ -204,6 +204,10 @@ impl Transport for Multicast {
         let now = crate::clock::now();
         let is_down = (self.refusals.is_in_blink() || self.egress.is_full(now)) && !self.look_for_carrier();
         self.refusals.note_blink(now, is_down, &self.interface.name)
+    }
+
+    fn note_missed_request(&mut self) {
+        self.refusals.note_missed_request();
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {

@@ -1,11 +1,20 @@
 //! What the merge knows of each epoch that is a member of a feed.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 use std::time::Duration;
 
 use compact_str::CompactString;
+use rustc_hash::FxHashMap;
 
-use crate::{Epoch, Instant, Source};
+use crate::{Epoch, Instant, Source, TopicId};
+
+/// A lost spare is back once it has been live and level for so long. Its first heartbeat may precede its backlog.
+const BACK_AFTER: Duration = Duration::from_millis(100);
+
+/// One that stays a little behind for so long is simply further from the source.
+const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
+const HUNG_AFTER: Duration = Duration::from_millis(250);
 
 /// How a member stood at the last survey.
 #[derive(Debug, Clone, Copy, Default)]
@@ -34,8 +43,16 @@ pub struct Member {
     pub vitals: Vitals,
     /// When it was last seen not to be live, or to be behind the feed on some topic.
     pub trailed_at: Instant,
+    /// The same for one that was only a little behind.
+    pub skewed_at: Instant,
+    /// The last review before its latest message.
+    pub brought_at: Instant,
     /// By its own number for a topic, the group's.
-    pub topics: Vec<Option<u16>>,
+    pub topics: FxHashMap<TopicId, TopicId>,
+    /// The last time in which it may have had topics that it forgot before they were known here.
+    pub unseen: Option<Range<Instant>>,
+    /// Whether it has yet to be shown that another member has brought those.
+    pub is_unseen_in_doubt: bool,
     /// It has brought a message in the feed's present epoch.
     pub has_brought_any: bool,
     /// It closed with all the others, so it is not missed.
@@ -53,10 +70,24 @@ impl Member {
             born_at,
             vitals,
             trailed_at: born_at,
+            skewed_at: born_at,
+            brought_at: born_at,
             topics,
+            unseen: None,
+            is_unseen_in_doubt: false,
             has_brought_any,
             is_retired,
         }
+    }
+
+    /// Whether the others could fail now at no cost, or at none that a longer wait would cure.
+    pub fn is_spare(&self, now: Instant) -> bool {
+        now - self.trailed_at.max(self.skewed_at) >= BACK_AFTER || now - self.trailed_at >= SETTLED_AFTER
+    }
+
+    /// Whether it has broken its pledge, and is not merely working through a backlog.
+    pub fn is_hung(&self, now: Instant) -> bool {
+        self.vitals.lapse.is_some() && now - self.brought_at >= HUNG_AFTER
     }
 }
 

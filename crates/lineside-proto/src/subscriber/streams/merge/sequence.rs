@@ -23,6 +23,7 @@ pub struct Carrier {
 pub enum Outcome<'a> {
     Message { number: u64, stamp: Stamp, payload: &'a [u8] },
     Loss { first: u64, last: Option<u64>, cause: Cause },
+    Retired(Stamp),
 }
 
 /// A number that is ahead of its turn.
@@ -71,6 +72,11 @@ impl Sequence {
         self.digests.get(index as usize).filter(|&&it| it != 0).map(|&it| it == digest(payload))
     }
 
+    /// Later copies are not compared.
+    pub fn forget_contents(&mut self) {
+        self.digests = VecDeque::new();
+    }
+
     /// Nothing before this number is owed, unless it is waiting already.
     pub fn start_at(&mut self, number: u64, tell: &mut impl FnMut(Carrier, Outcome<'_>)) {
         let number = self.first_early().map_or(number, |it| it.0.min(number));
@@ -106,12 +112,16 @@ impl Sequence {
         }
     }
 
+    /// Why the next number has not come, if it never does.
+    pub fn cause_of_gap(&self) -> Cause {
+        self.lost_through.filter(|it| Some(it.0) >= self.next).map_or(Cause::NoMember, |it| it.1)
+    }
+
     /// Names the first gap as lost, and delivers what waited behind it.
     pub fn give_up_gap(&mut self, tell: &mut impl FnMut(Carrier, Outcome<'_>)) {
         let Some((&number, early)) = self.early.first_key_value() else { return };
-        let end = number + u64::from(early.message.is_none());
+        let (end, cause) = (number + u64::from(early.message.is_none()), self.cause_of_gap());
         if let Some(first) = self.next.replace(end) {
-            let cause = self.lost_through.filter(|it| it.0 >= first).map_or(Cause::NoMember, |it| it.1);
             tell(early.carrier, Outcome::Loss { first, last: Some(end - 1), cause });
             (first..end).take(COMPARED).for_each(|_| self.remember(0));
         }

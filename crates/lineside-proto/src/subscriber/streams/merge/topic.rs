@@ -7,15 +7,22 @@ use compact_str::CompactString;
 use super::member::{Member, Members};
 use super::sequence::{Carrier, Sequence};
 use crate::member::split_number;
+use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::time::ms;
-use crate::wire::Record;
-use crate::{Cause, Instant};
+use crate::wire::{Record, Stamp};
+use crate::{Cause, Instant, TopicId};
 
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
 const SKEW: Duration = ms(100);
 
+/// A member is level with the feed if its numbers come no later than this, or than the time between two reviews.
+const LEVEL_WITHIN: Duration = ms(15);
+
 /// A member whose stream lags the feed by more than this, which allows for lost heartbeats, is not current.
 const TRAILS_AFTER: Duration = ms(200);
+
+/// A member that has been live and current for this long has no copies left to bring of a retired topic.
+pub const COPIES_COME_WITHIN: Duration = Duration::from_secs(10);
 
 /// One member's stream of the topic.
 #[derive(Debug)]
@@ -33,8 +40,12 @@ pub struct Track {
     pub lag: Option<Duration>,
     /// The same, from a survey that is under way.
     pub surveyed: Option<Duration>,
-    /// Since the last review, it has brought a number that [is old](Topic::is_old).
-    pub has_brought_old: bool,
+    /// The member may no longer publish the topic, so nothing waits for it.
+    pub is_refused: bool,
+    /// Present once the member has retired the topic, and brings no more.
+    pub retired_at: Option<Stamp>,
+    /// The first number that it has brought since the last review.
+    pub first_brought: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +53,13 @@ pub struct Topic {
     pub name: CompactString,
     pub sequence: Sequence,
     pub tracks: Vec<Track>,
+    pub max_age: Option<Duration>,
+    /// When the application was told that it is retired. It is kept so that slower members' copies are known for what they are.
+    pub retired_at: Option<Instant>,
+    /// The members that have no track, and whose next topic of this name is a later one.
+    pub passed_by: Vec<usize>,
+    /// An earlier topic of its name, which must end before this begins.
+    pub follows: Option<TopicId>,
     /// It has been subscribed to again, so the numbers until the next one are not owed.
     pub starts_anew: bool,
     /// Delivery began here, with a member's first message. An older member that is found later may have owed ones.
@@ -54,8 +72,8 @@ pub struct Topic {
     pub lag: Option<Duration>,
     /// The sequence's next number at the last review, and since when it has been that.
     advanced: (Option<u64>, Instant),
-    /// The sequence's next number at two times [`SKEW`] apart, and the later of those times.
-    marks: ([Option<u64>; 2], Instant),
+    /// The sequence's next number at two times [`LEVEL_WITHIN`] apart, and the later of those. Then the same for [`SKEW`].
+    marks: [([Option<u64>; 2], Instant); 2],
 }
 
 impl Topic {
@@ -64,7 +82,12 @@ impl Topic {
     }
 
     pub fn forget_numbers(&mut self) {
-        *self = Self { lag: self.lag, waiting_from: self.waiting_from, ..Self::new(&self.name) };
+        *self = Self {
+            lag: self.lag,
+            waiting_from: self.waiting_from,
+            retired_at: self.retired_at,
+            ..Self::new(&self.name)
+        };
     }
 
     #[inline]
@@ -78,7 +101,9 @@ impl Topic {
                 doubt: None,
                 lag: None,
                 surveyed: None,
-                has_brought_old: false,
+                is_refused: false,
+                retired_at: None,
+                first_brought: None,
             });
             self.tracks.len() - 1
         });
@@ -93,22 +118,39 @@ impl Topic {
         Some(record.position.seq.saturating_sub(number.saturating_sub(next)))
     }
 
-    /// Whether it had its turn over [`SKEW`] ago.
-    #[inline]
-    pub fn is_old(&self, number: u64) -> bool {
-        Some(number) < self.marks.0[0]
-    }
-
     pub fn note_who_trails(&mut self, now: Instant, members: &mut Members) {
-        if now - self.marks.1 >= SKEW {
-            self.marks = ([self.marks.0[1], self.sequence.next()], now);
-        }
         let limit = self.lag.map(|it| it.saturating_add(TRAILS_AFTER));
         for track in &mut self.tracks {
-            if std::mem::take(&mut track.has_brought_old) || track.lag > limit {
-                members[track.carrier.slot].trailed_at = now;
+            let (member, brought) = (&mut members[track.carrier.slot], track.first_brought.take());
+            let [is_late, is_old] = self.marks.map(|(next, _)| brought.is_some() && brought < next[0]);
+            if is_old || track.lag > limit {
+                member.trailed_at = now;
+            } else if is_late {
+                member.skewed_at = now;
             }
         }
+        for ((next, at), interval) in self.marks.iter_mut().zip([LEVEL_WITHIN, SKEW]) {
+            if now - *at >= interval {
+                (*next, *at) = ([next[1], self.sequence.next()], now);
+            }
+        }
+    }
+
+    /// Whether a member's topic of this name is a later one than this.
+    pub fn is_before(&self, carrier: Carrier, member: &Member) -> bool {
+        self.passed_by.contains(&carrier.slot)
+            || self.track_of(carrier.slot).is_some_and(|it| it.carrier != carrier)
+            || self.retired_at.is_some_and(|at| member.born_at > at + COPIES_COME_WITHIN)
+    }
+
+    /// Whether a member has retired it, and no other can have more to tell.
+    pub fn may_retire(&self, members: &Members) -> bool {
+        let mut retired = self.tracks.iter().filter(|it| it.retired_at.is_some());
+        let is_whole =
+            |it: &Track| it.doubt.is_none() && it.reached.is_some_and(|last| self.sequence.next() == Some(last + 1));
+        let is_done = |it: &Track| it.retired_at.is_some() || !members[it.carrier.slot].vitals.is_live;
+        (retired.clone().next().is_some() && self.sequence.first_early().is_none())
+            && (retired.any(is_whole) || self.tracks.iter().all(is_done))
     }
 
     /// Whether it has a gap that no member can fill any more.
@@ -126,10 +168,24 @@ impl Topic {
                 lag.is_some_and(|lag| (now - lag).max(*born_at) < missing_by)
             };
             // One that has stopped, and is still heard, has given all that it has.
-            let has_stopped = vitals.lapse.is_some() && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
+            let has_stopped =
+                members[slot].is_hung(now) && track.and_then(|it| it.lag).is_some_and(|it| now - it > since);
             let is_short = track.and_then(|it| it.reached).map_or_else(may_have_begun, |reached| reached < number);
-            is_short && !vitals.is_gone && !has_stopped
+            is_short && !vitals.is_gone && !has_stopped && !track.is_some_and(|it| it.is_refused)
         })
+    }
+
+    /// Names its first gap as too old, if what waits behind that can wait no longer. Says whether it has.
+    pub fn runs_out_of_time(&mut self, now: Instant) -> bool {
+        let Some(((number, carrier, since), max_age)) = self.sequence.first_early().zip(self.max_age) else {
+            return false;
+        };
+        let is_too_old = self.sequence.cause_of_gap() == Cause::TooOld;
+        let is_up = now - since >= if is_too_old { Subscriptions::patience(max_age) } else { max_age / 2 };
+        if is_up {
+            self.sequence.note_lost(now, carrier, number, Cause::TooOld);
+        }
+        is_up
     }
 
     /// Members that start together are met in any order, and any of them may begin with the lowest number.
@@ -145,7 +201,11 @@ impl Topic {
         for index in 0..self.tracks.len() {
             let Track { carrier, doubt: Some(cause), .. } = self.tracks[index] else { continue };
             let until = members[carrier.slot].vitals.open_until.min(now - SKEW);
-            let others = self.tracks.iter().filter(|it| it.doubt.is_none()).map(|it| (it, &members[it.carrier.slot]));
+            let others = self
+                .tracks
+                .iter()
+                .filter(|it| it.doubt.is_none() && !it.is_refused)
+                .map(|it| (it, &members[it.carrier.slot]));
             let mut witnesses = others.filter(|(_, member)| member.born_at < until);
             let has_outlasted = |(track, Member { vitals, .. }): (&Track, &Member)| {
                 let settled_at = if vitals.is_closed { Some(vitals.open_until) } else { track.lag.map(|it| now - it) };
@@ -153,7 +213,7 @@ impl Topic {
             };
             if witnesses.clone().any(has_outlasted) {
                 self.tracks[index].doubt = None;
-            } else if witnesses.all(|(_, it)| it.vitals.is_gone || it.vitals.lapse.is_some()) {
+            } else if witnesses.all(|(_, it)| it.vitals.is_gone || it.is_hung(now)) {
                 unsettled = Some((carrier, cause));
             }
         }
@@ -175,7 +235,7 @@ impl Topic {
         self.lag = best.max(self.waiting_from.take().map(|at| now - at)).max(held_since.map(|at| now - at));
     }
 
-    fn track_of(&self, slot: usize) -> Option<&Track> {
+    pub fn track_of(&self, slot: usize) -> Option<&Track> {
         self.tracks.iter().find(|it| it.carrier.slot == slot)
     }
 }

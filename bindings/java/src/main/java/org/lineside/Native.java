@@ -41,6 +41,8 @@ final class Native {
     /** A message if the key is null, and a delete if the bytes are. */
     static native long sendNumbered(long publisher, int topic, long number, String key, byte[] bytes);
 
+    static native void retire(long publisher, int topic);
+
     static native void alive(long publisher);
 
     static native void sourceGone(long publisher);
@@ -60,6 +62,8 @@ final class Native {
     static native long openSubscriber(String file, String[] settings) throws IOException;
 
     static native long subscribe(long subscriber, String pattern, long rewindNanos);
+
+    static native long subscribeWithin(long subscriber, String pattern, long maxAgeNanos);
 
     static native boolean unsubscribe(long subscriber, long subscription);
 
