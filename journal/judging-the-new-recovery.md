@@ -74,3 +74,5 @@ At 3aa5074e, `past-the-window` lost 22,551 messages that could have been saved, 
 
 **`poll` can return 0.1 to 0.7 s late** at desks that end a long catch-up: in six scenes at 3aa5074e that were not starved, with four or more desks to a core. [The old recovery shows it too](outside-runs.md), less often.
 The likely cause, from reading alone, is that `deliver_held` copies a stream's whole backlog into the inbox in one call. It is not mended. Runs could become the inbox's chunks with no copy.
+
+It has since been [judged again](the-third-judgement.md).
