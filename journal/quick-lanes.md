@@ -100,6 +100,25 @@ The three tests of five NAKs are unchanged, as expected failures. A new one hold
 
 Our mistake was to trust a copy with few desks. What chance does among a thousand shows only among a thousand.
 
+## What is left of `peak`'s tail
+
+Counters in a full-size run showed that desks turn cautious in the load's first quarter of a second, and hardly ever later. A cautious desk waits 25 ms to repeat a NAK, and stays so for up to a second.
+The pacer holds a new load for about 20 ms and then sends it at 1.5 times its rate, so cores are busiest just then. Two things follow:
+
+- **About 2,100 feeds take the wait in their own sockets for a full link.** That is the simulator's doing. The library gives the protocol each datagram's time of arrival, and the simulator does not.
+- **Up to 200 find a publisher too busy to answer** three NAKs, and take that for a full path too.
+
+| Added in turn; 1.1 s, timed from 0.55 s, three fresh seeds each | p99.9 of all, ms | At the worst desk | Freeze at the start | Later | Bytes a byte |
+|---|---|---|---|---|---|
+| Without wariness | 1.71 to 1.83 | 44 to 53 | 204 to 214 | 56 to 58 | 1.78 to 1.80 |
+| Times of arrival in the simulator | 1.44 to 1.49 | 26 to 43 | 84 to 220 | 29 to 59 | 1.62 |
+| A first caution of 0.2 s at most, repeats that begin at 4 ms, and a third of the spread after an outage | 1.39 to 1.40 | 2.3 to 28 | 68 to 115 | 13 to 67 | 1.61 to 1.62 |
+
+Neither of the last two rows has been kept yet. Each changes every simulated test's draw, and the suites have not been run with them.
+
+We guessed that the limit on NAKs was too low, since the busiest publisher hears 79,000 a second and the limit is 80,000. With 133,000, a larger fast path and times of arrival,
+about a thousand feeds turned cautious at the start, and the p99 of all was 118 to 202 ms. The limit protects the publisher, and stays.
+
 ## Thin lanes at the cheapest price
 
 A thin lane with many listeners needs about one repair for each packet, and its share pays for one in eight. Desks that had once turned cautious stayed so for as long as the price held,
