@@ -90,14 +90,19 @@ fn an_age_is_right_however_the_message_comes_and_though_clocks_drift() {
         bus.keep_publishing(feed, "a", 100, ms(3));
         bus.keep_publishing(feed, "large", 5000, ms(70));
         bus.run(ms(15_000));
-        bus.pause(desk);
-        bus.run(ms(2000));
-        bus.resume(desk);
-        bus.run(ms(2000));
-        let counters = bus.subscriber(desk).0.counters();
-        assert!((counters.packets_decoded > 0 || !has_queue) && counters.naks_sent > 0 && counters.fetches_sent > 0);
-        assert!(bus.worst_latency(desk) > ms(1900) && bus.screen(desk).worst_excess_age < ms(5));
-        assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+        // Behind the queue packets are full, so the socket can hold the shorter pause, and nothing need be fetched.
+        // Each second of a pause adds 1 ms of allowance for drift.
+        for (pause, must_fetch) in [(ms(2000), !has_queue), (ms(4000), true)] {
+            bus.pause(desk);
+            bus.run(pause);
+            bus.resume(desk);
+            bus.run(ms(2000));
+            let counters = bus.subscriber(desk).0.counters();
+            assert!((counters.packets_decoded > 0 || !has_queue) && counters.naks_sent > 0);
+            assert!(counters.fetches_sent > 0 || !must_fetch);
+            assert!(bus.worst_latency(desk) > pause - ms(100) && bus.screen(desk).worst_excess_age < ms(5));
+            assert!(bus.screen(desk).oldest_unwarned <= LIMIT);
+        }
     }
 }
 
