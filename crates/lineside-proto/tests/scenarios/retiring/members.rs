@@ -108,3 +108,36 @@ fn a_desk_that_is_cut_off_from_every_member_is_told_of_the_topics_that_came_and_
     assert_eq!(about("u.15 "), ["1.. Expired", "retired"]);
     assert_eq!(about("u.25 "), ["1", "retired"]);
 }
+
+#[test]
+fn a_member_that_began_just_after_a_retirement_neither_repeats_nor_drops_the_next_topic_of_the_name() {
+    for (first, is_alone) in [(1_u64, false), (1, true), (2, false), (2, true)] {
+        let (mut bus, [a, b], desk) = feed();
+        [a, b].into_iter().for_each(|member| publish(&mut bus, member, "t", &[], true));
+        bus.run(ms(500));
+        let newcomer = start_member(&mut bus, "feed/c");
+        bus.run(ms(1000));
+        assert_eq!(told(&mut bus, desk), ["t retired"]);
+        for number in first..first + 3 {
+            for &member in &[a, newcomer][usize::from(is_alone)..] {
+                let (publisher, now) = bus.publisher(member);
+                let id = publisher.declare(now, "t").unwrap();
+                publisher.publish(now, id, &[&number.to_le_bytes()[..], b"next train"].concat()).unwrap();
+                bus.run(ms(300));
+            }
+        }
+        let expected = Vec::from_iter((first..first + 3).map(|number| format!("t {number}")));
+        assert_eq!(told(&mut bus, desk), expected, "from {first}, alone: {is_alone}");
+    }
+}
+
+#[test]
+fn a_member_that_began_just_after_a_retirement_may_still_bring_copies_of_the_topic() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], true));
+    bus.run(ms(500));
+    let newcomer = start_member(&mut bus, "feed/c");
+    publish(&mut bus, newcomer, "t", &[1, 2], true);
+    bus.run(ms(1000));
+    assert_eq!(told(&mut bus, desk), ["t 2", "t retired"]);
+}

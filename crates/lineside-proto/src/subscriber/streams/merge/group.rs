@@ -74,7 +74,7 @@ impl Group {
     }
 
     #[cold]
-    fn find_by_name(&mut self, carrier: Carrier, name: &str, members: &mut Members) -> Option<TopicId> {
+    pub(super) fn find_by_name(&mut self, carrier: Carrier, name: &str, members: &mut Members) -> Option<TopicId> {
         let namesakes = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
         let same = namesakes.iter().copied().find(|&id| !self.topic(id).is_before(carrier, &members[carrier.slot]));
         let (id, follows) = (same.unwrap_or(TopicId(self.topics_begun)), namesakes.last().copied());
@@ -126,6 +126,7 @@ impl Group {
         out: &mut Output<'_>,
     ) {
         let Some((number, payload)) = split_number(payload) else { return out.counters.dropped_malformed += 1 };
+        let Some(id) = self.pass_retired((id, carrier), (number, payload), members) else { return };
         if !members[carrier.slot].has_brought_any {
             self.meet(id, carrier, (number, payload), members, out);
         }

@@ -37,6 +37,29 @@ impl Group {
         topic.passed_by.push(carrier.slot);
     }
 
+    /// A member that began after a topic's end may be going over its source again, or have a later topic of the name.
+    /// It is the latter if its first message is plainly no copy. Gives the topic that the message belongs to.
+    #[inline]
+    pub(super) fn pass_retired(
+        &mut self,
+        (mut id, carrier): (TopicId, Carrier),
+        (number, payload): (u64, &[u8]),
+        members: &mut Members,
+    ) -> Option<TopicId> {
+        while let topic = self.topic_mut(id)
+            && topic.retired_at.is_some_and(|at| at < members[carrier.slot].born_at)
+            && topic.track_of(carrier.slot).is_none_or(|it| it.reached.is_none())
+            && (topic.sequence.next().is_some_and(|next| number >= next)
+                || topic.sequence.agrees(number, payload) == Some(false))
+        {
+            topic.tracks.retain(|it| it.carrier != carrier);
+            topic.passed_by.push(carrier.slot);
+            let name = topic.name.clone();
+            id = self.find_by_name(carrier, &name, members)?;
+        }
+        Some(id)
+    }
+
     /// A member brings this number. An earlier topic of the name ends first. If the members differ about where this one
     /// ends, it goes on.
     #[inline]
