@@ -5,14 +5,19 @@
 use std::time::Duration;
 
 use compact_str::CompactString;
-use lineside_proto::Instant;
+use lineside_proto::{Epoch, Instant};
 use rustc_hash::FxHashMap;
+
+use super::replica::Version;
 
 /// Ages err by about this much, so the order of arrival stands for changes that are closer.
 const SLACK: Duration = Duration::from_millis(3);
 
 /// A publisher's deletes are forgotten once they outnumber its keys by this many.
 const MOST_DELETES: usize = 4096;
+
+/// Any further keys of a stream that is out of step get their snapshot's date.
+const MOST_GLIMPSES: usize = 1 << 16;
 
 /// The times between which a change was published.
 #[derive(Debug, Clone, Copy, Default)]
@@ -54,5 +59,30 @@ impl Dates {
             self.0.retain(|key, _| is_needed(key));
             self.0.shrink_to_fit();
         }
+    }
+}
+
+/// The changes that passed while a stream was out of step. Its next snapshot is no older than they are.
+#[derive(Debug, Default)]
+pub(super) struct Glimpses {
+    first: Option<(Epoch, Instant)>,
+    by_key: FxHashMap<CompactString, (Epoch, Instant)>,
+}
+
+impl Glimpses {
+    pub fn note(&mut self, (epoch, seq): Version, key: Option<&str>, published_at: Instant) {
+        if seq == 1 {
+            self.first = Some((epoch, published_at));
+        }
+        if let Some(key) = key.filter(|_| self.by_key.len() < MOST_GLIMPSES) {
+            self.by_key.insert(key.into(), (epoch, published_at));
+        }
+    }
+
+    /// The date of one key in a snapshot that has this date.
+    pub fn narrow(&self, epoch: Epoch, key: &str, date: Span) -> Span {
+        let seen = self.first.iter().chain(self.by_key.get(key)).filter(|it| it.0 == epoch);
+        let from = seen.map(|it| it.1).fold(date.from, Instant::max);
+        Span { from, until: date.until.max(from) }
     }
 }

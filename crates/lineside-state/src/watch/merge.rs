@@ -13,6 +13,7 @@ use lineside_proto::{Epoch, Instant, SHORTEST_PLEDGE};
 use rustc_hash::FxBuildHasher;
 use slab::Slab;
 
+use super::dates::Span;
 use super::outbox::Outbox;
 use super::stream::{Stream, Voucher};
 use super::update::{Lapse, Pace};
@@ -185,7 +186,9 @@ impl Merge {
         let Member { number: reached, differs_in, .. } = &self.members[index];
         let is_only_difference = *reached > Some(number) || differs_in.iter().all(|key| key == change.key);
         to.streams[to.slot].has_skipped |= !is_only_difference;
-        to.streams[to.slot].mirror((epoch, number), change, (to.slot, to.pace), to.outbox);
+        let Stream { born_at, changed_by: until, .. } = to.streams[slot];
+        let date = Span { from: if *reached == Some(number) { until } else { born_at.min(until) }, until };
+        to.streams[to.slot].mirror((epoch, number), (change, date), (to.slot, to.pace), to.outbox);
         self.members.iter_mut().for_each(|it| it.compare(change.key, to));
         if !is_only_difference {
             self.disagreement = Some((slot, number));
@@ -228,9 +231,10 @@ impl Merge {
         feed.has_skipped |= !keys.is_empty() || feed.replica.version().is_some_and(|it| it.0 != epoch);
         for key in keys {
             let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
+            let date = Span { from: member.born_at, until: member.changed_by.max(member.born_at) };
             feed.mirror(
                 (epoch, number),
-                Change { key: &key, value: member.value(&key) },
+                (Change { key: &key, value: member.value(&key) }, date),
                 (to.slot, to.pace),
                 to.outbox,
             );

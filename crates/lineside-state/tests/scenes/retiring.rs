@@ -137,3 +137,21 @@ fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
     bus.run(1000);
     assert_eq!(["at", "from"].map(|key| bus.get(desk, "train.1", key)), [None, Some(("Leeds".into(), true))]);
 }
+
+#[test]
+fn the_last_change_of_a_retired_topic_is_called_stale_only_if_it_is_old() {
+    for cut_ms in [0, 500] {
+        let (mut bus, feed, desk, _) = two_trains(Pace::Every);
+        bus.desk(desk).looks_every_ms = 100;
+        bus.nodes[desk].is_cut = cut_ms > 0;
+        for topic in ["train.1", "train.2"] {
+            bus.put(feed, topic, "at", "Hull");
+            retire(&mut bus, feed, topic);
+        }
+        bus.run(cut_ms);
+        bus.heal(desk);
+        bus.run(1000);
+        assert!(topics_shown(&mut bus, desk).is_empty());
+        assert_eq!(bus.desk(desk).screen.times_stale, if cut_ms > 0 { 2 } else { 0 });
+    }
+}

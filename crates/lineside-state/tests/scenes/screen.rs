@@ -44,6 +44,7 @@ pub struct Screen {
     pub unreadable: Vec<(WatchId, String)>,
     /// The publisher, the host and the topic of each.
     pub offenders: Vec<String>,
+    pub times_stale: usize,
 }
 
 impl Screen {
@@ -87,6 +88,7 @@ impl Screen {
             }
             Update::Removed { origin } => assert!(self.panes.remove(&name(origin)).unwrap().keys.is_empty()),
             Update::Stale { origin } => {
+                self.times_stale += 1;
                 assert!(!std::mem::replace(&mut self.panes.entry(name(origin)).or_default().is_stale, true))
             }
             Update::Fresh { origin } => {

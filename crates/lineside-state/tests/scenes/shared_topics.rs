@@ -1,6 +1,6 @@
 //! Several publishers of one topic: whose values a watch takes, and which of them a lookup gives.
 
-use lineside_state::Pace;
+use lineside_state::{Change, Pace};
 
 use crate::bus::Bus;
 
@@ -441,4 +441,77 @@ fn follow_a_count_through_cuts_of_feeds(seed: u64) {
 #[test]
 fn a_count_neither_falls_nor_is_live_beside_a_later_change_though_its_feeds_move_and_hang_within_cuts() {
     crate::members::for_seeds(0..40, follow_a_count_through_cuts_of_feeds);
+}
+
+#[test]
+fn a_standby_that_was_open_all_along_takes_over_with_what_it_loads_after_the_primarys_death() {
+    // The standby says that it is complete at its start or after loading, and may have had another key for long.
+    for (names, (is_complete, has_begun)) in
+        NAMES.into_iter().flat_map(|names| [(true, false), (false, false), (false, true)].map(|it| (names, it)))
+    {
+        let mut bus = Bus::new(1);
+        let (desk, standby) = (bus.start_desk(Pace::Every), bus.start_feed(names[1]));
+        let primary = start_feed(&mut bus, names[0], "clear");
+        if is_complete {
+            bus.complete(standby);
+        }
+        if has_begun {
+            bus.put(standby, TOPIC, "N19", "clear");
+        }
+        bus.watch(desk, "signal.>", &[]);
+        bus.run(1000);
+        bus.put(primary, TOPIC, "N17", "caution");
+        bus.run(500);
+        bus.kill(primary);
+        bus.run(1000);
+        bus.put(standby, TOPIC, "N17", "danger");
+        bus.complete(standby);
+        assert_eq!(looks(&mut bus, desk, 1000).last().unwrap(), "danger live", "{is_complete} {has_begun}");
+    }
+}
+
+#[test]
+fn a_standby_does_not_take_over_with_what_it_loaded_before_the_primarys_last_change() {
+    for names in NAMES {
+        let mut bus = Bus::new(1);
+        let (desk, standby) = (bus.start_desk(Pace::Every), bus.start_feed(names[1]));
+        let primary = start_feed(&mut bus, names[0], "clear");
+        bus.watch(desk, "signal.>", &[]);
+        bus.run(1000);
+        bus.put(standby, TOPIC, "N17", "clear");
+        bus.run(100);
+        bus.put(primary, TOPIC, "N17", "danger");
+        bus.run(500);
+        bus.kill(primary);
+        bus.put(standby, TOPIC, "N19", "clear");
+        bus.complete(standby);
+        assert_eq!(looks(&mut bus, desk, 2000).last().unwrap(), "danger disputed");
+    }
+}
+
+#[test]
+fn a_feed_with_members_takes_a_topic_over_from_a_plain_publisher_and_gives_it_back() {
+    let mut bus = Bus::new(1);
+    // The bus's own record has no members.
+    bus.is_checked = false;
+    let (desk, plain) = (bus.start_desk(Pace::Every), start_feed(&mut bus, "plain", "clear"));
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    bus.kill(plain);
+    bus.run(100);
+    let member = bus.start_feed("box/a");
+    bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+    for (number, aspect) in (1..).zip([Some("caution"), Some("danger"), None, Some("caution")]) {
+        let (now, feed) = (bus.now(), bus.feed(member));
+        let id = feed.keeper.declare(now, &mut feed.publisher, TOPIC).unwrap();
+        let mut payload = Vec::from_iter(Change::numbering(number));
+        Change { key: "N17", value: aspect.map(str::as_bytes) }.write(&mut payload);
+        feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
+        bus.complete(member);
+        bus.run(1000);
+        assert_eq!(look(&bus, desk), aspect.map_or("none".into(), |it| format!("{it} live")));
+    }
+    bus.kill(member);
+    start_feed(&mut bus, "plain", "danger");
+    assert_eq!(looks(&mut bus, desk, 2000).last().unwrap(), "danger live");
 }
