@@ -30,3 +30,8 @@ A recorder on a wide port beside the last lost nothing. A Python desk of 10,000 
 
 - **"The map is slow to take its snapshot."** On the fake clock it was complete after 0.21 s, and fresh only after 1.29. Its watch named no publisher, and such a watch waits to hear that none began during the cut.
 - Each subscription first worked out the limit of every topic again. For 3,000 of them that took 1.4 s, against 0.3 without `max_age`. Now it looks only at the topics that it selects.
+
+## Checked by someone else
+
+Python on real processes and busy cores, at up to 2,000 messages a second, with cuts of 1.5 and 2 s and no random loss. It was tried with topics that retire, names used again, members that are cut off and killed, and a stream of two topics with messages of 100 kB.
+No gap was silent, nothing came twice, and a patient topic beside an impatient one lost nothing. No message was over its `max_age`, but in a slow loop over a list: 0.45 s with a limit of 0.2, since a batch is judged as it is copied.

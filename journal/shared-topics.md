@@ -76,6 +76,21 @@ The search is kept this time, with cuts of publishers and the stricter judge, bu
 The price is that a stray which has gone leaves its keys disputed in a watch that names nobody, until they are put again or it is forgotten. So does either of two that already differed when the desk began.
 A shared topic's keys are stored twice, outside `watched_bytes`. The time that this adds to a change was not measured.
 
+## Hand-overs, checked by someone else
+
+A Python `LiveMap` that names nobody, and publishers of different names. Real processes on busy cores with a window of 3 s, one or two runs each. *Stuck* is the dead publisher's value, disputed.
+
+| Hand-over | f6e956b | With dates | Now |
+|---|---|---|---|
+| They agree, or the successor starts after the other's end | Live | Live | Live |
+| The standby was open all along, and loads 1 s after the other's end | Live | **Stuck** until it put the key again | Live in 0.17 s |
+| A feed with members succeeds a plain publisher | Had no members | **Stuck,** whatever the feed put | Live in 0.18 s |
+| The open standby takes over while the desk is cut off for 5 s | Live | | **Stuck** |
+| They differ as three desks begin, and the one with the older value is then killed | Live at all | | **Stuck** at two, and disputed at the third |
+
+A first state was dated from its publisher's birth. But the desk hears the puts that load it, so each key is now dated no earlier than its last change that was heard, or else the topic's first. A feed's changes never reached the arbiter, and now do.
+The search passed 300 new seeds after that. In the last two rows the desk heard no put. Their cure is a date for each key in a snapshot, which was not built.
+
 ## Limits
 
 - Order is that of publication. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.

@@ -4,7 +4,7 @@
 
 Eight faults were left that gave a wrong answer, a late notice or a loss, and each was called a limit without a proof. Each was traced again.
 Most had a part that could be mended. For the rest, the argument is the same in kind: two histories give a desk the same datagrams and calls, and need different answers.
-[The promises](../docs/promises.md) state each limit. Nobody but their author has checked these arguments.
+[The promises](../docs/promises.md) state each limit. [Someone else has checked](#checked-by-someone-else) these arguments, and not all hold.
 
 ## The arguments
 
@@ -36,6 +36,21 @@ Test: `…_costs_only_what_expires_in_two_round_trips`. The expected failure sta
 
 **8. The four messages in `twins`.** A packet is lost, and its publisher is stopped before it can mend that. A successor begins. Had the elder crashed, promise 5 wants the gap named, and what follows it delivered, before the successor's first message.
 A stop looks the same until the elder wakes, and then promise 1 forbids filling the gap. The fake clock gives just what the real record had: `a_stopped_publisher_that_is_replaced_and_wakes_costs_only_the_gaps_that_were_open`.
+
+## Checked by someone else
+
+Real runs were of Python and C programs on busy cores, one each unless stated.
+
+| | Verdict |
+|---|---|
+| 1 | **Holds,** for the array. `lineside_next` has no such limit. It is not small: a program that turned to 30 ms a message read them up to 2.0 s old with no `Behind` from an array of 64, and 5.0 to 6.0 s from one of 256. f6e956b gave 2.0 and 6.0 (two runs each). Programs with frames of 200 and 500 ms were more current than on f6e956b |
+| 2 | **The limit holds. "The most that a lookup can do" was not yet done:** [two hand-overs](shared-topics.md#hand-overs-checked-by-someone-else) kept an earlier value, and are mended. Two more still do, only because a snapshot has no dates. That is a choice of format, so they are a known issue |
+| 3 | **Holds only after a member's first stated time.** One that never called `alive` was live for all 2 s of that. The desk can know that no word was given, so this part is a known issue again |
+| 4 | **Holds.** `record`, `replay` and `replay --onto` all gave 3 after the host's link had been down, and all 0 otherwise |
+| 5 | **Holds,** since wall clocks need not agree. By reading |
+| 6 | **Is no impossibility,** as it says. The expected failure and its row stay |
+| 7 | **The first is a trade.** Its test asks only that no notice be late, and promise 3 lets a desk give up what is a window old, so a desk could pass by losing more. It is the right trade. **The second holds** if its trace does, which was not repeated: the judge's clock is not promise 3's. Then the judge is what needs mending, since the toy network's test has no overfull port. Both expected failures and their row stay |
+| 8 | **Holds,** given that a successor waits only 150 ms. To wait a window would save the four, and freeze every restart. By reading |
 
 ## What is no limit
 

@@ -1,0 +1,28 @@
+# A desk can mistake which life of a name a member's topic is
+
+Status: partly fixed
+
+**Found by:** a tester who had not written `retire`, with Python on real processes, busy cores and a window of 3 s.
+
+**Cause.** Nothing on the wire says that two members' topics are the same life of a name. A desk pairs them by the order in which it meets them.
+
+**Fixed.** A member that began within 10 s after a retirement was taken to bring copies of that topic. When the name was used again, messages came twice, or with the other member dead not at all, and with no `Loss`.
+Its topic is now a later one if its first message differs from the old one's of that number, or lies beyond its end. Test: `a_member_that_began_just_after_a_retirement_…`, two.
+
+**Open.**
+
+- Member a retires a topic and declares the name again, and b has yet to. A desk that starts then pairs a's new topic with b's old one. It showed the old value as live, until b retired that. It then took no more from a, so when b died it stayed stale, with an open notice (one run).
+- Member b is cut off while both retire and declare a name twice. On its return, the end of its second topic ends a's third at a watcher. When b died the key stayed stale, though a was live (one run of two).
+- By reading, the mended fault remains for a member that began before the retirement and never had the topic, or whose first number is lower than any that the desk compared.
+
+The cure is for the source to number the lives of a name, as it does messages. That changes the API, and was not built.
+
+## Found beside it
+
+One feed began 100 plain topics and 100 of state each second, for 12 s, and retired each after ten messages. Desks and members were cut off, and a member killed. No gap was silent, and nothing came twice or out of order.
+
+- **A fresh last change was called `Stale`** if its topic's retirement came in the same batch, since the stream then had no source to ask: 116 of 290 topics. `replay --onto` plays each such doubt, and had got through a third of a 3 s recording after 10 s. It is fixed: none of 290, and the replay ends whole. Test: `the_last_change_of_a_retired_topic_…`.
+- **A true stale spell still slows a replay.** It waits `behind_after` for each topic of state that begins meanwhile (by reading). With a cut of 1.5 s, a replay that should take 7 s had played 3,804 of 11,900 messages after 11.
+- **A name that is used again within two windows** made a map incomplete for 10 to 30 ms each time, and so at nine looks in ten at this rate. A subscriber of a healthy feed with members was told `Behind` 666 times in 1,190 topics.
+- **A member that lags by 1 s and calls `alive` all the same** brought each retired topic of state back, live, for its whole life of 0.1 s.
+- **Not traced:** in one run a desk lost 7,654 messages, with notices, around a cut that was meant to last 1.5 s. Its notices are those of a cut of over a window, so the script may have been held up. That cut was not timed. It did not recur in 22 more cuts of that feed.
