@@ -53,3 +53,19 @@ Its scenes are `dealt-medley`, `-crowd`, `-tight-crowd`, `-catch-up`, `-unicast`
 - `unbounded` allows for the wait behind a stopped publisher's backlog, since a window now begins at first sending.
 - In the audit's scenes, `epoch` excuses an open notice as the audit did: after several faults that add up to a window, or one that strikes before the first answer.
 - `recording-believed` gained one exception: the notice for `>` of a life that a new desk's rewind reaches. No older scene had restarted a desk just after a publisher's crash.
+
+## First runs
+
+Real processes, mostly once each, on six cores of a busy machine. The canaries overslept by 11 to 779 ms, so these show whether the rules misfire, and say nothing of speed.
+
+| Scenes | Result |
+|---|---|
+| The seven selftests | Every spoilt record is caught. One broke `healthy-p99.9` |
+| The three new `lans-*` and the four `members-*` | One passed, and six broke only `healthy-p99.9`, with 54 to 84 ms |
+| Twelve older scenes | No new rule broke but those on time. `churn-faults` had three `notice-too-wide`, not traced |
+| `dealt-old-screens-key` | `silent-false`, in both runs. In the first, a slow application got a true `Silent` in its turn among the messages, 1.7 s after the publisher was back |
+| `dealt-unicast` | **Desks with only `peers` and no fault lost messages** in both runs, and on f6e956b too. Cores were full each time. Not traced |
+| `dealt-catch-up`, `dealt-narrow-uplink` | Starved |
+| `dealt-medley-key` | It collapsed twice, with every core full. Among its breaches were `life-untold`, `named-only`, `no-open-notice` and `recording-believed`, which may be the judge's or the bus's |
+
+The other 22 `dealt-*` have not been run, and none has passed yet.

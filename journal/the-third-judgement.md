@@ -20,7 +20,7 @@ That says nothing of real processes or of full size, and [some tests](changed-te
 ## The fresh workloads
 
 They were written before any was run, and none was changed or dropped. The recovery's authors heard nothing of them until the verdict.
-`git log -- workloads/held-out` finds them. They ran once before, at 4b41fbdc, with no loss at such desks either.
+`git log -- workloads/held-out` finds them. They also ran at 4b41fbdc, and after the merge at 9f908d03: both times with no violation and no loss at such desks, and with 511,679 and 551,531 lost in all.
 
 | Old; new | Lost with no fault | Lost in all | Longest freeze after the start, ms |
 |---|---|---|---|
