@@ -142,7 +142,7 @@ impl Delay {
 
     /// Ends a step, and says whether the path has been found to be longer. A full queue is level too, but loses packets.
     pub fn review(&mut self, now: Instant, controller: &Controller) -> bool {
-        let (before, is_slight) = (self.delay, controller.is_slight() && controller.has_usual_loss());
+        let (before, is_slight) = (self.delay, controller.is_slight() && controller.loss.is_usual());
         self.base = self.base.saturating_add(STEP.as_nanos() as i64 / DRIFT).min(self.least);
         if self.least == i64::MAX || (self.waits.1 < FEWEST_SAMPLES && now - self.measured_at < USUAL_AFTER) {
             return false;
@@ -153,8 +153,8 @@ impl Delay {
         self.delay =
             Duration::from_nanos(std::mem::replace(&mut self.least, i64::MAX).saturating_sub(self.base) as u64);
         // A reading may catch a long queue half gone. Had it drained at the link's speed, its loss would be forgotten.
-        let was_swamped = (before > STANDING_QUEUE && controller.loss() > SWAMPED)
-            || (self.peak > USUAL_AFTER && controller.loss() > HOPELESS_LOSS);
+        let was_swamped = (before > STANDING_QUEUE && controller.loss.recent() > SWAMPED)
+            || (self.peak > USUAL_AFTER && controller.loss.recent() > HOPELESS_LOSS);
         self.peak = if self.delay < EMPTY_QUEUE { Duration::ZERO } else { self.peak.max(self.delay) };
         self.has_widened |= self.delay < EMPTY_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
@@ -169,13 +169,13 @@ impl Delay {
             self.level = (self.delay, now);
         }
         // Whoever began a queue, one that overflows must be yielded to. On a tight link even slight fetching makes it swing.
-        if controller.has_heavy_loss() {
+        if controller.loss.is_heavy() {
             self.foreign = Duration::ZERO;
         }
-        let is_others_doing = is_slight || (controller.is_slight() && controller.loss() < HEAVY_LOSS / 2.0);
+        let is_others_doing = is_slight || (controller.is_slight() && controller.loss.recent() < HEAVY_LOSS / 2.0);
         self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
         // A queue that nobody holds at its limit wanders by many packets in a step.
-        let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.has_usual_loss();
+        let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.loss.is_usual();
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
         if self.queue() <= STANDING_QUEUE {
             self.low_at = now;

@@ -122,7 +122,7 @@ impl Feed {
 
     pub(super) fn review_catch_up(&mut self, now: Instant, desk: &mut Desk) {
         self.catch_up.review(now, &desk.controller);
-        self.lanes.is_hopeless = desk.controller.is_hopeless(now);
+        self.lanes.is_hopeless = desk.controller.loss.is_hopeless(now);
         self.lanes.are_holes_fetched = desk.controller.runs_in_fits() && self.catch_up.has_large_debt;
         if !self.catch_up.is_on_shadows() {
             self.shadows.leave_all(&mut desk.groups);

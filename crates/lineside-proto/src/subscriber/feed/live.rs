@@ -36,13 +36,13 @@ impl Feed {
     /// Says whether its verdict on the lanes' price is news.
     pub(super) fn review_price(&mut self, now: Instant, desk: &mut Desk) -> bool {
         let controller = &desk.controller;
-        if self.is_being_heard(now) && (self.has_queue() || controller.has_proven_heavy_loss()) {
+        if self.is_being_heard(now) && (self.has_queue() || controller.loss.is_proven_heavy()) {
             self.calm.note_full(now);
         }
         if self.has_queue() {
             self.calm.note_queue(now);
         }
-        if controller.has_heavy_loss() || (self.is_cheapest && controller.is_in_policed_crowd(now)) {
+        if controller.loss.is_heavy() || (self.is_cheapest && controller.is_in_policed_crowd(now)) {
             self.calm.note_trouble(now, &mut desk.rng);
         }
         // Catch-up gives way to a queue, so one that outlasts it is the lanes' own.
@@ -58,10 +58,10 @@ impl Feed {
             is_cheapest: self.is_cheapest,
             is_congested: self.calm.is_congested(now),
             is_starved: is_starved || is_policed,
-            loss: controller.loss(),
+            loss: controller.loss.recent(),
             has_backlog: self.catch_up.has_large_debt || is_policed,
-            is_lossy: controller.is_lossy_by_nature(),
-            is_hopeless: controller.is_hopeless(now),
+            is_lossy: controller.loss.is_heavy_by_nature(),
+            is_hopeless: controller.loss.is_hopeless(now),
         };
         self.vote.review(now, symptoms)
     }
@@ -142,7 +142,7 @@ impl Feed {
         }
         let was_overtaken = bench.counters.packets_mended > mended && matches!(body, Body::Data(_));
         if was_overtaken {
-            controller.count_overtaken();
+            controller.loss.count_overtaken();
         }
         let missed = if missed_elsewhere > 0 { Some(missed.unwrap_or(0) + missed_elsewhere) } else { missed };
         let is_new_gap = is_fresh && missed > Some(0);
@@ -150,7 +150,7 @@ impl Feed {
             self.last_gap_at = header.sent_at;
         }
         if !is_shadow && !matches!(body, Body::Resend(_)) {
-            if self.contact.way_back.is_full() && !controller.is_lossy_by_nature() {
+            if self.contact.way_back.is_full() && !controller.loss.is_heavy_by_nature() {
                 self.calm.note_trouble(now, bench.rng);
             }
             // A repair will wait in the queue as it is now.
@@ -163,7 +163,7 @@ impl Feed {
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
             if self.catch_up.must_spare_others(controller) {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
-            } else if controller.is_lossy_by_nature()
+            } else if controller.loss.is_heavy_by_nature()
                 && !controller.is_in_policed_crowd(now)
                 && !self.calm.has_had_queue(now, self.is_cheapest)
             {
@@ -178,7 +178,7 @@ impl Feed {
         if let Some(missed) = missed.filter(|_| !was_away) {
             // A shadow whose data does not reach this desk at all says nothing of congestion.
             let is_telling = !spans_silence && (!is_shadow || matches!(body, Body::Data(_)));
-            controller.count(if is_telling { missed } else { 0 });
+            controller.loss.count(if is_telling { missed } else { 0 });
             self.loss.count(missed > 0);
         }
         if let Body::Parity(parity) = body {

@@ -112,7 +112,7 @@ impl Feed {
         if std::mem::take(&mut self.lanes.is_unanswered) {
             self.contact.try_way_back(now);
             // Unicast repair may itself be filling a link that gives no other sign for a while.
-            if !desk.controller.is_lossy_by_nature() && !self.backoff.reorders {
+            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders {
                 self.calm.note_trouble(now, &mut desk.rng);
             }
         }
@@ -162,7 +162,7 @@ impl Feed {
             name: Rare(desk.name),
         };
         // A lost hello is only chance while NAKs get through.
-        let loss = if self.lanes.are_answered(now) { 1.0 } else { desk.controller.loss() };
+        let loss = if self.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =
             Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, loss)).start(self.epoch, buffer);

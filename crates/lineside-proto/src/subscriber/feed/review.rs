@@ -88,8 +88,8 @@ impl Feed {
     /// Only heartbeats say what has expired. If a full path crowds out any page of them, its lanes give way for a few
     /// beats. Once notices may soon be due, so do those of the other feeds.
     fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
-        let is_full = desk.controller.is_hopeless(now)
-            || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.has_heavy_loss());
+        let is_full = desk.controller.loss.is_hopeless(now)
+            || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.loss.is_heavy());
         let is_unlisted = || self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER;
         let is_crowded_out = is_full && is_unlisted() && self.is_being_heard(now);
         if is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2 {
