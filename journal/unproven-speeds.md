@@ -42,6 +42,7 @@ That was `slow_ports_do_not_hold_back_a_desk_that_was_paused`: without the rule 
 | A reading caught a queue half gone, so a port that was wide again kept its old loss for over a second | A long queue that has gone while its loss is still remembered shows a wider link | `a_recovered_port_is_not_judged_by_its_old_queue` loses in 0 draws of 201, not 18 |
 | Shadows that began again rose gently, since their members' speeds had no more to gain | They start quickly for members with room and twice their speed | The one draw of 1,800 of a forgotten rack that lost is current 0.4 s sooner |
 | A backlog began with a round trip of 538 ms, measured in a queue that had gone | A backlog with a round trip over 100 ms begins with a hello | The one draw of 400 of `uplink_wide_again` that lost no longer does |
+| At 8% loss, only chance let a desk learn that a swinging queue was other people's | A desk that is not fetching learns it at any loss that is not heavy | Current 0.4 s after the feed stops, not over 1 s. 48 draws of tight links still lose nothing at healthy desks |
 | A longer route passed for a queue on the way back, so NAKs stayed rationed | A longer route ends the ration | A route that flaps freezes desks for 251 ms, not 611 (old: 344) |
 | The round trip was the least of three hellos, so after a longer route every NAK passed for unanswered | It grows with the route at once | Small seed 8800012665, whose publishers crash 0.85 s after such a change, loses in 0 draws of 40, not 15. [The lanes](quick-lanes.md) changed in the same step |
 

@@ -172,7 +172,9 @@ impl Delay {
         if controller.loss.is_heavy() {
             self.foreign = Duration::ZERO;
         }
-        let is_others_doing = is_slight || (controller.is_slight() && controller.loss.recent() < HEAVY_LOSS / 2.0);
+        // Loss that the lanes mend by themselves is no sign that the bus overflows the queue.
+        let light_loss = if controller.is_fetching() { HEAVY_LOSS / 2.0 } else { HEAVY_LOSS };
+        let is_others_doing = is_slight || (controller.is_slight() && controller.loss.recent() < light_loss);
         self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
         // A queue that nobody holds at its limit wanders by many packets in a step.
         let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.loss.is_usual();
