@@ -93,6 +93,28 @@ Left to try: touching pages ahead on another core, and a desk that sheds work wh
 The three failures here were of the second kind, and the fresh machine's of the first. The time is now set by the clock, at a window and a half after the signal, and a slower application does not lengthen it.
 Letting quiet streams overtake would bring the signal at once. It was not built, since it would reorder a publisher's topics whenever an application is behind, and chunks are lent in a row.
 
+## A poll that ended a long catch-up returned late
+
+A desk stays on its lanes while it catches up, so its last hole frees all that came live meanwhile, and one call copied that into the inbox.
+Real, one run on busy cores, at 100,000 msg/s after a cut of 6 s: that poll took 251 ms, of which 114 were the program's and 95 the kernel's, with 31,162 page faults.
+
+Now a turn moves about 1 MiB, and a stream goes on with the rest in the next. Whatever would give up a message first delivers what is held before it.
+In the same run no poll then used over 12 ms of CPU, and the longest took 58 ms. A snapshot is still delivered whole.
+
+- **Lending the hold's buffers to the inbox** was not built. It would save the faults, but each record must still be decoded.
+- **The simulator has no such limit,** since it charges a message when the application takes it. The protocol's scenarios have it.
+- **At first a stream that had put off a delivery asked for none of its later holes, and its epoch ended only at the next review.** A process that runs twice a second was then over 5 s late after restarts. Both were changed together.
+
+## Expected failures that stay
+
+The first two stop the whole process, which no thread helps. These reasons are arithmetic, and nobody else has checked them.
+
+| Test | Why |
+|---|---|
+| `nor_do_desks_that_cannot_stay_for_an_answer` | Each stop brings 1.44 MB, and the socket's 256 datagrams hold under a quarter of that. The rest would have to come by unicast in the one millisecond that the desk runs, at 9 Gbit/s. The next test allows such a desk 0.4 of the feed |
+| `a_desk_that_polls_once_a_second_catches_up` | It must be under 3,000 messages behind when the test ends, but up to 3,750 are published during one stop. No bus passes a draw that ends late in such a stop. Whether one of its 30 does so was not looked at |
+| `wide_desks_are_soon_current_after_a_pause_…` | This is a choice. One multicast has one pace, and a quicker one would overflow two ports that have no fault |
+
 ## A screen's grey frames were starvation
 
 A Python screen with frames of 33 to 100 ms follows 2,000 topics at 5,000 msg/s, and stalls once for 3 s. It had been grey for 6 to 8 frames of 230 outside the stall, on an overloaded machine.
@@ -127,6 +149,11 @@ So the buffer sets off a collapse, and is not itself the limit. At 800,000 the c
 its lanes and also fetches, so it is sent up to 187,000 packets a second in place of 154,000, and holds what comes out of order, which reached 560 MB. That fills the core, and the socket goes on
 overflowing. The profile is flat: 20 to 25% in `handle_softirqs`, and nothing else over about 4%.
 **This is not mended.** It needs recovery that takes work away from a desk whose core is full, or cheaper packets.
+
+### On the new recovery
+
+Real, on six cores of a busy virtual machine. A publisher in a tight loop lost nothing, on a link of 100 Mbit/s and on an unlimited one, in one run each.
+The runs with a stock buffer prove nothing, since their controls with 16 MiB failed too. The ticks' control also failed on an earlier build.
 
 ## Wrong guesses
 

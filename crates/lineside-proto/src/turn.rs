@@ -24,6 +24,10 @@ pub trait Sockets {
     /// Why a read failed.
     type Error;
 
+    /// About the most that one turn moves from the hold to the inbox. The end of a catch-up frees all that came live
+    /// meanwhile, and no poll could return while that was copied whole.
+    const DELIVERED_FROM_HOLD_BYTES: usize = 1 << 20;
+
     /// The time.
     fn now(&self) -> Instant;
 
@@ -50,6 +54,7 @@ impl Subscriber {
             self.check_freshness(sockets.now());
             return Ok(());
         }
+        self.allow_deliveries(sockets.now(), S::DELIVERED_FROM_HOLD_BYTES);
         // Datagrams come before timers: what looks overdue may be waiting in the socket.
         let Received { drained_at, overflowed } = sockets.receive(self)?;
         self.note_overflow(overflowed);

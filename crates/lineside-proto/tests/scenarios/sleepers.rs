@@ -149,6 +149,21 @@ fn a_sleepers_poll_returns_by_its_timeout() {
 }
 
 #[test]
+fn what_was_held_during_a_long_catch_up_is_delivered_in_short_turns() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 1000, Duration::from_micros(100));
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.run(ms(5000));
+    bus.net.heal();
+    bus.run(ms(5000));
+    bus.stop_publishing();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "a");
+    assert!(bus.largest_turn_bytes(desk) < 2 << 20, "one turn delivered {} bytes", bus.largest_turn_bytes(desk));
+}
+
+#[test]
 fn no_poll_waits_for_a_publisher_that_has_died() {
     let mut room = Room::new(3, Duration::ZERO);
     room.sleep([1000, 200, 3000]);

@@ -86,6 +86,12 @@ impl Feed {
         }
     }
 
+    pub fn deliver_deferred(&mut self, now: Instant, desk: &mut Desk) {
+        if self.streams.deliver_deferred(&mut desk.sink()) {
+            self.follow_up(now, desk);
+        }
+    }
+
     /// Whether it brings something that we asked for.
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {

@@ -76,6 +76,10 @@ pub struct Hold {
     limit_bytes: usize,
     /// What comes from all feeds, live and fetched, while one loss is mended.
     pub mending_bytes: usize,
+    /// How much more may be delivered from it in this turn.
+    pub deliverable_bytes: usize,
+    /// A stream has put off a delivery for want of those.
+    pub has_deferred: bool,
     held_bytes: usize,
     assembling_bytes: usize,
     /// A large message could not be begun, and what was borrowed then has not been given back.
@@ -90,6 +94,8 @@ impl Hold {
         Self {
             limit_bytes,
             mending_bytes: 0,
+            deliverable_bytes: usize::MAX,
+            has_deferred: false,
             held_bytes: 0,
             assembling_bytes: 0,
             needs_room: false,

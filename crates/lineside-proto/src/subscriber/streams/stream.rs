@@ -90,6 +90,8 @@ pub struct Stream {
     assembly: Option<Box<Assembly>>,
     /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
     parked_for: Option<u32>,
+    /// The record at `next` is held, and waits only for the next turn.
+    is_deferred: bool,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     dropped_until: Position,
     /// An uptime of the publisher's before which the stream had no messages.
@@ -120,6 +122,7 @@ impl Stream {
             held: ReorderBuffer::default(),
             assembly: None,
             parked_for: None,
+            is_deferred: false,
             dropped_until: start,
             born_after: born_after.unwrap_or_default(),
         }
@@ -163,7 +166,11 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next < self.known && self.next < self.due() && self.interest == Interest::Following && !self.is_parked()
+        self.next < self.known
+            && self.next < self.due()
+            && self.interest == Interest::Following
+            && !self.is_parked()
+            && (!self.is_deferred || self.due().seq - self.next.seq > self.held.messages())
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.
@@ -363,7 +370,7 @@ impl Stream {
             self.skip_to(seq);
             self.rewind.take_if(|_| self.skips.is_empty());
             self.pass_endings_again(outlet);
-            self.deliver_held(outlet);
+            self.deliver_held(0, outlet);
         }
     }
 
@@ -402,7 +409,7 @@ impl Stream {
         }
         if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
-                self.deliver_held(outlet);
+                self.deliver_held(0, outlet);
             }
         } else if record.position < self.next || (!is_news && self.held.contains(record.position)) {
             outlet.counters.records_duplicate += 1;
@@ -414,6 +421,9 @@ impl Stream {
     /// Gives up on whatever is missing before message `seq`, and delivers what did arrive, with notices in between.
     pub fn settle_before(&mut self, seq: u64, cause: Cause, outlet: &mut Outlet<'_>) {
         let seq = seq.min(self.stop);
+        if self.next.seq < seq {
+            self.deliver_deferred(seq, outlet);
+        }
         while self.interest == Interest::Following && self.next.seq < seq && !self.has_parted(outlet) {
             self.abandon_assembly(outlet.hold);
             // A start can err early. What is known to precede the subscription goes without a word, but only before
@@ -430,13 +440,22 @@ impl Stream {
                 self.next = Position::start_of(resume);
             }
             self.pass_endings(outlet);
-            self.deliver_held(outlet);
+            self.deliver_held(seq, outlet);
         }
     }
 
-    /// Whether a whole message is owed, and has not been delivered.
+    /// Goes on with a delivery that was put off, at least as far as message `seq`. Says whether there was one.
+    pub fn deliver_deferred(&mut self, seq: u64, outlet: &mut Outlet<'_>) -> bool {
+        let is_due = std::mem::take(&mut self.is_deferred) && self.interest == Interest::Following;
+        if is_due {
+            self.deliver_held(seq, outlet);
+        }
+        is_due
+    }
+
+    /// Whether a whole message is owed, and has not arrived.
     pub fn lacks_a_message(&self) -> bool {
-        self.interest == Interest::Following && self.next.seq < self.due().seq
+        self.interest == Interest::Following && self.next.seq < self.due().seq && !self.is_deferred
     }
 
     /// Gives up one hole after another, while the earliest uptime at which it can have been published fails the test.
@@ -492,6 +511,7 @@ impl Stream {
 
     /// Gives the open notice, unless that stands already.
     pub fn leave_open(&mut self, outlet: &mut Outlet<'_>) {
+        self.deliver_deferred(u64::MAX, outlet);
         if self.interest == Interest::None || self.has_parted(outlet) {
             return;
         }
@@ -509,6 +529,7 @@ impl Stream {
 
     /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.
     pub fn forgo(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
+        self.deliver_deferred(u64::MAX, outlet);
         if !is_exact {
             self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
         } else if self.next.seq < self.known.seq {
@@ -662,7 +683,9 @@ impl Stream {
         }
     }
 
-    fn deliver_held(&mut self, outlet: &mut Outlet<'_>) {
+    /// From message `seq` on it keeps to what the turn allows, but for one run. A snapshot is delivered whole.
+    fn deliver_held(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        self.is_deferred = false;
         while self.next.seq < self.stop
             && let until = if self.assembly.is_some() { Position { piece: u16::MAX, ..self.next } } else { self.next }
             && let Some(run) = self.held.take_due(until)
@@ -672,7 +695,12 @@ impl Stream {
                     self.hold(&record, outlet);
                 }
             });
+            outlet.hold.deliverable_bytes = outlet.hold.deliverable_bytes.saturating_sub(run.cost_bytes());
             outlet.hold.release(run);
+            let may_wait = outlet.hold.deliverable_bytes == 0 && self.next.seq >= seq && self.stop == u64::MAX;
+            if may_wait && self.held.contains(self.next) {
+                return (self.is_deferred, outlet.hold.has_deferred) = (true, true);
+            }
         }
     }
 

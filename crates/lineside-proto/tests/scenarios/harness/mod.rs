@@ -257,6 +257,10 @@ impl Bus {
         (self.processes[node.0].longest_poll, self.processes[node.0].slept)
     }
 
+    pub fn largest_turn_bytes(&self, node: Node) -> u64 {
+        self.processes[node.0].largest_turn_bytes
+    }
+
     /// The messages and losses of one stream.
     pub fn account(&self, node: Node, publisher: Node, stream: &str) -> Vec<Told> {
         self.processes[node.0].story().about(|from, about| from == publisher && about == Some(stream))

@@ -43,6 +43,8 @@ pub struct Process {
     polled_at: Duration,
     pub longest_poll: Duration,
     pub slept: Duration,
+    /// The most payload that one turn has delivered.
+    pub largest_turn_bytes: u64,
     node: Node,
     /// Each with when it came, in the bus's time.
     socket: VecDeque<(Duration, Datagram)>,
@@ -72,6 +74,7 @@ impl Process {
             polled_at: now,
             longest_poll: Duration::ZERO,
             slept: Duration::ZERO,
+            largest_turn_bytes: 0,
             node,
             socket,
             overflowed: 0,
@@ -164,6 +167,7 @@ impl Process {
                 let (node, socket, overflowed, buffer) =
                     (self.node, &mut self.socket, &mut self.overflowed, &mut self.buffer);
                 if !self.is_starved || subscriber.events(now).len() == 0 {
+                    let before = subscriber.counters().bytes_delivered;
                     let Ok(()) = subscriber.take_turn(&mut Turn {
                         now,
                         bus_time,
@@ -174,6 +178,8 @@ impl Process {
                         net,
                         is_due: false,
                     });
+                    let delivered = subscriber.counters().bytes_delivered.saturating_sub(before);
+                    self.largest_turn_bytes = self.largest_turn_bytes.max(delivered);
                 }
                 if !is_polling {
                     return;

@@ -134,8 +134,9 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(4000))]
 
     #[test]
-    fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps()) {
+    fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps(), defers in any::<bool>()) {
         let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
+        hold.deliverable_bytes = if defers { 0 } else { usize::MAX };
         let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
         let mut directory = Directory::default();
         directory.add_stream();
@@ -145,9 +146,14 @@ proptest! {
         let outlet = &mut sink.outlet(&directory, 0);
         let mut model = Model::default();
 
-        for step in &steps {
+        // The model does not know what is still held while a delivery is put off.
+        for step in steps.iter().filter(|step| !(defers && matches!(step, Step::HoldIsDropped))) {
             take(&mut stream, step, outlet);
             model.take(step);
+            if stream.is_deferred {
+                prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)) && !stream.has_hole());
+                continue;
+            }
             prop_assert_eq!(&outcomes(outlet.inbox), &model.outcomes);
             if let Some(next) = model.next {
                 let holes: Vec<_> = stream.holes(Position::start_of(MESSAGES + 1)).collect();
