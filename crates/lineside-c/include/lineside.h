@@ -114,23 +114,14 @@ typedef struct lineside_subscriber lineside_subscriber;
 typedef struct lineside_watcher lineside_watcher;
 
 /**
- * How far a watch can be trusted at this moment.
+ * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
  */
-typedef struct lineside_watch_status {
-    /**
-     * As between LINESIDE_SYNCED and LINESIDE_UNSYNCED.
-     */
-    bool is_complete;
-    /**
-     * No stream of it lags by `behind_after` or more.
-     */
-    bool is_fresh;
-    uint64_t lag_ns;
-    /**
-     * The publishers that keep it from being complete, with spaces between. It ends in a zero, and may be cut short.
-     */
-    char waiting_for[256];
-} lineside_watch_status;
+typedef uint32_t lineside_event_kind;
+
+/**
+ * Why messages were lost, a subscriber is deaf, or a path is down. Later versions add causes.
+ */
+typedef uint32_t lineside_cause;
 
 /**
  * UTF-8 text. It does NOT end in a zero: print it with "%.*s".
@@ -139,71 +130,6 @@ typedef struct lineside_text {
     const char *data;
     size_t size;
 } lineside_text;
-
-/**
- * One publisher's value for a key.
- */
-typedef struct lineside_entry {
-    struct lineside_text publisher;
-    struct lineside_text topic;
-    struct lineside_text key;
-    const uint8_t *value;
-    size_t value_size;
-    /**
-     * Its stream is in step and fresh, and it is not disputed.
-     */
-    bool is_live;
-    /**
-     * Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
-     */
-    bool is_disputed;
-} lineside_entry;
-
-/**
- * The entry, and what it points to, last until the handler returns.
- */
-typedef void (*lineside_entry_handler)(void *context, const struct lineside_entry *entry);
-
-/**
- * What an update says. Later versions add kinds, so pass over any that you do not know.
- */
-typedef uint32_t lineside_update_kind;
-
-/**
- * Why messages were lost, a subscriber is deaf, or a path is down. Later versions add causes.
- */
-typedef uint32_t lineside_cause;
-
-/**
- * The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
- * restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
- */
-typedef struct lineside_update {
-    lineside_update_kind kind;
-    lineside_cause cause;
-    uint64_t watch_id;
-    struct lineside_text publisher;
-    uint64_t epoch;
-    struct lineside_text topic;
-    struct lineside_text key;
-    const uint8_t *value;
-    size_t value_size;
-    uint64_t seq;
-    const struct lineside_text *publishers;
-    size_t publisher_count;
-    struct lineside_text host;
-    struct lineside_text interface_name;
-} lineside_update;
-
-/**
- * The update, and what it points to, last until the handler returns.
- */
-typedef void (*lineside_update_handler)(void *context, const struct lineside_update *update);
-
-/**
- * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
- */
-typedef uint32_t lineside_event_kind;
 
 /**
  * A message or a notice. Fields that do not apply are zero or empty; no pointer is NULL. Later versions
@@ -254,6 +180,80 @@ typedef struct lineside_event {
      */
     struct lineside_text host;
 } lineside_event;
+
+/**
+ * How far a watch can be trusted at this moment.
+ */
+typedef struct lineside_watch_status {
+    /**
+     * As between LINESIDE_SYNCED and LINESIDE_UNSYNCED.
+     */
+    bool is_complete;
+    /**
+     * No stream of it lags by `behind_after` or more.
+     */
+    bool is_fresh;
+    uint64_t lag_ns;
+    /**
+     * The publishers that keep it from being complete, with spaces between. It ends in a zero, and may be cut short.
+     */
+    char waiting_for[256];
+} lineside_watch_status;
+
+/**
+ * One publisher's value for a key.
+ */
+typedef struct lineside_entry {
+    struct lineside_text publisher;
+    struct lineside_text topic;
+    struct lineside_text key;
+    const uint8_t *value;
+    size_t value_size;
+    /**
+     * Its stream is in step and fresh, and it is not disputed.
+     */
+    bool is_live;
+    /**
+     * Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
+     */
+    bool is_disputed;
+} lineside_entry;
+
+/**
+ * The entry, and what it points to, last until the handler returns.
+ */
+typedef void (*lineside_entry_handler)(void *context, const struct lineside_entry *entry);
+
+/**
+ * What an update says. Later versions add kinds, so pass over any that you do not know.
+ */
+typedef uint32_t lineside_update_kind;
+
+/**
+ * The next thing to do to a picture of the state. File keys under `publisher` and `topic`, not under `epoch`: after a
+ * restart you are told only the differences. Fields that do not apply are zero or empty; no pointer is NULL.
+ */
+typedef struct lineside_update {
+    lineside_update_kind kind;
+    lineside_cause cause;
+    uint64_t watch_id;
+    struct lineside_text publisher;
+    uint64_t epoch;
+    struct lineside_text topic;
+    struct lineside_text key;
+    const uint8_t *value;
+    size_t value_size;
+    uint64_t seq;
+    const struct lineside_text *publishers;
+    size_t publisher_count;
+    struct lineside_text host;
+    struct lineside_text interface_name;
+} lineside_update;
+
+/**
+ * The update, and what it points to, last until the handler returns.
+ */
+typedef void (*lineside_update_handler)(void *context, const struct lineside_update *update);
 
 /**
  * One message of a batch.
@@ -557,6 +557,33 @@ extern "C" {
 const char *lineside_version(void);
 
 /**
+ * Reads a TOML file and then the LINESIDE_* variables. If `path` is NULL, the file is the one named by
+ * LINESIDE_CONFIG, or /etc/lineside.toml if it exists.
+ */
+enum lineside_status lineside_config_load(const char *path, struct lineside_config **config);
+
+/**
+ * Changes one setting, as in lineside_config_set(config, "window", "30s").
+ */
+enum lineside_status lineside_config_set(struct lineside_config *config, const char *key, const char *value);
+
+/**
+ * Releases settings. What was opened with them is not affected. NULL is allowed.
+ */
+void lineside_config_free(struct lineside_config *config);
+
+/**
+ * How long ago a message was published, as of this call. It errs old, by a millisecond and the network's delay, and
+ * trusts no wall clock. It works for a copy of the event, at any later time. It is 0 for a notice or NULL.
+ */
+uint64_t lineside_age_ns(const struct lineside_event *event);
+
+/**
+ * A kind of event in words, such as "behind". The string is never NULL, and lasts for ever.
+ */
+const char *lineside_kind_name(lineside_event_kind kind);
+
+/**
  * Joins the bus, and starts the thread. A NULL `config` stands for lineside_config_load(NULL, ...).
  */
 enum lineside_status lineside_map_open(const struct lineside_config *config, struct lineside_map **map);
@@ -700,33 +727,6 @@ enum lineside_status lineside_try_delete_numbered(const struct lineside_publishe
                                                   uint32_t topic_id,
                                                   uint64_t number,
                                                   const char *key);
-
-/**
- * Reads a TOML file and then the LINESIDE_* variables. If `path` is NULL, the file is the one named by
- * LINESIDE_CONFIG, or /etc/lineside.toml if it exists.
- */
-enum lineside_status lineside_config_load(const char *path, struct lineside_config **config);
-
-/**
- * Changes one setting, as in lineside_config_set(config, "window", "30s").
- */
-enum lineside_status lineside_config_set(struct lineside_config *config, const char *key, const char *value);
-
-/**
- * Releases settings. What was opened with them is not affected. NULL is allowed.
- */
-void lineside_config_free(struct lineside_config *config);
-
-/**
- * How long ago a message was published, as of this call. It errs old, by a millisecond and the network's delay, and
- * trusts no wall clock. It works for a copy of the event, at any later time. It is 0 for a notice or NULL.
- */
-uint64_t lineside_age_ns(const struct lineside_event *event);
-
-/**
- * A kind of event in words, such as "behind". The string is never NULL, and lasts for ever.
- */
-const char *lineside_kind_name(lineside_event_kind kind);
 
 /**
  * Starts a new epoch of the publisher `name`. A NULL `config` stands for lineside_config_load(NULL, ...).
