@@ -6,3 +6,37 @@ With desks on separate kernels and under a real load, does any healthy desk lose
 One machine cannot say. Its 32 cores carry 13 of the desks at a tenth of the rate, and all of them at no more than a thousandth.
 
 A rehearsal comes first, with a tenth of the desks. It asks two smaller things: whether the new recovery bears paths that jitter and stall as well as f6e956b does, and how large each machine must be for a fifth of the rate.
+
+## The rehearsal
+
+Thirty virtual machines over the fabric: 8 relays of 4 cores, and 10 publishers' and 12 desks' machines of 6. There were 40 publishers and 108 subscribers, at a fifth of the rate. *New* is c129f4c8, and *old* is f6e956b.
+Each row is one run, and these are all the runs, in order. Machines differ in speed by up to a factor of 2, and some lost up to 42% of their time to their hosts. Clocks put a latency out by up to 6 ms. Times are in ms.
+
+    lineside-lab run workloads/peak.toml --net fabric --rate-div 5 --desk-div 10 --machines FILE --stripes 8 --index N --out DIR
+
+| Workload | | Lost with no fault | p50 | p99 | Worst desk's p99.9 | Freeze | Fabric's p99, and longest stall |
+|---|---|---|---|---|---|---|---|
+| `peak-clean`, at a tenth of the rate | New | 0 of 91 million | 7.7 | 39 | 61 | 118 | 12, 89 |
+| `peak` | New | 0 of 182 million | 7.1 | 56 | 181 | 383 | 19, 192 |
+| | Old | 0 | 8.6 | 80 | 401 | 556 | 14, 157 |
+| `bad-day` | New | 0 of 357 million | 7.5 | 60 | 231 | **1,052** | 23, 157 |
+| | Old | 0, and 15 that a cut desk could have saved | 8.1 | 79 | 260 | 510 | 17, 189 |
+| `half-the-machines-fail` | New | **4,017 of 308 million** | 7.3 | 2,440 | 8,933 | for good | 60 |
+| | Old | 0 | 6.4 | 71 | 3,567 | 3,894 | 11 |
+
+No run had a duplicate, a wrong message or a silent gap. In the last two the faults were real: two machines lost power, one was paused and six were partitioned. The dead desks' machine left no records.
+
+**The aim is missed.** It was nothing lost, and a freeze within 100 ms of the path's longest stall.
+
+- **The loss began before any fault,** in the first two seconds, and had ended by the fifteenth. The fabric was five times slower in that run than in old's, so the pair does not show that old would have done better.
+  The pause and the partition, which came later, froze healthy desks for at most 1.1 s, and with old for 3.9 s.
+- **Catch-up is far slower than par in both.** The paused machine was current after 17 s (old: 12), and the half that was cut off after 12.5 (old: 12.8), where par is under 1 s.
+  That may overstate it, since healthy desks here are seldom within the 50 ms that counts as current.
+- **Packets were nearly full in every run, with no link full.** So the fabric's jitter seems to pass for congestion.
+
+## For the full run
+
+At a fifth of the rate, a desks' machine with 9 subscribers and 6 cores is half busy, and takes 0.6 to 1.0 Gbit/s. A relay that serves 12 of them with an eighth of the publishers sends 0.8 to 1.5 Gbit/s, which is its limit.
+So 1,080 subscribers need about 80 relays, 10 publishers' machines and 120 desks' machines. A desks' machine leaves 0.3 to 0.7 MB a run.
+
+It was not run. The loss above should be mended first, and so should [the cost of each pair of a desk and a publisher](control-plane.md).

@@ -290,8 +290,8 @@ fn rp_filter_is_judged_by_the_route_back_to_each_sender() {
     examine(host, "--interface eth0").expect("rp_filter", "ok", "senders pass it");
     let named = "--interface eth0 --set first_group=232.7.0.0 --set sources=198.51.100.7";
     examine(host, named).expect("rp_filter", "failure", "from 198.51.100.7");
-    host.shell("ip route add 10.77.0.0/16 via 198.51.100.1").unwrap();
-    examine(host, "--interface eth0").expect("rp_filter", "warning", "from 10.77.0.0/16");
+    host.shell("ip route add 10.60.0.0/16 via 198.51.100.1").unwrap();
+    examine(host, "--interface eth0").expect("rp_filter", "warning", "from 10.60.0.0/16");
     host.shell("ip route prepend 10.201.0.0/16 dev office").unwrap();
     host.shell(examine(host, "--interface eth0").expect("rp_filter", "failure", "from 10.201.0.0/16")).unwrap();
     examine(host, "--interface eth0").expect("rp_filter", "ok", "off");
