@@ -20,7 +20,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 ## The rest
 
-**The new recovery, which has not landed.** [Where it stands](data-plane-status.md) · [why it was held back](judging-the-new-recovery.md) · [the way back](way-back.md) · [publishers behind a policer](policed-publishers.md) ·
+**Today's recovery.** [Where it stands](data-plane-status.md) · [why it was held back twice](judging-the-new-recovery.md) and [then taken](the-third-judgement.md) · [speeds that were never tried](unproven-speeds.md) · [the way back](way-back.md) · [publishers behind a policer](policed-publishers.md) ·
 [who gets the shadows](who-gets-the-shadows.md) · [many feeds, one speed](many-feeds-one-speed.md) · [many topics and many desks](control-plane.md) ·
 [quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
 [shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
@@ -35,11 +35,12 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 **The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [what the lab could not see](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
 [real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
 [the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
+[one judge of real processes](one-outside-judge.md) · [tests that changed](changed-tests.md) · [what a desk cannot know](what-a-desk-cannot-know.md) · [many machines](many-machines.md) ·
 [measurements up to `round-1`](first-measurements.md)
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
 
-**Availability.** [Two LANs](two-lans.md) · [feeds with members](members.md)
+**Availability.** [Two LANs](two-lans.md) · [feeds with members](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
 
 **The record.** [What is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 
