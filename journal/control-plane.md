@@ -36,9 +36,7 @@ Short lists behave as before: 2,000 small seeds gave the same counts of deliveri
 - One message on each of 65,000 new topics within a second, with a stock buffer, still lost 13,205 of 195,000, with notices (real, full cores, one run). The desks' cores were full. It was not traced, but each fetch goes through every stream that has a hole, and names only 160.
 - A desk learns and keeps every name. About half the topics were called `Behind` once in those runs, probably while the first round of the list took its 0.7 s.
 - A watcher still goes through all its topics at each review, the monitor through all that are behind, and each review through every epoch.
-- Topics cannot end. With 1,600 born a second for 40 s nothing was lost and CPU was level, but a desk's memory grew to 51 MiB, and the 65,537th is refused.
-  A way that would leave the data plane alone is to give a retired stream's number to a new topic, and let its sequence numbers run on. Names then need a log that can be compacted, applications a number that is never reused,
-  and a desk that was cut off must learn where each topic ended before it names any loss.
+- Topics could not end. [Now they can](retiring-topics.md).
 
 ## Many desks
 
