@@ -225,7 +225,7 @@ Each was tried in its old form by someone who had not changed it.
 | Change | Finding |
 |---|---|
 | `multicast-fails.toml` went from the peak to 8,000 messages a second (7c1e5b8) | **Restored.** The light one is kept as `multicast-fails-light.toml`. It has been run only simulated and scaled down, with `--rate-div 100 --desk-div 10`, where it passes. No test runs it |
-| The block time had to be 16 ms or more, not exactly the longest, and had 4 s to fall, not 3 (0a692c7) | **Restored** in `the_block_time_falls_again_…`, which passes. After half a second it is still rising, so `it_takes_two_desks_…` keeps a lower bound |
+| The block time had to be 16 ms or more, not exactly the longest, and had 4 s to fall, not 3 (0a692c7) | **Restored** in `the_block_time_falls_again_…`, which passes. After half a second it is still rising, so `two_congested_desks_make_lanes_cheapest_and_one_does_not` keeps a lower bound |
 | A flood may draw repairs for a third of the packets, not a quarter (0a692c7) | **Not restored.** The bus sends 1,270 for 2,500 packets, and the old bound was 1,137. That is `REPAIR_SHARE`, 0.3, and what was saved up. Both bounds restate a constant, and nothing promises a quarter |
 | `a_small_hole_does_not_wait_behind_history_that_is_giving_way` lost its check that history is held back (f9d958b) | **Not restored:** it fails, and is wrong. Its path is longer by 15 ms but has no queue, so nothing need hold the history back. `…_that_fills_the_port` has a real queue, and makes the check |
 | `may_lose` demanded that a lack of multicast be got over only with four desks or fewer (303f265) | It now also does with any number whose copies fit, and after a `forget` |
@@ -254,8 +254,8 @@ A review listed every test that had changed since `round-1`, and every place whe
 | A run that delivers nothing passes | Not proven | `a_run_in_which_nothing_arrives_is_no_pass` |
 | Any notice settles a message at an impaired desk | Only if it could not have been saved | `a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass` |
 | A path over 0.65 full excuses loss | Only one that the bare load does not fit, also if a fault narrows it for good | `a_healthy_desk_may_lose_only_…`, `a_port_that_is_narrow_for_good_…` |
-| A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. A narrow link puts off a notice only by its queue. **How late one is on a link that loses over 5% for good is still not judged** | `nor_is_one_on_a_slow_port_…`, `nor_is_one_that_is_cut_off_for_good_…` |
-| A fault at the end of a run excuses every earlier silence and late notice | Only of what was not yet due | `a_fault_at_the_end_excuses_no_silence_…`, `nor_does_it_excuse_a_late_notice` |
+| A fault with no end excuses a silent tail | Only a desk's own pause, slowness or crash does, or a publisher or name that it hid from the start. A narrow link puts off a notice only by its queue. **How late one is on a link that loses over 5% for good is still not judged** | `a_desk_on_a_slow_port_that_is_never_told_what_it_missed_is_no_pass`, `a_desk_that_is_cut_off_for_good_and_gets_no_open_notice_is_no_pass` |
+| A fault at the end of a run excuses every earlier silence and late notice | Only of what was not yet due | `a_fault_at_the_end_excuses_no_silence_…`, `a_fault_at_the_end_excuses_no_late_notice_of_an_earlier_loss` |
 | An application that is slow for good is owed no notice | Only while it has work | `an_application_that_is_slow_for_good_…` |
 | On a cramped path, any long fault of any desk excuses all loss | Only one whose backlog is there then | `another_desks_fault_excuses_no_loss_…` |
 | A life that was never heard of is let off | Only with a notice for `>`, or if faults left no quarter second to hear it in | `an_epoch_may_pass_unseen_only_…` |
@@ -264,7 +264,7 @@ A review listed every test that had changed since `round-1`, and every place whe
 | One loss switches off `false_alarm` | It explains only an alarm while the desk waited for it | `a_loss_explains_only_an_alarm_…` |
 | `publish_waited` needs 0.5 s, and no delay fails a run | A healthy desk's freeze of 250 ms is `LATE`, and counts from when the message was due, so it covers a shorter wait. The 0.5 s stays, since a busy machine explains less. The audit allows 100 ms of running time | `a_healthy_desk_that_freezes_is_no_pass` |
 | One crash or resubscription excuses all loss | Only what it took before that was due | `a_crash_excuses_no_loss_after_another_fault` |
-| A second run with a larger hold excuses the first | Gone. It hid [a bug](bugs/a-hold-under-a-round-trip.md). The run for stability still has a hold of four round trips | `nor_do_those_with_the_smallest_hold` |
+| A second run with a larger hold excuses the first | Gone. It hid [a bug](bugs/a-hold-under-a-round-trip.md). The run for stability still has a hold of four round trips | `distant_desks_with_the_smallest_hold_lose_nothing` |
 | The format has no wildcards, rewinds, streams of several topics, closes or twins | **Stays.** The audit and the protocol's `model` have them | |
 | Three of twelve planted bugs were not caught | Two were planted again, and the protocol's scenarios catch both. **The leak was not tried again** | `the_answer_for_an_ended_subscription_…`, `a_life_that_has_missed_its_turn_…` |
 

@@ -49,7 +49,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The literal bytes of Hello and Status in `wire.rs` | One more byte each | The new flag `hears_lanes` | Since undone: the flag took a spare bit, and the bytes are as they were |
 | The literal bytes of SizeProbe in `wire.rs`, `fields.rs` and `dissector.rs` | One more byte | The new flag `has_evidence` | As strict: the bytes are still compared whole, with the flag set |
 | Every simulated run with a fault that lasts to the end | It goes on for up to a second after the feeds stop, while such a desk is still owed something | It used to stop as soon as the other desks had everything, and counted a packet that was 0.1 s old and being repaired as lost. `desks_behind_a_nearly_full_link_get_over_a_stall` failed on that. What is really lost still counts | Right about what was on its way, but a backlog that grew while the feeds ran can now be paid in that second. The stall's test therefore also demands that its desks are current before the feeds stop. Other tests with such a fault forgive that much more |
-| `nor_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two functions |
+| `a_desk_whose_clock_stood_still_misses_nothing_of_a_publisher_that_began_meanwhile` | It is no longer expected to fail | The bug is mended where an older publisher is heard. The scene and the assertion are the same, and what is left has an expected failure of its own | Yes. The scene and the assertion only moved into two functions |
 | The expected failures in `draws.rs` that try many draws | They try up to 1,800 draws and not 200, and so does that of seed 9800710 | Whether one draw fails changes with any change of timing. They stop at the first that does | Stricter: the same demand of more draws. Seed 9800710 itself is no longer tried, but its workload fails in 5 other draws of 120 |
 | The first drafts of the tests of a changed address, of a batch left early, of `pub` with every send refused, and of a dead thread | The desk must get its messages and a repair, where a notice would do. The publisher must refuse, and then recover with no loss. `pub` must give 1 and say why. A panic is no longer a refusal | The bus now does more than the drafts asked | Stricter, or the same for the batch. Each still has 15 s |
 | FORMAT.md's impairment by `forget` and `drops`; the swarm's `may_lose`; `NOT PROVEN` | Both faults count as one second where copies fit and all have met. `Behind` of `>` is no false alarm while they last. A run that owes nothing is not proven, which the swarm accepts as before | Stricter. Such a desk is rightly told `Behind` of `>`, and was excused as impaired | Yes. Each span of impairment is the same or shorter, the new excuse for `>` lies within the old one, and the swarm accepts only the empty runs that it passed before |
@@ -74,15 +74,15 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit: closes | Feeds linger by default, and a successor starts 500 ms after the call, as before. Desks stay 10 s longer. A close must last until the last message has left the window, and at most 500 ms more. `Closed` is due 1 s after a desk has had all. A lingering life is no twin, has no live keys and may not be called gone | The old rules assumed a linger of 500 ms. They allowed the same 500 ms over it. No load, fault, time or seed changed | As strict: 500 ms over the linger, as before, and four new demands. Each has a tampering |
 | The audit: `Unmixed` | Three things are no breach: an earlier life's `NewEpoch` after a mere notice for `>` of a later one that never answered; a living publisher's messages between its open notice and `Back`, which then owes everything again; and a dropped topic's open notice after the notice for `>` | Each failed a run. None mixes epochs, and the documents allow the first two. `Back` is still due within a second | The first two are sound: no message is mixed in, and all is owed again. The third **was too wide:** any `unsubscribe` excused every stream. Now only one that matches the stream's topics does |
 | The audit: its excuses, and the case `long` | See [the reviews](audit-reviews.md#the-judges-excuses) | Stricter | Stricter: each rule fires wherever it did, and each has a tampering |
-| The checker: `a_new_subscription_may_miss_only_its_first_quarter_second`, `a_tunnel_excuses_only_…`, `so_does_a_lack_of_multicast_…` | The first is now `a_new_subscription_is_owed_everything_after_its_call`. In the others every loss now fails the run, so they ask whether it was a healthy pair's | Stricter | Stricter: every run that failed still fails |
+| The checker: `a_new_subscription_may_miss_only_its_first_quarter_second`, `a_tunnel_excuses_only_…`, `a_lack_of_multicast_excuses_only_its_beginning_if_desks_and_publishers_have_met` | The first is now `a_new_subscription_is_owed_everything_after_its_call`. In the others every loss now fails the run, so they ask whether it was a healthy pair's | Stricter | Stricter: every run that failed still fails |
 | Every simulated run with a fault that lasts to the end | `owed_lost` again counts a backlog that is paid after the feeds stop. Only what was under 250 ms old then is forgiven | It undoes the extra second above, but for what was really on its way | Yes. Only at desks whose fault never ends, which are those that had the extra second |
 | `busy_desks_get_over_a_short_pause` | Its assertions are in another order | Its backlog now also counts in `owed_lost`, and it should fail for its stated reason | **Was not as strict:** the expected failure came first, so a real loss no longer showed. It now first demands that there is no notice. Nor does the old demand hold: 25,774 messages are still owed a second after the feeds stop, which [is that bug](bugs/busy-desks-catch-up-slowly.md) |
 | The swarm; `the_seeds_that_the_journal_lists_lose_nothing` | No second run with a larger hold, and no needless loss. Seed 7413319221367 passed only by that second run. It is now `distant_desks_that_can_hold_four_round_trips_lose_nothing`, which is that run, and an expected failure | Stricter | Stricter. The old run is kept with its hold, and the first is in view as an expected failure |
-| `a_publisher_that_nobody_hears_or_lists_…`, `nor_is_one_that_is_shut_out_beside_…`, `nor_does_one_that_two_paused_publishers_…`, `so_does_one_on_copies_when_the_successor_is_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | Stricter: the scenes are the same |
+| `a_publisher_that_nobody_hears_or_lists_…`, `a_publisher_that_is_shut_out_beside_another_on_its_host_is_not_missed_without_a_word`, `a_dead_host_that_two_paused_publishers_name_in_turn_greys_no_screen`, `a_desk_on_copies_finds_a_successor_on_another_host` | They are no longer expected to fail. The first two also demand every message | The bugs are mended | Stricter: the scenes are the same |
 | `a_few_heartbeats_that_name_a_bystander_…` | The forged heartbeats name the bystander as a life too | A host's name alone now draws no knock, and the test demands at least one. Its limit is the same | As strict: the same limit, on a forgery that draws more |
 | `wire.rs`, and the parser's corpus | Version 5, and a heartbeat's two new fields | The wire changed | As strict: the bytes are still compared whole |
-| `nor_if_that_publisher_closes_before_…`, `nor_if_no_older_publisher_is_left_…`, `so_is_what_was_skipped_of_one_that_closed_…`, `nor_does_it_at_a_desk_that_knew_no_publisher`, `one_that_polls_once_a_second_has_the_dead_…` | They are no longer expected to fail | The bugs are mended. Nothing else changed | Yes. Only the marks went |
-| `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named` | The older publisher is also cut off for 300 ms before the freeze | In the old scene nothing is skipped now: all three messages are delivered. The expectation is the same | The new scene is sound, but **nothing held the old one** to its three messages. `nor_if_the_older_publisher_shows_the_freeze_late` now does |
+| `a_publisher_whose_clock_stood_still_leaves_no_silent_gap_if_it_closes_before_answering_again`, `a_desk_whose_clock_stood_still_misses_nothing_if_no_older_publisher_is_left_to_show_it`, `what_was_skipped_of_a_publisher_that_closed_before_an_older_one_showed_the_freeze_is_named`, `lives_keep_their_turns_as_a_cut_ends_at_a_desk_that_knew_no_publisher`, `a_desk_that_polls_once_a_second_has_a_dead_publishers_notice_within_two_windows` | They are no longer expected to fail | The bugs are mended. Nothing else changed | Yes. Only the marks went |
+| `what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named` | The older publisher is also cut off for 300 ms before the freeze | In the old scene nothing is skipped now: all three messages are delivered. The expectation is the same | The new scene is sound, but **nothing held the old one** to its three messages. `a_desk_whose_clock_stood_still_misses_nothing_if_an_older_publisher_shows_the_freeze_late` now does |
 | The lab's `pim-down` | A `Behind` of `>` that begins at the far desk while PIM is down is no false alarm, and it must end within 2 s of the mend | The checker is not told of that fault. A desk without multicast is owed that alarm, and the checker allows it for a fault that it knows of | Sound: only that desk, that alarm and that time. The alarm must now come, and end |
 | `outside/`: `end-untold`, `named-only`, `life-untold`, `life-unseen`, and a notice after `Closed` | Only a pause puts off an end, and no longer a slow desk or port. `named-only` fails without `STRICT`, and its loss is judged too. A closed life that could be reached must be announced. Only a life that *crashes* within a cut is a limit. A notice after `Closed` must lie within the rewind's reach | Stricter: each was an excuse that the first judge did not have, and that no promise gives | Stricter: each excuse is a subset of the one before |
 | `the_bus_crosses_a_router_only_with_a_ttl_above_one_…` | The unrouted publisher is killed before the routed one starts. Before that the desk must turn deaf with no packet received | It demanded that a desk miss a publisher that is shut out beside another on its host, which was a bug: the desk now finds it by unicast. That a `ttl` of 1 does not cross is now shown directly | As strict: no packet at all is more than no message |
@@ -93,7 +93,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_run_stops_at_a_limit_and_fails_without_blaming_the_bus` | Its limit is 50,000 packets, not 150,000 | The run now has too few packets to reach the old one. It tests the simulator's stopping, and asserts the same | As strict: it must still stop, at the limit that it names |
 | `a_new_load_on_narrow_ports_freezes_nobody`, `so_it_does_in_an_unlucky_draw` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes. Only the marks went |
 | `it_reads_the_shadows_and_the_holes_of_a_fetch` | Its literal fetch has two more flags | The wire changed. It asserts the same | As strict |
-| In `bystanders.rs`: `a_loss_notice_is_on_time_…`, `desks_in_a_crash_loop_…`, `desks_that_are_cut_off_in_turn_…`, `a_rack_with_little_room_and_a_short_queue_…`. Also `some_thirty_desks_…`, `a_tunnel_that_also_loses_…`, `nor_does_that_crowd_stay_frozen_…`, `desks_with_small_holds_and_few_shadows_…`, `nor_does_it_when_its_copies_…`, `so_is_one_that_forgets_it_…`, `so_does_one_whose_multicast_fails_between_…`, `a_copy_is_refused_though_…`, `nor_does_it_show_changes_that_were_stale_…`, `test_so_is_one_that_has_just_unsubscribed` | They are no longer expected to fail. Two gained cases or assertions | Their bugs are mended | Yes. No scene, seed or limit changed |
+| In `bystanders.rs`: `a_loss_notice_is_on_time_…`, `desks_in_a_crash_loop_…`, `desks_that_are_cut_off_in_turn_…`, `a_rack_with_little_room_and_a_short_queue_…`. Also `some_thirty_desks_…`, `a_tunnel_that_also_loses_…`, `a_crowd_on_a_link_with_no_room_for_two_feeds_does_not_stay_frozen_after_a_short_cut`, `desks_with_small_holds_and_few_shadows_…`, `nor_does_it_when_its_copies_…`, `a_switch_that_forgets_the_control_group_is_reminded_before_a_sparse_feed_is_called_silent`, `a_desk_whose_multicast_fails_between_two_lives_finds_the_successor`, `a_copy_is_refused_though_…`, `a_replay_onto_a_bus_does_not_show_changes_that_were_stale_as_live`, `test_so_is_one_that_has_just_unsubscribed` | They are no longer expected to fail. Two gained cases or assertions | Their bugs are mended | Yes. No scene, seed or limit changed |
 | `crowds_that_fetch_different_snapshots_…`, `a_heartbeat_of_many_pages_…`, `stale_does_not_overtake_…`; the scenarios' network | The first two share their scenes with new tests, and the third counts a batch where it asked its length. The network can have IGMPv2 and a router | | As strict. Both are off in every older scene |
 | The lab's desk; its routers | A subscription counts from the end of the call, and not its start. Routers that hang as they boot are booted once more | Everything after the call is now owed | Stricter, unless the call takes over 250 ms. The second boot comes before there is any bus, and is printed |
 | `outside/`: the fault `fits`, `nomc` in a hopeless scene, and the size of a record | The first two excuse as lost heartbeats and a narrow port do | New scenes | As strict: no older scene has either |
@@ -103,16 +103,16 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The audit: `Unmixed` and `DeafTrue`, again; `busy_desks_get_over_a_short_pause` | Narrowed as their verdicts above say | Stricter | Stricter: each only adds a condition |
 | The random model's judge: `no Behind` | The open notice for `>` covers a topic though an earlier notice for its stream spanned some of its messages, if another topic of that stream had been subscribed to | In seed 9401762 the desk never had that topic's name. The notice was for its sibling's sake, and told nothing of it. A topic that was delivered, or named for its own sake, is judged as before | Looser by little: only where the open notice for `>` stands and nothing of the topic was delivered. It does not ask whether the desk had the topic's name |
 | The random model's judge: `lost with time to fetch it` | It only counts a `PublisherGone` for a life that was never announced, if that was cut off or mute from its very birth until after the desk had announced its successor | Seeds 9421197 and 9432448. [No bus could deliver those messages](bugs/a-life-that-is-mute-until-its-successor.md), and the rule `epochs mixed` forbids it. They must still be named | Sound: to deliver them would mix epochs. They must be named, and an expected failure keeps the loss in view |
-| `so_does_one_that_hears_another_host_while_multicast_fails_…` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Stricter: more is lost, and the same is demanded |
+| `a_desk_that_hears_another_host_finds_a_successor_on_a_host_whose_multicast_fails` | The two lives no longer hear the other host either | Stricter: the successor could greet that host, which then named it. It now fails if a closed life draws no knocks | Stricter: more is lost, and the same is demanded |
 | `an_application_that_was_slow_for_a_while_…`, `a_stream_that_is_dropped_many_times_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes. Only the marks went |
 | The random model's judge: `false Overtaken` | No message in its range may have been told, on any stream. Only the two ends were checked, and not on streams of several topics | Stricter | Stricter |
 | `a_rack_that_its_switch_forgets_is_always_current_again_…` | It is no longer expected to fail | It passes. Nothing else changed | Yes. Only the mark went |
 | `an_unprivileged_user_is_told_how_to_get_a_larger_buffer` | Its `sub` must give 1, not 0 | It hears no publisher, and to give 0 then was [a bug](bugs/sub-stops-without-a-first-message.md). It asserts the same advice | As strict: the exit code is still exact |
 | `chaos` and `storms` in `lineside-state` | After their last assertion, each world goes on: every publisher completes and closes, and each watch must be left with its last keys | Nothing judged what a closed life leaves. All before that is as it was | Stricter: lines were only added |
 | `outside/probe`: `python-state-loses-nothing` | An interrupt of the watcher's poll no longer skips the screen's turn. Its failures say more | Once the watcher had everything, each of its waits was interrupted, so the screen was not asked for 34 s, though its last changes were waiting. Signals, limits and assertions are the same | Sound: the screen's turn was never the test, and both are still interrupted. The same maps and numbers are demanded |
-| `nor_does_one_that_takes_four_…` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Yes. Only the mark went |
+| `a_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messages` | It is no longer expected to fail | Its bug is mended. Nothing else changed | Yes. Only the mark went |
 | `a_deep_queue_and_small_holds_never_cost_…`, `a_rack_that_its_switch_forgets_…`, `crowds_that_fetch_different_snapshots_…` | They are no longer expected to fail. The first, and all that use `try_draws`, run the same draws side by side | Their bugs are mended, so every draw now runs | Yes. The same draws, and any failure still fails it |
-| `nor_do_they_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Yes. The scene and the limit are the same |
+| `desks_that_start_later_do_not_keep_the_first_from_a_snapshot_that_they_share` | It is no longer expected to fail, and its scene is a function that another test shares | It is mended. Its scene, seed and limit are the same | Yes. The scene and the limit are the same |
 | The random model's judge: `lost with time to fetch it` | A life all of whose heartbeats are lost from its birth also counts as mute, except at a desk with `peers` | Seeds 14004329 and 16003806. No other desk can learn its address, so each has the same datagrams as in a cut | Sound: without a heartbeat or `peers` no desk can know of it. Its messages must still be named |
 | The random model's judge: open notices | A message from a life that is still `Silent` withdraws its notice for `>`, and no longer those of its streams too | Seed 16003610. The promise is that they stand until `Back`, which withdraws them as before | Looser only while the life is `Silent`, when the promise lets those notices stand. The audit withdraws them sooner |
 | `data_and_resend`, `fetch_and_its_answers`, `a_block_is_cut_evenly_…` | The literal bytes of a record's first number, and seven records of 200 bytes fit a packet where six did | The record's header changed. The draft's tests now also check each topic and number | As strict: the bytes are still compared whole |
@@ -122,57 +122,57 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_desk_that_polls_once_a_second_catches_up` | Its check on loss is split off, with more draws, and passes. It is still expected to fail, now for its lag | The loss is mended. No limit changed | Stricter: the old draw is among the new, and the limit on lag stays |
 | The audit: `Unmixed`, for twins | A living twin whose conflict has been told may go on from its open notice before `Back`, as any other publisher may | It failed `medley`, where an exact notice came 2 ms before `Back`. All is then owed again, and `Back` is still due within a second | **Looser, and the old rule was wrong:** promise 5 lets a twin resume, and nothing promises `Back` first. It needs a true `NameConflict` and a living twin. What follows a successor or a close still fails, as do disorder and a late `Back` |
 | `a_small_topic_is_not_written_seldom_…`, now `a_large_topic_is_written_at_once_…` | Three snapshots of the large topic come first | It tests both | Stricter: the small topic has the same limit, with less room |
-| `rare_reviews_reach_the_first_ports_…`, `and_their_last_ports_too` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
+| `rare_reviews_reach_the_first_ports_…`, `rare_reviews_reach_every_port_of_many_hosts_if_all_knocks_leave` | The first now demands every port in nine polls, where it asked for six ports. The expected failure demands them in eight, not nine | Nine are now met. Both are stricter | Stricter: the old demand of the expected failure is now in the test that passes, and eight polls are fewer than nine |
 | `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh` | Its desk has a key, as the file always said. It is still expected to fail. A new test demands that such a watch is complete all the while | With no key the recording now leaves the watch incomplete, so the test passed for a wrong reason | As strict under a key: the same assertion fails. With no key a recording now undoes such a watch for good, which `docs/security.md` says |
 | The checker's and the audit's rule that `Behind` and `Current` alternate | A topic that was dropped while behind may have one `Current` when it is wanted again | [Without it a screen stays grey](bugs/grey-after-a-change-of-subscription.md). The old rule took a drop to end the warning, which no document said | Right, and looser only by that one `Current`: the topic must be held, and its last word must have been `Behind`. **Neither judge demands it,** nor that it waits for `behind_after`, so both still pass a screen that stays grey |
-| `nor_does_it_freeze_a_screen` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Stricter: the first 40 draws are among the 400, with the same limit and the same stated failure |
+| `the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window` | Up to 400 draws, where it had the first 40. It is still expected to fail | After a change to the lease those 40 passed by luck, and 5 of 300 still freeze | Stricter: the first 40 draws are among the 400, with the same limit and the same stated failure |
 | The audit: `ExactNotice`, for `>` under a key | A living publisher that was never announced may get it under a key too, but only if it was itself cut off, mute or stopped for 800 ms of the last 1.8 s and 200 ms of the last second, and another publisher could have heard it before | It failed `slow` and `medley`. Promise 2 gives that notice "with or without a key". The desk's own trouble, loss and a slow port are still no cause, and all is owed again at `NewEpoch`. `under_a_key_a_living_publisher_…` has 15 records that must fail. On real processes, a bus that gave the notice for any life that had yet to answer broke the rule 15 times in `slow` with a key | Looser, and the old rule was wrong: promise 2 had that sentence before. The notice settles no message. It does not ask whether the desk could hear the witness |
-| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Stricter: the same scene and time. The old test named a flag where it meant any report, and `such_a_path_to_a_desk_is_seen_from_elsewhere` shows that `doctor` reads this one |
-| `nor_do_they_with_a_window_that_is_shorter_than_their_turns`, `nor_do_forty_busy_ones` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | As strict: sizes, rates, window and limits are the same. The twins keep the turns under test, and the one that fails is in the README |
+| `a_desk_whose_mtu_is_below_the_base_says_so` | It looks for `has_tiny_mtu`, not `has_small_mtu`, and is no longer expected to fail | The other flag would have packets split in vain. It also demands that none is, and that the report lasts until the path is mended | Stricter: the same scene and time. The old test named a flag where it meant any report, and `doctor_on_another_host_names_a_desk_that_only_short_packets_reach` shows that `doctor` reads this one |
+| `forty_busy_publishers_lose_nothing_with_a_window_shorter_than_their_turns_to_start`, `forty_busy_publishers_that_start_together_do_not_swamp_the_rendezvous_point` | Unchanged, but the first is no longer expected to fail. Each has a new twin with longer messages | Their feeds now begin with one lane, so only the twins take turns. The twin of the first is expected to fail | As strict: sizes, rates, window and limits are the same. The twins keep the turns under test, and the one that fails is in the README |
 | `lineside-fuzz --test fields` | Its table has `state_topics`, in a heartbeat's last end and in Ends | It could not take those packets apart without | As strict, judged anew: with either old layout it fails, and it catches a bus that panics on a large `state_topics`, in a heartbeat and in Ends |
 | `wire.rs`: heartbeats, reports and one bad hello | Each has one more byte | `is_merged` and `width` are new fields | As strict: the bytes are still compared whole, and the bad hello is refused for the same reason |
 | `a_desk_that_polls_once_a_second_catches_up` | Still expected to fail, over seeds 10 to 39 where it had seed 10 alone, and by a lag or a loss | Seed 10 came to pass by luck: 9 draws of 30 fail, before and after. No limit or timing changed | It demands more: seed 10 is among the draws. **Its mark is looser,** since either of two faults satisfies it. The README names both, and `…_loses_nothing` still refuses a loss in four draws |
 | The harness of `lineside-proto/tests/scenarios` | It gains `sleep_when_empty`, which only `sleepers.rs` uses | No driver there polled until a batch was empty | As strict: with no `sleep`, every path is as it was |
 | `lineside-fuzz --test fields`, again | Its table has `is_merged` and `width` | It failed without them, and passes with no other change | As strict: one number for `is_merged`, and one for `width` in each packet that has a report |
-| In the simulator: `several_desks_that_lose_multicast_…`, `sick_desks_elsewhere_…_on_narrow_ports`, `a_short_backlog_does_not_expire_…`, `nor_those_of_desks_that_want_half_of_it`, `many_desks_that_want_thin_streams_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes, and not by luck: on d7e313e each scene kept its promises and lost nothing that its test forbids in ten fresh draws, seeds 501 to 510 |
-| `nor_does_any_draw_of_shared_loss_by_chance`, `desks_catch_up_in_time_…`, `and_for_one_that_began_and_left_during_a_cut`, `a_watcher_that_is_slow_over_notices_…`, `one_that_takes_a_batch_a_second_…` | They are no longer expected to fail | Their bugs are mended, or what is left has an expected failure of its own | Yes. Only the marks went. `so_they_do_in_every_draw` keeps the second's other draws in view |
-| `so_it_does_for_one_that_crashed_without_ever_answering` | It is no longer expected to fail, and its scene takes the bus as an argument | It is mended with no key. `and_for_such_a_one_under_a_key` is the same scene with one, and is expected to fail | Yes. The scene and the assertion are the same |
+| In the simulator: `several_desks_that_lose_multicast_…`, `sick_desks_elsewhere_…_on_narrow_ports`, `a_short_backlog_does_not_expire_…`, `strain_does_not_flood_the_slow_ports_of_desks_that_want_half_of_the_bus`, `many_desks_that_want_thin_streams_…` | They are no longer expected to fail | Their bugs are mended. Nothing else changed | Yes, and not by luck: on d7e313e each scene kept its promises and lost nothing that its test forbids in ten fresh draws, seeds 501 to 510 |
+| `desks_with_the_smallest_hold_lose_nothing_in_any_draw_of_shared_loss_by_chance`, `desks_catch_up_in_time_…`, `a_watch_waits_for_a_publisher_that_began_and_left_during_a_cut`, `a_watcher_that_is_slow_over_notices_…`, `one_that_takes_a_batch_a_second_…` | They are no longer expected to fail | Their bugs are mended, or what is left has an expected failure of its own | Yes. Only the marks went. `desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again` keeps the second's other draws in view |
+| `a_watch_waits_for_a_publisher_that_crashed_without_ever_answering` | It is no longer expected to fail, and its scene takes the bus as an argument | It is mended with no key. `and_for_such_a_one_under_a_key` is the same scene with one, and is expected to fail | Yes. The scene and the assertion are the same |
 | The checker: a notice for `>` whose publisher is an address | It is taken for the life with that epoch, where it named no publisher | [A life whose witnesses have gone](bugs/the-last-witness-dies.md) has no known name | Looser by that form alone: the life must have existed, and have ended or been hidden. It does not ask that the witnesses have gone |
 | `a_snapshot_that_is_older_than_the_window_…` | Just after it was written, it came to count lost messages and not notices, and multicast comes back after 1 s of its 4 | A desk that hears no heartbeat for a window rightly has an open notice, and with no `peers` cannot find a publisher without multicast | Sound: its first form demanded what is not promised. With the fix taken out it still fails, with 38 lost in the first draw |
 | The harness of `lineside-state/tests/scenes`; `assert_replay_ends_live` | The first gains `frame_us` and `reads_ahead`. The second looks twice, half a second apart | New scenes need the first. A doubt takes a moment to show | As strict: both settings are off in every older scene. The second is stricter |
 | The judge of `FalseAlarm` (`judge/freshness.rs`, `unwitnessed`) | `Behind` of `>` has one more cause: a life died that the desk never met, and so did a life that could have told of it, and no publisher that the desk hears well outlived it. The cause lasts until the notice for that life, which must come within a window (2 s at least) and half a second, unless the run ends first | Such a life may as well be alive and hidden: the desk gets the same datagrams. It had to be behind, and the judge missed that no notice followed | Looser, and the old rule was wrong. Its first form also excused a desk that had a living witness, which was put right. It excuses only `Behind` of `>`, and only if the notice follows |
-| `and_their_last_ports_too` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Sound as a pair: alone it no longer tests the buffer. With the driver's fix taken out, the test on real sockets fails, with 804 knocks refused |
+| `rare_reviews_reach_every_port_of_many_hosts_if_all_knocks_leave` | It demands every port in two polls, not eight, and no longer drops knocks beyond 256. A new test on real sockets with a stock buffer demands that all 1,137 leave | Its model of the driver is no longer true | Sound as a pair: alone it no longer tests the buffer. With the driver's fix taken out, the test on real sockets fails, with 804 knocks refused |
 | `whatever_is_owed_is_delivered_or_named_in_good_time` | In worlds with an even seed, desks are told how long each datagram has waited | The library's driver tells them, and no world had that. The judge is unchanged | The judge is as strict, and nothing is hidden: all of `chaos.rs` also passes with no world told. **Seven pinned seeds are even, and so changed.** They were not shown to fail still without their fixes |
 | `a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers` | Up to 40 draws, where it had the first 4. It is still expected to fail | Two draws in three now pass, so those 4 could by luck | Stricter: the first 4 draws are among the 40, with the same stated failure |
 | The literal bytes of SizeProbe, again | One more byte | The new flag `is_queued` | As strict: the bytes are still compared whole, and the dissector and the test of hostile fields have the flag |
 | Every scene of `outside/` | The bridge's querier is turned on after its interval is set. No rule, limit, load or seed changes | Set in one command, it could flood every group for 10 s, and not snoop as its README says: 6 of 6 bare bridges did at 2 s, and now none of 6. Links are sized within those 10 s | Sound: the network is now the one that its README states, and no rule or limit changed. Desks get less that they did not join, and links may be sized narrower, so runs before and after do not compare |
-| `so_it_does_if_each_life_has_much_to_say`, `so_they_are_as_multicast_fails`, `and_as_it_fails_for_a_desk_…`, `so_they_do_in_every_draw`, `nor_do_their_fragments_overfill_…` | They are no longer expected to fail. The last one's scene takes a seed | Their bugs are mended, or what is left has an expected failure of its own | Yes. No scene or limit changed, and the seed is 1, which was the default. `nor_does_their_search_in_any_draw` keeps the last one's other draws in view |
+| `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts_of_3000_messages_each`, `lingering_lives_are_all_followed_as_multicast_fails`, `lingering_lives_are_all_followed_as_multicast_fails_for_a_desk_that_polls_twice_a_second`, `desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again`, `fragments_for_desks_with_a_small_mtu_do_not_overfill_a_link_with_little_room` | They are no longer expected to fail. The last one's scene takes a seed | Their bugs are mended, or what is left has an expected failure of its own | Yes. No scene or limit changed, and the seed is 1, which was the default. `nor_does_their_search_in_any_draw` keeps the last one's other draws in view |
 | Literal packets in `wire.rs`, and the corpus of the parser | Their version is 6 | The wire changed | As strict: only that byte changed |
 | The rule `order` of `outside/` | A stream's open notice may be repeated, with the same number, once after each new subscription to its topic. `selftest` spoils a record in four more ways: a repeat with no new subscription, with one to another topic, with another number, and twice | [A new subscription is owed its own notice](bugs/taken-up-again-with-no-notice.md), and `first-notices` failed 4 times of 4 by that alone | **Not as strict,** though the old rule was wrong. It also passed a repeat after a subscription that only overlapped, against P18: see the next row. It does not demand the second notice, which only that bug's two tests do |
 | The rule `order` of `outside/`, again | The repeat is allowed only if the topic was not held when the new subscription began. `selftest` spoils a record with an overlapping one too | The row above. A real record of `first-notices` still passes | Stricter, by reading: it only adds a condition to an excuse |
 | The literal bytes of Heartbeat, the fuzzer's layout of it, and the forged sighting in `forged_sources.rs` | A sighting and a last end may carry a name and a count of topics | [The wire changed](bugs/the-last-witness-dies.md) | As strict: the bytes are still compared whole, with both new parts present, and the forged sighting and its limit are the same |
 | `a_watch_waits_for_a_life_whose_witness_has_gone` | No longer expected to fail. It also checks whom the watch waits for, that a restart or `forget` ends that, and that a life with no state undoes nothing | [Mended](bugs/the-last-witness-dies.md) | Stricter: its first case is the old scene with the old assertions |
-| The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | As strict: no limit or scene changed, and the library reads on by the same test, though at most once a millisecond. On real processes `busy-all-pause` had failed, and then passed |
-| `their_few_first_lanes_do_not_overfill_…`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | As strict: only the mark went, and no older caller sets a router |
+| The simulator's desk | It reads between batches while `must_read_on`, as the library now does. `busy_desks_get_over_a_short_pause` and `a_publisher_that_runs_in_fits_does_not_swamp_busy_desks` are no longer expected to fail, and are otherwise unchanged | [The mend](bugs/busy-desks-catch-up-slowly.md) is partly in the driver | As strict: no limit or scene changed, and the library reads on by the same test, though at most once a millisecond. On real processes `busy-all-pause` had failed, and then passed |
+| `the_few_first_lanes_of_a_crowd_do_not_overfill_the_port_of_a_desk_that_wants_little`, and `forty_start_with` | The first is no longer expected to fail. The second keeps a router that the caller has set | [Mended](bugs/few-first-lanes-overfill-slow-ports.md), and a new test needs slower routers | As strict: only the mark went, and no older caller sets a router |
 | The checker's notices for `>` | One whose `publisher` is its own epoch, in 16 hex digits, counts as nameless, like one that has an address. It is held to the same rules | [promises.md](../docs/promises.md#2-no-silent-gap) allows it, and the checker called it news of a publisher that does not exist (seeds 73000000003566 and 73000000010023) | Looser by that form alone, which promises.md allowed only with the change that brought it. The digits must be the notice's own epoch, and the life must have existed |
 | `epochs_that_are_over_cost_a_desk_little_time` | Both times are the quickest in three copies of the same scene, and not in one. The limit is the same | It failed once on busy cores, with a ratio of 15.6 where 3 to 5 is usual. Its twelve reviews take a few milliseconds in all, so one disturbance spoils them all: the time with no dead epochs was also seen to grow ninefold | As strict: the scene and the limit are the same, and both sides get the same three tries. A cost that is really there is in every copy |
 | The helper `state` in the tests of `survey/desk.rs` | It tells `Desk::of` that every publisher is busy | That function now asks, and passes over a desk's guesses at its loss by itself | As strict: the older cases and their answers are the same. No case there has a publisher that is not busy |
-| `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `or_more_than_a_first_lease_brings_in_a_window`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Stricter: the old scene must now pass, with the same seeds and story, and a limit on delay |
-| `so_it_does_if_the_witness_had_counted_its_end_…` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Stricter: both old cases are there, for the same 8 s and with the same assertions |
+| `and_if_they_say_more_than_it_can_hold` | Its 8,000 messages a life are now the passing test `a_desk_that_polls_twice_a_second_keeps_up_with_lives_too_large_for_a_first_lease`, with a limit on delay added. It has 30,000, and is still expected to fail | [8,000 is mended](bugs/two-polls-for-each-closed-life.md), and never filled the hold | Stricter: the old scene must now pass, with the same seeds and story, and a limit on delay |
+| `a_watch_waits_for_a_life_whose_witness_counted_its_end_and_crashed_before_it_was_asked` | A third case, in which the witness restarts. The watch may at no moment be complete and fresh | [An attack](bugs/fresh-just-after-a-cut.md) | Stricter: both old cases are there, for the same 8 s and with the same assertions |
 | `nor_do_those_of_a_dead_publisher_whose_name_is_never_taken` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went |
-| `nothing_savable_is_lost_after_a_long_pause_…`, `nor_do_fits_on_a_lossy_link` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | As strict: only the marks went |
+| `nothing_savable_is_lost_after_a_long_pause_…`, `a_publisher_that_runs_in_fits_costs_desks_on_a_lossy_link_no_message` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/a-backlog-expires-unsent.md) | As strict: only the marks went |
 | `desks_that_could_never_catch_up_…`, `no_others_do`, and the checker's test of skips | The first is expected to fail, on one draw. The others are gone, and the rule `EarlyNotice` is as it was | [The skip was undone](bugs/a-hopeless-backlog-is-never-given-up.md) | Right: the checker is as it was before the skip. The rule that allowed skips had been judged weaker, since it passed a bus that always skipped and lost up to four times as much |
 | The checker's rule that nothing savable is lost | A publisher's crash excuses what that life published until it really died, and not only until its time in the plan | [A real kill comes later](bugs/a-late-kill-passes-for-a-needless-loss.md) | Right, and as strict in the simulator. In real runs it newly excuses only what the killed life sent after its time in the plan, and nothing of the next. That end is taken from the desks' messages and notices, so a notice that ran past the death, but not into the next life, would now pass this rule |
 | `nor_is_its_debt_reckoned_at_every_step` | No longer expected to fail | [Mended](bugs/dead-epochs-cost-time.md) | As strict: only the mark went, and it passes. But the probe `dead-epochs` still fails, so the bug is not mended, and only that probe shows it |
-| `so_do_those_that_live_on_their_leases` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | As strict: only the mark went |
-| `nor_do_those_with_the_smallest_hold`, `so_does_that_of_a_new_desk_without_multicast_…`, `nor_is_it_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | As strict: only the marks went |
-| `nor_does_it_on_a_link_with_less_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | As strict: the cuts still begin at 2 and 10.5 s and end at 13, and both assertions stay |
+| `desks_that_live_on_their_leases_lose_nothing_though_they_keep_waiting_for_a_core` | No longer expected to fail, and otherwise unchanged | [Mended](bugs/fetching-desks-starve-on-busy-cores.md) | As strict: only the mark went |
+| `distant_desks_with_the_smallest_hold_lose_nothing`, `the_lease_of_a_new_desk_without_multicast_grows_in_time_while_the_delay_changes`, `a_path_that_grows_longer_twice_is_no_queue_in_any_draw` | No longer expected to fail, and otherwise unchanged | Mended: [the first](bugs/a-hold-under-a-round-trip.md), and [the others](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | As strict: only the marks went |
+| `a_short_backlog_does_not_expire_behind_a_hopeless_one_on_a_link_with_little_room` | No longer expected to fail. Its workload is the same, in a function that two new tests share | [Mended](bugs/a-backlog-waits-for-a-hopeless-one.md) | As strict: the cuts still begin at 2 and 10.5 s and end at 13, and both assertions stay |
 | `a_lease_leaves_its_allowance_in_time_…` | Still expected to fail. It looks through 4,000 draws, where it looked through 400, and stops at the first failure | [Only one in 400 fails now](bugs/a-lease-climbs-too-slowly-for-a-short-window.md) | Right: the first 400 seeds are the same, so it asks more of the bus. It now shows only that the bug remains, and would not notice it growing common again |
 | `a_site_behind_a_short_queue_often_gets_over_…` | It demands 11 draws of 16, where it demanded 6 | [More are spared](bugs/a-site-lags-after-its-publishers-are-cut-off.md) | Stricter: the same seeds and the same judge |
-| `routed_publishers_that_start_together_cost_…`, `nor_do_they_if_it_has_less_room`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | As strict: the workloads and assertions are the same |
-| `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `nor_with_that_window_…`, which is expected to fail, the first stream that it looked at was now late and not lost | Stricter: it only adds an assertion. That says "Expired" only if a desk counted a loss, so lateness alone cannot pass for the expected failure |
+| `routed_publishers_that_start_together_cost_…`, `lossy_desks_before_a_link_with_very_little_room_cost_those_behind_it_nothing`, `so_do_twice_as_many` | No longer expected to fail. The last one's workload moved to a constant, unchanged | Mended: [first lanes](bugs/few-first-lanes-overfill-slow-ports.md), [lossy desks](bugs/lossy-desks-fill-anothers-link.md), [thin streams](bugs/thin-streams-overflow-half-full-ports.md) | As strict: the workloads and assertions are the same |
+| `forty_start_with`, in `routed.rs` | It first checks that no desk lost a message, and then all that it did before | In `forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window`, which is expected to fail, the first stream that it looked at was now late and not lost | Stricter: it only adds an assertion. That says "Expired" only if a desk counted a loss, so lateness alone cannot pass for the expected failure |
 | `test_a_publisher_that_is_opened_in_a_worker_is_closed_at_its_exit`, and `api.c` | A third case, which imports the library late. Two more calls that must be refused | [The late import](bugs/a-terminated-worker-closes-nothing.md), [and bad patterns](bugs/look-ups-accept-bad-patterns.md) | Stricter. The two old cases do what they did, and no assertion changed. With the old `_exit.py` only the new case fails, and with the old library `api.c` fails at its first new call. Both pass now |
-| `a_closed_life_that_is_heard_and_answers_nothing_…`, `or_if_the_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | **Looser, both.** The first allows 5 s for 2, so no passing test holds the old limit. The reason is sound, since no bus can both go on within 2 s and save what answers after 3, and the expected failure and the README keep the delay in view. The second also steps by 330 ms and not 130, so it tries 10 cuts under 4 s where it tried 24. It passes with 130 up to 8 s, and should have that again. Neither gives the two lives different windows, where the change lost messages The step of 130 ms has been put back |
+| `a_closed_life_that_is_heard_and_answers_nothing_…`, `a_deaf_life_keeps_its_turn_if_its_successor_answers_nothing_either` | The first now allows 5 s and not 2, and a limit of under a second is a new expected failure. The second is renamed, and its cuts last up to 8 s and not 4 | [Giving up within 2 s lost savable messages](bugs/a-deaf-life-holds-up-its-successor.md), which a new test shows | **Looser, both.** The first allows 5 s for 2, so no passing test holds the old limit. The reason is sound, since no bus can both go on within 2 s and save what answers after 3, and the expected failure and the README keep the delay in view. The second also steps by 330 ms and not 130, so it tries 10 cuts under 4 s where it tried 24. It passes with 130 up to 8 s, and should have that again. Neither gives the two lives different windows, where the change lost messages The step of 130 ms has been put back |
 | `two_publishers_of_a_topic_have_their_own_keys_…` | While the two differ it wants a value that is not live, where it wanted `danger`, live | The name's place in the alphabet had decided | Right. It takes either value, since both snapshots come together. `a_newcomer_that_disagrees_…` pins which is shown otherwise |
 | `chaos`, `storms` and `endings` in `scenes`; `diary::check_lookups` | A watch that names publishers must lack the others' streams. Liveness is judged by key | Such a watch takes nothing from others, and a disputed key is not live | As strict, with the same seeds. Stricter in that no two live entries may differ. A stream whose keys are all disputed is judged only under a complete and fresh watch, and then none of it is called live |
 | `a_topic_that_is_taken_up_again_while_it_is_owed_something_…`; the model's judge; `outside/`'s `limit:joined` | The time between two subscriptions must not be delivered | The test asserted the bug | Stricter. On real processes, 80 desks subscribed, dropped and rewound at random through cuts and pauses, and none had a message unasked, out of order, both named and delivered, or owed and untold |
@@ -183,7 +183,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The expected failures of eight limits: [a replaced epoch](bugs/taken-for-dead-and-lives-on.md), [a mute one](bugs/a-life-that-is-mute-until-its-successor.md), [the budget](bugs/one-host-can-outvote-the-desks.md), [a frozen desk](bugs/frozen-machine-joins-late.md), [recorded heartbeats](bugs/a-recording-greys-a-screen.md), [a full table](bugs/a-full-table-lets-copies-through.md), [an outrun desk](bugs/copies-cut-off-a-desk-with-peers.md), [a terminated worker](bugs/a-terminated-worker-closes-nothing.md) | Each is replaced by a test of the most that is possible | They asked for the impossible | Seven are sound, and the budget's test was tightened. **The worker's is a choice, and not impossible.** Each file has its verdict |
 | `pub_does_not_end_well_if_its_link_was_too_narrow` | Replaced by `pub_ends_well_only_once_every_message_has_left_a_very_narrow_link` and `pub_loses_nothing_of_a_file_on_its_own_narrow_link` | `pub` now sends everything, and rightly gives 0 | As strict: it counts the bytes that left, with eight windows' worth to send. Neither had an outage, where [the fault remains](bugs/pub-ends-well-on-a-narrow-link.md) |
 | `a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send` | It wants every message, where it wanted a notice at the end | Nothing expires unsent | Stricter |
-| `nor_if_the_routers_take_nearly_twice_as_long` | It is expected to fail with another message | Its messages are late, and no longer lost | Sound: the body is the same, and it still fails |
+| `busy_publishers_that_start_together_behind_very_slow_routers_lose_nothing` | It is expected to fail with another message | Its messages are late, and no longer lost | Sound: the body is the same, and it still fails |
 | `nor_does_a_pause_of_a_whole_window`, `nor_do_fits_for_most_of_a_window_behind_a_short_queue`, `nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait`, `one_that_is_slow_over_notices_and_draws_long_frames_settles_too` | Renamed, and no longer expected to fail | Mended | As strict: their bodies are the same |
 | `an_application_that_dawdles_…` | `Behind` must come before the next message, not the next batch | Freshness is judged at each event | Stricter |
 | `a_batch_ends_when_the_application_turns_slow_…`, `a_binding_does_not_end_the_batch_…`, and the tests of `portion.rs` and `leisure.rs` | Replaced by `behind_is_put_into_a_batch_…` and `one_poll_gives_all_that_waits_…` | Batch sizes are no longer guessed | As strict for a program that iterates, and for one that draws frames |
@@ -207,7 +207,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | The checker's `check_break` | A publisher's fault at a drop excuses only what was scheduled since `MARGIN` before that fault | It excused any earlier gap | Stricter: the old condition and one more. Its test has both edges |
 | The audit's cause for a notice for `>` | The time before a desk began is no cause | The desk must have heard the epoch | Stricter. The time after the desk's last record is no cause either, and the rest is the same |
 | The checker's honest watcher, in `promises/state.rs` | Both desks are told of a `Blackout` of 1 s | Their only publisher is down for that second, so one is owed | As strict: it is set-up, and the notice is true. No assertion changed |
-| `nor_does_refusing_them_freeze_distant_desks_…`, `so_it_does_with_the_smallest_hold` | They try draws 1 to 8 and 1 to 8,000, and are still expected to fail | Their single draws came to pass by luck | Stricter as demands: the same assertions, of ranges that hold the old draws. As guards they are a little weaker, since each stops at its first failure and may never reach the old draw. The second's expected message also matches a draw that breaks a promise and loses nothing, as it did before |
+| `refusing_repairs_on_a_strained_bus_does_not_freeze_distant_desks_on_a_lossy_network`, `so_it_does_with_the_smallest_hold` | They try draws 1 to 8 and 1 to 8,000, and are still expected to fail | Their single draws came to pass by luck | Stricter as demands: the same assertions, of ranges that hold the old draws. As guards they are a little weaker, since each stops at its first failure and may never reach the old draw. The second's expected message also matches a draw that breaks a promise and loses nothing, as it did before |
 | C's `ages_and_lags_grow_between_polls` | A message waits unread during the sleep, and the last loop calls `lineside_next` | A quiet topic now stays current while the application sleeps | Every `CHECK` is the same. The old scene demanded `Behind` of a topic that lacked nothing. That is a change of behaviour: the test as released fails with this library |
 | `routed_publishers_that_start_together_cost_a_slow_port_nothing` | It is expected to fail. Draws 2 to 12 are also a test of their own, which passes | [Its first draw turned red](bugs/slow-ports-prolong-a-routed-start.md) | Workload, seeds and assertions are the same. In one run of that draw no message was lost and the checker's promises were kept: it is a delay of 3.7 s. But **the mark is not earned.** A test that passed may be marked only if nothing short of a special rule would mend it. No mend was tried, and the bug's file names a principle that might |
 | `a_desk_without_multicast_is_told_of_a_publisher_in_another_format`; the row for format 6 that nobody hears | The test passes, with one more assertion. What is left has no test | Finding such a publisher was said to need code for format 6 alone | The test is stricter. What is left is **a choice, and not impossible** ([why](bugs/peers-miss-another-format.md)) |
@@ -263,7 +263,7 @@ Read as far as 2cad3cff, by someone who wrote none of it.
 | `a_site_behind_a_short_queue_often_…`, `desks_with_small_holds_and_few_shadows_…` | Expected to fail, unchanged | **Regressions.** The marks are allowed for as long as their twins with the default window and hold pass |
 | `the_smallest_hold_loses_no_large_message` | Expected to fail, unchanged | **A regression,** allowed by its twin with the default hold. The expected message also matches a draw that breaks a promise |
 | `a_desk_that_starts_behind_deep_queues_…` | A new test, at first expected to fail | A silent gap, [since mended](bugs/a-start-behind-deep-queues-skips-a-number.md). It passes with its body unchanged |
-| `nor_does_it_freeze_a_screen` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
+| `the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window` | Its expected failure may now include a loss | **Weaker:** it was a freeze with no loss |
 | `heavy_loss_everywhere_is_mended_within_a_short_window` | Expected to fail, unchanged | **A regression. Its twin is not scaled:** the loss lasts 0.4 of a window there, and 2.1 windows here. Scaled in full, to 21.4 s of loss, it loses nothing (one seed), so the mark is allowed |
 
 ### Long lists of streams
@@ -280,7 +280,7 @@ No gap was skipped, and no stream rested with work to do. That and reading found
 That run exaggerates. These failures in it are open:
 
 - Forty routed publishers that start together fall far behind. They do so with 300 idle streams each too, on the old recovery as on the new.
-- With no heartbeats, one notice was later than `so_they_are_however_they_are_looked_for` allows.
+- With no heartbeats, one notice was later than `no_lingering_life_is_lost_on_a_lossy_path_at_any_rate_of_polls_with_or_without_peers` allows.
 - A crowd's catch-up cost 17% more than one copy, where 10% is allowed, and shared snapshots were slower. The crowd's test passes with 5,000 true streams.
 - `a_count_never_falls_…` fell in one draw. Extra packets change its dice, so that is probably the [known fault](shared-topics.md). It did not fall in 660 further draws with short lists.
 
@@ -294,7 +294,7 @@ By reading, by someone who wrote none of them.
 | `wire.rs` | As strict. Every byte is still compared, the new fields with values that are not zero. Only a knock may have version 6. The bad text is refused for the same reason |
 | `forged_memory.rs`, `forged_tables.rs` | As strict. The forger gives its true uptime and no bound on topics, so neither new field spares the victim anything. Limits are the same |
 | `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` | The sums hold: the judge's deadline is 3 s, and so is the earliest repair. But the judge accepts a notice from 2 s, so the test can be met, at the cost of repairs that promise 3 offers. It is a trade, and the test stays |
-| `so_it_is_on_an_overfull_port_…` | Not shown. The judge does count from the schedule, and promise 3 from first sending, so a wait of 0.23 s in the publisher would excuse that notice. But no first sending was recorded, and two seeds of eight were looked at. The test stays |
+| `a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fits` | Not shown. The judge does count from the schedule, and promise 3 from first sending, so a wait of 0.23 s in the publisher would excuse that notice. But no first sending was recorded, and two seeds of eight were looked at. The test stays |
 
 ## The new recovery, read again
 
@@ -303,7 +303,7 @@ From f6e956b to 2c0b4703, by someone who wrote none of it. The verdicts above st
 | Test or judge | Verdict |
 |---|---|
 | `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_…` | Tests of behaviour, so they could not go. Restored in `tunnels.rs`, without the count of probes. **Both fail,** and are expected to. The first one's first half passes, as a test of its own |
-| `the_smallest_hold_loses_no_large_message`, `nor_does_it_freeze_a_screen` | Their marks would have hidden a broken promise. `the_smallest_hold_breaks_no_promise_…` now would not |
+| `the_smallest_hold_loses_no_large_message`, `the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window` | Their marks would have hidden a broken promise. `the_smallest_hold_breaks_no_promise_…` now would not |
 | `one_desks_tunnel_loses_nothing_…` | Its lag of under 100 ms was tried on its successor, which has 155 ms with a `max_datagram` of 1,472. Not restored, since at the default that tunnel drops nothing |
 | The twins of `a_site_behind_a_short_queue_often_…` and `desks_with_small_holds_…` | Each is cut short. Run for longer, with the cut's start scaled too, neither loses anything (one seed each), so the marks are allowed. The second is 3.9 s late after its allowance |
 | The three tests of five NAKs for a shared loss | Expected failures, unchanged. A trade, and no loss. Their passing twin allows 13, which is more than the 10 that `outside/` does |

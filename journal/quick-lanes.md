@@ -148,7 +148,7 @@ A cautious desk repeats a NAK after 25, 50 and 100 ms, where it was 25, 25, 50 a
 | **Six times what the typical desk lost while lanes were quick** | **367** (209 to 849 over five seeds) |
 
 That did nothing for a load that latches before any loss has been reported. So a crowd's loss is believed at either price while it is under 3%, and the factor is now eight.
-Below 1.5% nothing changes, since tight links need the room. For sixty desks at 2.5% loss (`they_part_as_far_as_a_port_that_slows_needs`), the p99 fell in each of six seeds,
+Below 1.5% nothing changes, since tight links need the room. For sixty desks at 2.5% loss (`merged_thin_lanes_part_as_far_as_a_port_that_slows_needs`), the p99 fell in each of six seeds,
 from a mean of 424 ms to 292, and to 255 with a factor of ten. Old has 86 on the first seed. Wider symbols, no parity ahead, and fetching sooner or later gained nothing there.
 That test, and the one of two hundred desks on full ports, fail if any message is 250 ms late just as the feeds stop. Before this change, about one seed in twenty did, and that may well still be so.
 

@@ -214,7 +214,7 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | Multicast has failed, and a new publisher starts | `a_desk_on_copies_finds_a_new_publisher_at_any_port_of_a_host_that_it_knows` | [Fixed](bugs/new-publisher-without-multicast.md). See also [successors](bugs/successor-missed-as-multicast-fails.md) |
 | A tunnel with loss, or after congestion | `found/tunnel_with_loss.toml`, `found/tunnel_after_congestion.toml`, the lab's `tunnel` | [No loss](bugs/tunnel-found-late.md). [No longer splits for all](bugs/unsteady-tunnel-splits-for-all.md) |
 | A switch forgets, with many desks and large messages | `a_rack_that_its_switch_forgets_is_always_current_again_within_a_window_of_one_second`; `forgotten` and `switch-restart`, now with a window of 10 s | Those two pass. [With a window of 1 s](bugs/held-to-the-unicast-budget.md), see there |
-| Forty busy publishers start together in sparse mode | `nor_do_forty_busy_ones`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): not if the routers are slower still |
+| Forty busy publishers start together in sparse mode | `forty_busy_publishers_that_start_together_do_not_swamp_the_rendezvous_point`, `sparse-busy` | [Partly fixed](bugs/busy-routed-publishers-start-together.md): not if the routers are slower still |
 | 2,000 messages a second across the routers | `sparse-*`, `ssm-*` | Restored. They pass with the cores to themselves, and lose messages on a starved machine |
 | A desk on the publishers' network | `a_desk_on_the_publishers_network_costs_the_far_ones_nothing`, `sparse-beside`, `light-beside` | [Fixed](bugs/desk-on-the-publishers-network.md) |
 | Over 32 `sources` through a Linux bridge | `a_desk_hears_the_last_of_forty_sources_though_a_bridge_keeps_only_32` | Fixed |

@@ -111,7 +111,7 @@ The first two stop the whole process, which no thread helps. These reasons are a
 
 | Test | Why |
 |---|---|
-| `nor_do_desks_that_cannot_stay_for_an_answer` | Each stop brings 1.44 MB, and the socket's 256 datagrams hold under a quarter of that. The rest would have to come by unicast in the one millisecond that the desk runs, at 9 Gbit/s. The next test allows such a desk 0.4 of the feed |
+| `desks_that_cannot_stay_for_an_answer_lose_nothing` | Each stop brings 1.44 MB, and the socket's 256 datagrams hold under a quarter of that. The rest would have to come by unicast in the one millisecond that the desk runs, at 9 Gbit/s. The next test allows such a desk 0.4 of the feed |
 | `a_desk_that_polls_once_a_second_catches_up` | It must be under 3,000 messages behind when the test ends, but up to 3,750 are published during one stop. No bus passes a draw that ends late in such a stop. Whether one of its 30 does so was not looked at |
 | `wide_desks_are_soon_current_after_a_pause_…` | This is a choice. One multicast has one pace, and a quicker one would overflow two ports that have no fault |
 

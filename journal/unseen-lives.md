@@ -49,7 +49,7 @@ The first after a stop gives the stop's length. If that one is lost, the doubt i
 ## Two tests that asked for too much
 
 **`nor_for_a_second`** wanted a successor's messages 1 s after a failover in which the old life is heard, lacks one message at the desk, and answers nothing.
-`but_it_is_waited_for_if_it_answers_again_within_three_seconds` is the same run up to that moment, and then wants the old life's message, as promise 3 does. Epochs may not mix, so no desk can pass both.
+`a_deaf_life_keeps_its_turn_before_its_successor_if_it_answers_again_within_three_seconds` is the same run up to that moment, and then wants the old life's message, as promise 3 does. Epochs may not mix, so no desk can pass both.
 
 **`nor_does_one_that_takes_six`** wanted every message from a publisher whose requests take 6 s, with a window of 10 s and no key. What is published between the call and the desk's joining of the lane can only be fetched.
 A first request may be forged, so it may draw no messages: they could be aimed at a bystander. The second arrives at 12 s, when the first 2 s have expired. That is the loss now, and the new test holds it there.

@@ -20,7 +20,7 @@ Simulated, two desks that were cut off for 2 s beside eight that were for 11 s l
 **Later.** There were two more causes. The hopeless left expired cursors in the sweep, so that their own newest passed for the next backlog. And with `s` feeds to spare, a backlog of `B` needs `B (1 − s) / s` of its window, which may be over a third.
 Expired cursors are now dropped, and each fetch says when its backlog must begin: at that time with a margin, or at a third. Desks that are at the edge themselves, or off the lanes, go before nobody.
 
-Simulated, with 1.4 times the room, cuts of 2.5 s and of 3.5 s lose nothing in 12 fresh draws each, where 8 of 8 lost. The tests are `nor_does_it_on_a_link_with_less_room` and the next. The later fix has not been attacked, or run on real processes.
+Simulated, with 1.4 times the room, cuts of 2.5 s and of 3.5 s lose nothing in 12 fresh draws each, where 8 of 8 lost. The tests are `a_short_backlog_does_not_expire_behind_a_hopeless_one_on_a_link_with_little_room` and the next. The later fix has not been attacked, or run on real processes.
 
 **Tried.** Without the rule for desks off the lanes, those with small holds lost a sixth more. A first version let a cursor move that was not yet due, and the publisher spun: `no_value_in_any_field_panics_or_spins` caught that.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The first no longer applies to watchers. The second stops at an empty queue once a review is 250 ms overdue.
 
-**Test.** `so_does_one_that_works_through_what_was_held` and `so_does_one_that_draws_frames_and_has_a_backlog`, in `lineside/tests/held_up.rs`.
+**Test.** `a_watcher_that_works_through_what_was_held_still_finds_a_new_feed` and `a_watcher_that_draws_frames_and_has_a_backlog_still_finds_a_new_feed`, in `lineside/tests/held_up.rs`.
 
 **Cost.** A busy watcher's socket can again overflow while it works through what was held, so it takes longer over a gap. One with a backlog gets up to four short batches a second.
 

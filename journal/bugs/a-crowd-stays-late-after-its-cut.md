@@ -7,6 +7,6 @@ desks that were cut off get messages up to 1.8 s late, at a time when the lab co
 
 **Cause.** Not traced by itself. It went with the mend for [leases that fill a link](leases-fill-a-link-between-them.md), which also uses more of the room that there is.
 
-**Test.** `nor_does_that_crowd_stay_frozen_after_its_cut`, in the simulator's `strained.rs`.
+**Test.** `a_crowd_on_a_link_with_no_room_for_two_feeds_does_not_stay_frozen_after_a_short_cut`, in the simulator's `strained.rs`.
 
 **Attacked by someone else:** Real processes, once each. Crowds of 16 and 68 were cut off for 3 s behind links with 1.5 and 1.7 times the room, lost nothing and caught up in time ([runs](../outside-runs.md)).

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Those count, as they do for names that are kept. A reading that is out of date leaves the names in doubt, so the rewind gets the notice for `>`.
 
-**Test.** `nor_do_they_hide_a_closed_life_from_a_rewind`, and the one after it, in `scenarios/names.rs`.
+**Test.** `names_that_nobody_wants_do_not_hide_a_closed_life_from_a_rewind`, and the one after it, in `scenarios/names.rs`.
 
 **Cost.** That rewind is told, and not served.
 

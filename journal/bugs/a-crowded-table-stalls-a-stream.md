@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A name is needed if its stream is wanted, and the names are read again when a stream becomes so.
 
-**Test.** `nor_the_other_topics_of_its_stream`, in `scenarios/names.rs`.
+**Test.** `names_that_nobody_wants_do_not_stall_a_stream_with_one_wanted_topic_of_two`, in `scenarios/names.rs`.
 
 **Cost.** In a crowded table, a publisher's names may be read once more.
 

@@ -18,7 +18,7 @@ Status: fixed
 
 **Attacked by someone else:** With the wait of a third of a window, on real processes, none of 120 desks whose cables were out lost a message (five runs), nor did a one-way fault of 1.4 s cost any. The successor waited 3.3 to 3.7 s and lost nothing (three runs), and nothing with equal windows of 1, 2, 3 or 60 s (eight runs, the last waiting 20 s). **But that third was of the old life's window alone.** A successor with a much shorter one (10 s after 60, or 2 after 10) lost about 500 savable messages, with notices, in 6 runs of 6, where the fix's first form lost none in 4.
 
-**Then.** It is a third of the shorter of the two windows (`nor_for_its_own_window_if_that_is_the_longer`).
+**Then.** It is a third of the shorter of the two windows (`a_closed_life_that_answers_nothing_does_not_hold_up_its_successor_for_its_own_longer_window`).
 
 **Attacked by someone else:** On a2835e8, on real processes, the successor lost nothing in 21 runs of 21. Twelve had the two cases that had lost: it waited 3.7 s with a window of 10 s after one of 60, and 1.0 s with 2 after 10. The rest had 10, 60 and 1 s after 10, and waited 3.7, 3.7 and 0.7 s. What the desk lacked of the deaf life was named: up to 18 messages, or 362 at 20% loss. With no deafness nothing was lost (three runs). **Not tried:** a desk whose cable is out while a healthy life hands over to one with a short window, where the wait can now be shorter than ARP's retry.
 

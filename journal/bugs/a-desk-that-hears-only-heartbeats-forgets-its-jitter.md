@@ -10,7 +10,7 @@ Status: partly fixed
 
 **Fix.** Only heartbeats that have been thinned to one in three teach nothing, and they are thinned only while a desk that has multicast is strained. Heartbeats also keep a jitter that is known from fading.
 
-**Tests.** That one, and `so_does_one_that_has_no_multicast`.
+**Tests.** That one, and `a_desk_without_multicast_on_a_path_that_jitters_catches_up`.
 
 **Left.** Those desks are current in 1 to 3 s. With two slow applications elsewhere on the bus it takes 3 to 6 s, and 15 in one draw of 12, where it took 1.4. They lost nothing in those draws.
-In 30 later draws with no slow applications, 11 took over 2 s and one took 9.9. `and_it_always_does_so_within_two_seconds` is expected to fail.
+In 30 later draws with no slow applications, 11 took over 2 s and one took 9.9. `a_desk_without_multicast_on_a_path_that_jitters_always_catches_up_within_two_seconds` is expected to fail.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** One of over 128 streams is dropped, as having a bad token. No desk sends such a one.
 
-**Test.** `one_that_asks_of_more_streams_than_any_desk_would_is_not_looked_into`.
+**Test.** `a_locate_that_asks_of_more_streams_than_any_desk_would_is_not_answered`.
 
 **Cost.** None.
 

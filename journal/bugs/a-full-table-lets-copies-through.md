@@ -8,7 +8,7 @@ Status: a limit
 
 **Fix.** A channel that has no room for a window gets a brief one, of its highest eight counters. At least the last 57,344 such channels are kept. Unicast no longer takes one of the groups' windows.
 
-**Tests.** `a_copy_is_refused_though_the_table_is_full_of_senders` and `so_is_one_of_a_sender_that_has_since_found_room`, in `lineside-seal --test replays`.
+**Tests.** `a_copy_is_refused_though_the_table_is_full_of_senders` and `a_copy_is_refused_if_its_sender_has_since_found_room_in_a_full_table`, in `lineside-seal --test replays`.
 
 **Cost.** Up to 8 MiB, once the table has been full. A datagram with a brief window is refused if eight others overtake it, and is repaired like any other loss.
 

@@ -10,7 +10,7 @@ The publisher sends fourteen times its feed. With 507 KiB nothing is lost. The s
 **Fix.** A hold under 1 MiB could already borrow the idle room for assembling, but only for pieces of large messages. It now borrows for any record, as far as six round trips of what the desk wants.
 Simulated, none of 12 draws fails, where 4 of 4 did.
 
-**Test.** `nor_do_those_with_the_smallest_hold`.
+**Test.** `distant_desks_with_the_smallest_hold_lose_nothing`.
 
 **Cost.** A desk with such a hold can use up to 1 MiB on a long path, even if no message is large. The bound on the hold and that room together is the same.
 Nothing is borrowed beyond 1 MiB, so a hold must still last four round trips where that is more: at 16 ms, above 16 MB a second. That is a limit of memory, and was not run.

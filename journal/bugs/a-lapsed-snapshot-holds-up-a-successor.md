@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A stream withdraws its wish once it may not fetch.
 
-**Test.** `nor_does_one_that_was_given_up_for_a_loss`, in `lineside-state`'s `scenes/snapshots.rs`.
+**Test.** `a_snapshot_that_was_given_up_for_a_loss_does_not_hold_up_the_next_life`, in `lineside-state`'s `scenes/snapshots.rs`.
 
 **Cost.** None.
 

@@ -10,10 +10,10 @@ Status: fixed
 
 **Fix.** The wait before the first event is measured. Up to twice a recent one is added to the deadline, and one that has come twice counts as overhead. Both wear off as the application runs without waiting.
 
-**Test.** `so_does_one_that_waits_for_its_display_before_it_reads_each_batch`. Real: waits of 33 and 300 ms keep up. The Python watcher keeps up with 10,000 changes a second beside parses of 42 ms. Beside parses of 156 ms it has 3% of the interpreter, and took 85%.
+**Test.** `an_application_that_waits_for_its_display_before_reading_a_batch_gets_many_messages_a_frame`. Real: waits of 33 and 300 ms keep up. The Python watcher keeps up with 10,000 changes a second beside parses of 42 ms. Beside parses of 156 ms it has 3% of the interpreter, and took 85%.
 
 **Cost.** One more reading of the clock for each batch. After a pause between a poll and its first event, a second one there within as long again does not end its batch.
 
 **Attacked by someone else:** real Rust and Java desks. A wait of 33 ms before or after the batch keeps up. **The same wait just after the first event still gets one event a round,** as with `peek`, or a transaction that a Java handler begins at its first message: 59 s behind after 60 s, and told so.
 
-**Mended since.** A fixed cost just after the first event also ended every batch there. The batch of two messages that is tried now and then is never ended early: `or_once_it_has_seen_the_first_event`.
+**Mended since.** A fixed cost just after the first event also ended every batch there. The batch of two messages that is tried now and then is never ended early: `an_application_that_waits_after_the_first_event_of_each_batch_gets_many_messages_a_frame`.

@@ -10,13 +10,13 @@ Status: fixed
 
 **Fix.** A subscription that could want an unnamed topic gets that notice again when a successor comes. If no publisher has been heard since before that notice, it gets it without one, and `Behind` meanwhile.
 
-**Test.** `so_has_one_that_was_not_known_and_is_first_taken_up_after_the_notice_for_such`, and `but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription`.
+**Test.** `an_unknown_topic_first_taken_up_after_the_notice_for_unnamed_topics_has_its_own_notice`, and `but_a_feed_that_died_in_hearing_is_not_named_to_each_new_subscription`.
 
 **Cost.** A feed that is restarted long after its death may bring one more notice for `>`. On a bus whose last publishers have died, each such subscription brings one.
 
 **Attacked by someone else:** On real processes the first case is named, and so is one with no successor. But if a publisher also runs on the desk's own host and no successor comes, the subscription gets neither a notice nor `Behind`: 3 runs of 3.
 
-**Then.** A publisher on the desk's own host is heard through any cut, and so hid it: the subscription had no event at all, 3 times of 3. Now one other host does not count: `so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout`.
+**Then.** A publisher on the desk's own host is heard through any cut, and so hid it: the subscription had no event at all, 3 times of 3. Now one other host does not count: `a_subscription_made_in_a_long_cut_has_its_own_notice_though_one_other_host_is_heard`.
 That costs more: where only one other host publishes, a dead feed brings each such subscription `Behind` of `>` for a window, and a notice.
 
 **Then.** With publishers on two hosts on the desk's side, there was no notice even if another publisher had been with the feed and saw it end. Now the desk asks that witness when it ended, and gives the notice if the subscription had begun by then:

@@ -29,10 +29,10 @@ An empty path that has not lately overflowed is not narrow, whatever others say.
 **Result.** Simulated, 1071000003016030, 1071000003009223 and 1071000003037888 fail none of 20 draws each, where they failed 19, 11 and 11. The heavy loss fails 1 of 400, where it failed 8. Those workloads chose the fix.
 Of 3,000 fresh small seeds the same one fails before and after (1091000007000916, not traced). In 80 fresh narrow worlds with the window set to 1 s, no desk without a fault loses anything, before or after.
 
-**Test.** `so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes`, in `lineside-sim/tests/swarm.rs`.
+**Test.** `the_lease_of_a_new_desk_without_multicast_grows_in_time_while_the_delay_changes`, in `lineside-sim/tests/swarm.rs`.
 
 **Cost.** With such a window, desks behind a link that is nearly full, and yet seems empty, may begin at half a feed each.
 
-**Left.** The path that reorders is never flat, and fails every draw as before. Its publishers crash while its desks are still fetching. `and_that_of_one_whose_path_reorders` and `a_lease_leaves_its_allowance_in_time_for_a_short_window` are expected to fail.
+**Left.** The path that reorders is never flat, and fails every draw as before. Its publishers crash while its desks are still fetching. `the_lease_of_a_desk_without_multicast_grows_in_time_on_a_path_that_reorders` and `a_lease_leaves_its_allowance_in_time_for_a_short_window` are expected to fail.
 
 **Attacked by someone else:** Simulated only: 63 fresh draws of a cut behind a narrow link, with windows of 1 and 1.5 s, before and after. No promise was newly broken and no wide desk newly late. In all, 2% more was lost.

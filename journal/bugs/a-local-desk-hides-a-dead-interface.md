@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** While the kernel refuses multicast, those for the host's own address do not count.
 
-**Test.** `so_it_does_if_only_a_desk_on_its_own_host_still_hears_it`.
+**Test.** `pub_fails_if_only_a_desk_on_its_own_host_still_hears_it`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The transport looks for the carrier each time that it is tended. Without one, what it sends counts as failed.
 
-**Test.** `so_it_does_if_its_cable_is_out`, in `operators/pub_sub.rs`.
+**Test.** `pub_fails_if_its_cable_is_out`, in `operators/pub_sub.rs`.
 
 **Cost.** A close that begins within about a second of the pull can still succeed. On an interface with no carrier it now fails even if all its desks are on the same host, and so it does on one that is marked dormant and yet carries packets.
 

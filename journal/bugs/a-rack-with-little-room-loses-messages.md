@@ -16,7 +16,7 @@ On real processes the neighbours waited 0.4 to 0.7 s in four runs, and 8.3 s in 
 **Fix.** A desk fetches until it has caught up and is at ease, and only then gets copies. On a strained bus, a change in delay between heartbeats that have been thinned so shows nothing about the path.
 Half of a shadow's packets go to its oldest hole. From earlier work, copies stop as soon as a neighbour fetches from behind a queue, and [leases no longer fill such a link](leases-fill-a-link-between-them.md).
 
-**Tests.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing`, `nor_do_several_that_lose_multicast_freeze_their_rack` and `an_old_hole_in_a_later_stream_does_not_wait_for_ever`.
+**Tests.** `several_desks_that_lose_multicast_cost_a_rack_with_little_room_nothing`, `several_desks_that_lose_multicast_do_not_freeze_their_rack` and `an_old_hole_in_a_later_stream_does_not_wait_for_ever`.
 
 **Result.** Simulated, the neighbours lose nothing in 18 draws, but still wait up to about 1.7 s on that link.
 Of 36 fresh racks where some desks lose multicast or long packets, healthy desks lose messages in 1, where it was 4, and wait over 250 ms in 5, where it was 30. On 144 other fresh worlds little changed, and no healthy desk lost.

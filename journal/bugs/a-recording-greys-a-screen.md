@@ -12,7 +12,7 @@ Nothing that it sends can depend on what another process has chosen, since it he
 In the first the screen lacks live messages and must say so, so it says so in the second. Only a clock that all hosts trust could tell them apart, and the bus has none.
 The harm is the least that this allows: it ends with the playing, a watch that lists its publishers is not affected, and a new key makes old recordings useless.
 
-**Test.** `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh`, in `lineside-state`, which is expected to fail. `under_a_key_that_holds_for_a_watch_that_expects_nobody_too` shows that the watch stays complete.
+**Test.** `nor_do_they_keep_a_watch_that_expects_nobody_from_being_fresh`, in `lineside-state`, which is expected to fail. `under_a_key_recorded_heartbeats_do_not_keep_a_watch_that_expects_nobody_from_being_complete` shows that the watch stays complete.
 
 **Checked by someone else:** the argument holds, as long as the bus trusts no wall clock and such a publisher must not pass for current. No fix is left within those. That the harm ends with the playing is true only under a key:
 with none, such a watch [then waits for that publisher](a-watch-ignores-a-nameless-life.md).

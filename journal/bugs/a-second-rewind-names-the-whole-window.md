@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The answer that leaves no rewind waiting clears it. The tester's case now gives narrow notices, 3 of 3.
 
-**Test.** `so_does_a_second_rewind_whenever_it_follows_the_first`.
+**Test.** `a_second_rewind_into_a_closed_life_names_only_what_it_reaches_whenever_it_follows_the_first`.
 
 **Cost.** None. Rewinds that wait together still share a deadline.
 

@@ -16,7 +16,7 @@ And while lanes were being merged, the routers' leave to use more was ignored.
 Now heartbeats that reach its socket over 100 ms late while lanes are merged end its claim to room, and lanes part for a desk without that claim that is `Behind`.
 Simulated, with a token bucket that the simulator now has, it lost in 5 draws of 5, and now in none. In one real run of that attack it was 2.4 s late and lost nothing, but called a publisher silent for a second. The second fix has not been attacked by someone else.
 
-**Left.** Such a desk is still flooded once, until it has noticed. In the simulator it freezes for 0.4 to 0.8 s, where one on a plain port waits 45 ms, so `nor_do_they_freeze_those_desks` is expected to fail. One that polls seldom behind a deep queue is seconds late.
+**Left.** Such a desk is still flooded once, until it has noticed. In the simulator it freezes for 0.4 to 0.8 s, where one on a plain port waits 45 ms, so `merged_lanes_do_not_freeze_desks_behind_shapers` is expected to fail. One that polls seldom behind a deep queue is seconds late.
 
 **Test.** `merged_lanes_cost_desks_behind_shapers_no_message`, `merged_lanes_part_for_a_shaped_desk_that_polls_seldom`, `lanes_part_for_a_desk_that_is_strained_and_no_longer_sure_of_its_width`, `lanes_that_routers_have_had_time_for_are_used_under_strain_too` and `heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom`.
 

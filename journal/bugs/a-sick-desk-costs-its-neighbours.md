@@ -33,7 +33,7 @@ In 35 more, a desk with a fault loses what could have been saved. On real proces
 | Case | Test | Tried |
 |---|---|---|
 | Desks that start together on a narrow link freeze the others for up to 0.5 s | `desks_that_start_together_do_not_freeze_their_neighbours` | A smaller first burst, which helped |
-| A desk that was away, whose debt is over half its hold and whose port or link is about half full, may never catch up. It stays at the window's edge, losing messages. A [skip to the present](a-hopeless-backlog-is-never-given-up.md) was built and undone | `racks_with_small_holds_and_full_ports_…`, `those_whose_holds_could_save_them_leave_the_edge` | See below |
+| A desk that was away, whose debt is over half its hold and whose port or link is about half full, may never catch up. It stays at the window's edge, losing messages. A [skip to the present](a-hopeless-backlog-is-never-given-up.md) was built and undone | `racks_with_small_holds_and_full_ports_…`, `desks_whose_holds_could_save_them_leave_the_windows_edge_after_a_cut` | See below |
 | Two or more desks with bad ports or slow applications keep everybody on long blocks: p99.9 is about 70 ms at 1% loss. One such desk can, if it takes itself for crowded out | `three_desks_with_bad_ports_do_not_slow_the_rest` | No: a desk cannot tell its own port from a link that it shares |
 
 **Tried,** for the desks at the edge. On a port of its own, such a desk needs to leave the lanes, and shadows then bring it three times what it wants. On a shared link, leaving makes no room and wastes its hold. It cannot tell which it has.

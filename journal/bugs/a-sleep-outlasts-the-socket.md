@@ -23,7 +23,7 @@ On the fake clock that holds for sleeps of 0.1 to 3 s, and with sleeps of 0.5 or
 **Tests.** `sleepers.rs`, where a test fails without each of the stay, the vote, the cap and the credit. On real sockets, `an_application_that_sleeps_after_an_empty_batch_has_first_had_what_its_socket_dropped`.
 
 **Still open.** A desk that cannot stay gets two buffers for each sleep, and no sender could give it more. So it is with a process that is stopped again and again, and with one that has asked for the descriptor and sleeps all the same:
-`nor_do_desks_that_cannot_stay_for_an_answer`. So it is too if the round trip is longer than a poll may wait: `nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait`.
+`desks_that_cannot_stay_for_an_answer_lose_nothing`. So it is too if the round trip is longer than a poll may wait: `nor_with_a_round_trip_that_is_longer_than_a_poll_may_wait`.
 A wait of 500 ms cured a round trip of 300 ms with sleeps of 1 s, but not of 0.5 s, and was not kept. Such desks draw under half a copy of the feed each, and delay nobody (fake clock).
 A stay does not wait for lives that have yet to have their turn, so after [a row of quick restarts](two-polls-for-each-closed-life.md) at this rate, desks that sleep for 1 s still lose messages (real, 2 runs of 2).
 
@@ -35,5 +35,5 @@ the publisher sent 122 to 183 Mbit/s, much as before, against 31 with a large bu
 
 **Attacked by someone else:** Real processes at 5,000 messages a second, with a stock buffer and sleeps of 0.5 s after each empty poll. Cuts of 7 s lost nothing, and cuts of 11 s about 2.3 s of the feed, with the default hold and with 1 MiB (four runs). An application that also sleeps after a batch of nothing but notices did not recover from 11 s with that hold (one run).
 
-**Checked by someone else, after the thread.** The two tests that now pass have the same bodies. The reason for `nor_do_desks_that_cannot_stay_for_an_answer` holds for two sockets of the stock size:
+**Checked by someone else, after the thread.** The two tests that now pass have the same bodies. The reason for `desks_that_cannot_stay_for_an_answer_lose_nothing` holds for two sockets of the stock size:
 a stopped process runs no thread, and half a second brings three times what they hold. It is no proof for a design with more sockets, so the test rightly stays.

@@ -13,12 +13,12 @@ desks got no message and no notice, only `Behind` of `>`. With 0.9 s they got ev
 
 **Then.** A desk asked for a welcome, the names, its start and the messages in turn. At 4 s each, its first 6 s of messages expired, with a notice (fake clock, and real processes).
 Now one that is unanswered for 12 heartbeats sends a Locate for every stream with no token, and the publisher also multicasts its names. That leaves two round trips.
-`nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages` shows it, and `locates_without_a_token_bring_few_and_short_answers_…` its bounds.
+`a_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messages` shows it, and `locates_without_a_token_bring_few_and_short_answers_…` its bounds.
 
 **Cost.** The protocol changed, but no format. An address that is unproven can draw a Located, no longer than its request, and up to 128 names on the control group once a second.
 
 **Then.** A busy feed still lost messages, since a lease began at half its rate and had no round trips to grow in. At 20,000 a second that was 0.7 s of them at 3 s an answer, and 3.3 s at 4.5 (fake clock).
-Now, while the only welcome took over a second and the path is calm, a fetch asks for the feed's whole rate, with credit for that long. Nothing is lost up to 4.5 s: `nor_if_its_feed_is_busy`. The credit alone saved a fifth at most.
+Now, while the only welcome took over a second and the path is calm, a fetch asks for the feed's whole rate, with credit for that long. Nothing is lost up to 4.5 s: `a_busy_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messages`. The credit alone saved a fifth at most.
 It costs such a desk's link half a feed more, for up to one answer's time if that overfills it.
 
 **Left.** A publisher of over 128 topics, and a subscription made later than the desk's first, still take four round trips. With 200 topics, 2 s of messages are lost at 3 s an answer.

@@ -14,10 +14,10 @@ A new desk stops doubting its least delay once it has seen 6 ms more than that, 
 
 **Tried.** Judging by each step's quickest packet did as well, but that is often prompt on a narrow link too.
 
-**Test.** `a_backlog_is_paid_quickly_once_its_path_is_empty` and `so_it_is_at_a_desk_that_started_on_a_strained_bus` in `lineside-sim/tests/swarm.rs`.
+**Test.** `a_backlog_is_paid_quickly_once_its_path_is_empty` and `a_backlog_is_paid_quickly_on_an_empty_path_at_a_desk_that_started_on_a_strained_bus` in `lineside-sim/tests/swarm.rs`.
 
 **Result.** Simulated, the five workloads fail 1, 0, 1, 3 and 3 draws of 40. Before, they failed 10, 8, 10, 4 and 2 of 10. On 26 workloads that were found afterwards, three draws each, failures fell from 40 to 11. Some of those helped to choose the number of steps.
-What is left is mostly large messages through loss: `and_in_every_draw_of_large_messages_through_loss` is expected to fail. Seed 33157175 (90% loss at the publishers for a window) has [a file of its own](a-lease-climbs-too-slowly-for-a-short-window.md).
+What is left is mostly large messages through loss: `a_backlog_of_large_messages_is_always_paid_in_time_through_loss_once_uplinks_are_wide_again` is expected to fail. Seed 33157175 (90% loss at the publishers for a window) has [a file of its own](a-lease-climbs-too-slowly-for-a-short-window.md).
 
 **Tried later.** Those large messages now fail 17 draws of 100. Their shadows go at the speed of the slowest member, whose lease grows no further than twice the few packets that reach it.
 At the median's speed 1 fails, but that floods slower links. If only members that have seen no queue for 300 ms are taken along at the median, 3 fail, but [a site behind a short queue](a-site-lags-after-its-publishers-are-cut-off.md) lost 60,000 messages in 32 draws where it loses 25,000.

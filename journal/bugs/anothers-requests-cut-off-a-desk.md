@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A request that opens from anywhere displaces nobody who was heard at that address within 4 s.
 
-**Test.** `nor_do_the_old_requests_of_another_desk_with_peers`, in `lineside-seal --test replays`.
+**Test.** `a_desk_with_peers_is_not_cut_off_by_the_old_requests_of_another_desk_with_peers`, in `lineside-seal --test replays`.

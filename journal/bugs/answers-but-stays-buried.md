@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It is not found while it is shut out of a subscription. And its own answers to the desk's nonce put `>` behind, until it has its notice or has been unheard for a window.
 
-**Test.** `one_that_still_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind`.
+**Test.** `a_replaced_epoch_that_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind`.
 
 **Attacked by someone else:** real processes. A buried life that is heard again after its close raises no doubt. If its successor has restarted meanwhile, a later subscription gets no message and no `Behind`, and a notice only if a witness outlives that life.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That number is always taken.
 
-**Test.** `one_that_has_closed_meanwhile_does_not_pass_for_current_as_it_returns`.
+**Test.** `a_replaced_epoch_that_closed_while_cut_off_does_not_pass_for_current_as_it_returns`.
 
 **Attacked by someone else:** 72 random worlds of restarts, failovers and cuts on real processes. The fix held. But a rewind into a replaced life that lingers said nothing of a topic that it had declared in the cut.

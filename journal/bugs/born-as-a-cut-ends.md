@@ -10,15 +10,15 @@ Status: fixed
 A desk that knows of no publisher cannot tell a cut from an empty bus. So a life that lingers now beats at once when it hears its successor, and such a desk waits 12 ms and a round trip for that.
 A desk that hears others and has lost only the earlier life's heartbeats, or is cut off for under 150 ms, has no sign of it. It can still give notices, as it must for a life that it finds too late.
 
-**Tests.** `a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn` and `nor_does_it_at_a_desk_that_knew_no_publisher`, in `scenarios/epochs.rs`.
+**Tests.** `a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn` and `lives_keep_their_turns_as_a_cut_ends_at_a_desk_that_knew_no_publisher`, in `scenarios/epochs.rs`.
 
 **Cost.** A publisher that is found just then is admitted 110 to 135 ms later. So is the successor of a bus's only publisher, if that crashed over 150 ms before. The first publisher that a desk finds is admitted up to 40 ms later.
 
 **Attacked by someone else:** On real processes, desks that knew a steady publisher lost nothing in 120 cuts that ended around a successor's birth. Those that knew none had the earlier job named and not delivered in 12 cuts of 192, all ending about 50 ms after the successor was started. By the code, its second heartbeat can come after 45 ms, and passes for its first.
 
-**Mended again.** The earlier life beats at once only for a successor that is under 20 ms old, and the desk relied on that up to 50 ms. A desk that was alone now waits for all heartbeats from 20 ms on. The test is `nor_does_one_that_is_born_just_before`.
+**Mended again.** The earlier life beats at once only for a successor that is under 20 ms old, and the desk relied on that up to 50 ms. A desk that was alone now waits for all heartbeats from 20 ms on. The test is `a_life_that_is_born_just_before_a_cut_ends_does_not_cost_the_one_before_its_turn`.
 A second tester found that a publisher on the desk's own host hid the cut, and brought the loss back (17 desks of 192). So now every new life waits as at a desk that was alone, and is admitted 12 to 40 ms later.
-The test is `nor_at_one_that_heard_a_publisher_beside_it_throughout`.
+The test is `lives_keep_their_turns_as_a_cut_ends_at_a_desk_that_heard_a_publisher_beside_it_throughout`.
 
 **Attacked by someone else:** On real processes, after the second mend, desks that knew no publisher lost nothing in 96 cuts. With a publisher on each desk's own host, the earlier job was named and not delivered in 17 of 192.
 

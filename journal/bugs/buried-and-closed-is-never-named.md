@@ -11,7 +11,7 @@ Nor did a rewind on a topic that it had declared in the cut. Only a witness that
 
 **Fix.** As soon as it is heard closed, each subscription since its end that reaches its close gets a notice: on its stream if that is known, and else for `>`.
 
-**Test.** `a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_…` and `so_is_one_that_a_rewind_reaches_on_a_topic_that_it_declared_unheard`.
+**Test.** `a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_…` and `a_buried_life_is_named_to_a_rewind_that_reaches_a_topic_that_it_declared_unheard`.
 
 **Cost.** The notices are open ones. Each further rewind that may want an unknown topic of it brings another for `>`.
 

@@ -12,7 +12,7 @@ The application then sat idle while that was fetched, and as much was held again
 
 **Fix.** While the application works through what was held, the sockets are read between its batches. What is held and what waits stay within what was held at first, so one that is too slow still stops the reading (`subscriber/streams/release.rs`).
 
-**Test.** `busy_desks_get_over_a_short_pause` and `nor_do_those_fits_swamp_busy_desks` in the simulator, and `an_application_that_works_through_what_was_held_goes_on_reading` on real sockets.
+**Test.** `busy_desks_get_over_a_short_pause` and `a_publisher_that_runs_in_fits_does_not_swamp_busy_desks` in the simulator, and `an_application_that_works_through_what_was_held_goes_on_reading` on real sockets.
 
 **Result.** Simulated, those 12 desks are current in 2.1 s, and watchers in 2.5 to 3.3 s. In 100 fresh worlds of 25 s, with busy desks and a publisher that pauses and mostly then runs in fits, messages expired in 4 before and do in none.
 

@@ -13,7 +13,7 @@ and is then let out as after a pause.
 
 **What failed.** Probing only the lanes of the first map: the second was finer, and flooded. Beginning after 1 or 2 s: heartbeats' trees were not yet built, and one publisher that opens too soon swamps all the rest.
 
-**Tests.** `nor_do_forty_busy_ones`, on the fake clock with that model. It fails without the fix, and passes in three other draws.
+**Tests.** `forty_busy_publishers_that_start_together_do_not_swamp_the_rendezvous_point`, on the fake clock with that model. It fails without the fix, and passes in three other draws.
 
 **Cost.** The turns go by the clock, so they cost as much behind quick routers. A busy routed publisher alone opens its lanes after about 0.12 s, and not 0.06 s. Of forty, the first opens after 3 s and the last after 7.3 s, and until then its
 topics may be `Behind`. What is let out then has less than a whole window left in which to be fetched, and a crash meanwhile loses it. With `sources` nobody waits.
@@ -29,7 +29,7 @@ topics may be `Behind`. What is let out then has less than a whole window left i
 
 With one lane each and nothing else, it lost 7,433, and with earlier probes too, 3,841. With a gentle release as well it lost none, but was 7 s late until the hold began sooner. [The runs](../routers.md#with-few-lanes-at-first) then passed twice, and failed once.
 
-**Tests of that.** `nor_do_they_with_a_window_that_is_shorter_than_their_turns` was expected to fail, and passes. Without the greeting, `nor_do_forty_busy_ones` and `nor_do_forty_that_are_too_busy_for_one_lane` fail.
+**Tests of that.** `forty_busy_publishers_lose_nothing_with_a_window_shorter_than_their_turns_to_start` was expected to fail, and passes. Without the greeting, `forty_busy_publishers_that_start_together_do_not_swamp_the_rendezvous_point` and `forty_publishers_too_busy_for_one_lane_do_not_swamp_the_rendezvous_point_as_they_start` fail.
 `forty_that_began_with_a_lane_each_…` shows that all lanes come in the end.
 
 **Its cost.** Forty take up to 100 s to have all their lanes, and meanwhile a desk gets more that it does not want: about 128 kB a second for each lane, or four times that if the feed grows.
@@ -38,15 +38,15 @@ With one lane each and nothing else, it lost 7,433, and with earlier probes too,
 A crowd's lanes stay shut while most desks leave one out, for up to three quarters of the window. Later moves to more lanes wait too. No byte of the format changed.
 
 On the fake clock, a rendezvous point that takes 4.5 to 6 ms for a packet, and not 4, left messages lost or undelivered in 13 draws of 13, and with a draft of this fix in none of 19.
-The tests are `nor_do_they_if_the_routers_are_slower_than_their_turns`, `nor_do_busier_ones_as_they_take_more_lanes` and `desks_that_hear_no_probes_do_not_keep_…`.
+The tests are `nor_do_they_if_the_routers_are_slower_than_their_turns`, `forty_busy_publishers_lose_nothing_as_they_all_take_more_lanes_at_once` and `desks_that_hear_no_probes_do_not_keep_…`.
 An attack on real processes **broke it:** desks with only `peers` could never hear a probe, so a crowd waited 7.3 s, and a third desk that was then cut off for 3.5 s lost 2,000 to 9,400 messages.
-Desks without multicast now have no say (`nor_do_desks_without_multicast_even_if_they_are`), and one real run of that scene lost nothing. What is held back still has that much less of its window left.
+Desks without multicast now have no say (`desks_without_multicast_do_not_keep_a_crowds_lanes_shut_even_as_most_of_its_listeners`), and one real run of that scene lost nothing. What is held back still has that much less of its window left.
 
-**Left.** Routers that need longer than that, for which `nor_if_the_routers_take_nearly_twice_as_long` is expected to fail: the slow heartbeats alone keep them busy.
+**Left.** Routers that need longer than that, for which `busy_publishers_that_start_together_behind_very_slow_routers_lose_nothing` is expected to fail: the slow heartbeats alone keep them busy.
 On FRR with five cores of a machine whose load was 50, `sparse-busy` lost 98,438 of 140,781 before and 70,592 after, in one run each, with late notices in both. `sparse-beside` lost about half too.
 [Later runs](../routers.md#with-lanes-that-wait-for-their-probes) were no clearer, so **FRR has not shown that this fix helps.** It does nothing for publishers that start half a second apart, which lose messages on a busy machine too.
 
-A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `nor_with_that_window_do_those_that_are_too_busy_for_one_lane` is expected to fail.
+A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window` is expected to fail.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.
 
 **Attacked by someone else:** On real processes, with `ttl` of 4 and no router. **The few first lanes overfill slow ports.** Two desks that wanted about a third of their ports' 3 Mbit/s lost 850 to 1,500 messages when 20 or 40 publishers, six of them busy, started together: 3 runs of 3.

@@ -11,7 +11,7 @@ The seed's own draw now loses only 7, which the judge excuses. But 20 other draw
 
 **Fix.** Congestion that finds a lease near its least shows no limit. A packet that comes promptly counts from 100 ms after a cut, whatever the round trip was. One step of a long delay after none may be a straggler, and cuts nothing.
 
-**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again` and `so_they_do_in_every_draw`.
+**Test.** `desks_catch_up_in_time_once_an_uplink_is_wide_again` and `desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again`.
 
 **Result.** Simulated, 4 draws of 200 still lost a few messages, where 68 of 100 had. With the later mends of the lease, none of 400 loses any that could have been saved.
 

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** The first thing that `close` does is to store the time, with no lock. Whichever thread next drives the protocol passes that on before it writes a heartbeat. Python does so before it lets go of the interpreter.
 The same 6 runs then had no conflict and mixed nothing. One had not received all of its 100 MB when the script stopped.
 
-**Tests.** `a_close_counts_from_its_call_so_a_successor_that_opens_at_once_is_no_twin` on sockets, and `nor_is_one_that_starts_before_the_driver_has_acted_on_the_call_to_close` on the fake clock.
+**Tests.** `a_close_counts_from_its_call_so_a_successor_that_opens_at_once_is_no_twin` on sockets, and `a_successor_that_starts_before_the_driver_has_acted_on_the_call_to_close_is_no_twin` on the fake clock.
 
 **Cost.** One atomic load for each datagram that a publisher reads, and each batch that it sends. A thread that has been started to call `close`, and has not yet done so, has closed nothing: a life that opens then is a real twin.
 

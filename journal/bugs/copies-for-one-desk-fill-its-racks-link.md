@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** While healthy desks need right of way, a desk on copies whose path is congested is sent only heartbeats, and fetches the rest as a backlog until it is at ease. For a small MTU the multicast is split instead.
 
-**Tests.** `a_desk_that_loses_multicast_costs_its_rack_nothing` and `nor_does_one_whose_port_drops_long_packets`.
+**Tests.** `a_desk_that_loses_multicast_costs_its_rack_nothing` and `a_desk_whose_port_drops_long_packets_costs_its_rack_nothing`.
 
 **Left.** It takes an overflow to find this out, so the neighbours freeze for 0.4 to 6 s. At 1.3 times the room they can still lose hundreds of messages, or tens of thousands if several desks lose multicast together.
 

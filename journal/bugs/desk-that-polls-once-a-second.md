@@ -13,7 +13,7 @@ Status: partly fixed
 **Test.** `a_desk_that_polls_once_or_twice_a_second_loses_nothing`. On real processes (`polls-after-a-cut`, one run) nothing is lost, where it was over 30,000 messages.
 
 **Second fix.** Each lost packet cost another poll, so at 2% loss it stayed about two polls behind. Now [a poll stays for the repair](a-sleep-outlasts-the-socket.md), and one that polls until a batch is empty is never more than one sleep behind:
-`on_a_lossy_path_one_that_sleeps_for_a_second_is_no_further_behind_than_that`. The healthy desks of `polls-after-a-cut` now have a p99.9 of 4 ms (real, one run).
+`a_desk_that_sleeps_for_a_second_on_a_lossy_path_stays_within_about_a_second_of_the_feed`. The healthy desks of `polls-after-a-cut` now have a p99.9 of 4 ms (real, one run).
 
 **Left.** A process that is let run for only a millisecond each second cannot stay. Of 30 draws on the fake clock, 6 end over a second behind and 3 lose messages after the cut (7 and 2 before): `a_desk_that_polls_once_a_second_catches_up` is expected to fail. [Desks that poll more often](desk-that-polls-by-frames.md) are mended.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `Back` withdraws them in the streams too.
 
-**Test.** `one_that_dies_just_as_it_is_back_has_its_open_notice_again`.
+**Test.** `a_replaced_epoch_that_dies_just_as_it_is_back_has_its_open_notice_again`.
 
 **Attacked by someone else:** only by 42 random runs of real processes, with restarts, twins, cuts, delays and rewinds around each close. No gap went unnamed, but none was aimed at the moment between two heartbeats.

@@ -14,7 +14,7 @@ A desk now reports such a path too, so `top` and `doctor` name it from anywhere.
 That tells it from a desk whose probes a busy publisher passes over, or that gets no unicast. It takes some 4 s from the first long message that is missed.
 
 **Test.** `a_path_that_not_even_halves_of_packets_fit` and `a_publisher_with_a_smaller_max_datagram`. The tester's case then failed the check in 9 runs of 9.
-For the report: `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_for_another_reason_does_not`, and on real sockets `such_a_path_to_a_desk_is_seen_from_elsewhere`.
+For the report: `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_for_another_reason_does_not`, and on real sockets `doctor_on_another_host_names_a_desk_that_only_short_packets_reach`.
 
 **Cost.** A bit in the report, and a probe each second from such a desk.
 

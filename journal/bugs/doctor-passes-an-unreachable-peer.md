@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** With each Status a publisher sends a Greeting that names one host that it hears, in turn. A listed host that is named so, and has not answered 400 ms later, fails both commands. Three real runs of three then named it.
 
-**Test.** `nor_to_a_desk_with_peers`.
+**Test.** `doctor_and_ls_with_peers_fail_if_one_publisher_of_two_cannot_be_reached`.
 
 **Cost.** One more short datagram for each Inquiry. The protocol changes, but not its format. A host that no answering publisher hears still passes for a spare, and each names only about three hosts in the default wait.
 

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Messages' stamps say that, so the stream [neither asks nor stops](dropped-topic-vanishes.md), whether the topics go in one call or in a thousand.
 
-**Tests.** `dropping_many_topics_of_a_stream_does_not_hold_up_the_one_that_is_kept`, `nor_does_dropping_them_one_by_one`.
+**Tests.** `dropping_many_topics_of_a_stream_does_not_hold_up_the_one_that_is_kept`, `dropping_topics_of_a_stream_one_by_one_does_not_hold_up_the_one_that_is_kept`.
 
 **Attacked by someone else:** 1,500 drops, at once and over a pause of 4.8 s, with and without 5% loss. The kept topic lost nothing, and was no later than the pause.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A desk gets nothing new unless [it has measured room for the whole bus](thin-lanes-fill-a-shared-link.md). Simulated, none lost in 21 draws, with up to 0.6 ms of jitter.
 
-**Test.** `nor_those_of_desks_that_want_half_of_it`, in the simulator's `strained.rs`.
+**Test.** `strain_does_not_flood_the_slow_ports_of_desks_that_want_half_of_the_bus`, in the simulator's `strained.rs`.
 
 **Cost.** None beyond that fix's. They still freeze for 0.6 to 1 s.
 

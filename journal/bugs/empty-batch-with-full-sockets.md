@@ -10,7 +10,7 @@ A watcher did the same with events that give no update, such as plain messages a
 
 **Fix.** A poll that has nothing to give reads on until nothing is waiting, or 256 times.
 
-**Tests.** `an_empty_batch_means_that_nothing_is_left_to_read` and `so_does_a_watchers`.
+**Tests.** `an_empty_batch_means_that_nothing_is_left_to_read` and `an_empty_batch_from_a_watcher_means_that_nothing_is_left_to_read`.
 
 **Cost.** Under a flood that gives no event, a poll can overstay its timeout by the reading of 16,384 datagrams.
 

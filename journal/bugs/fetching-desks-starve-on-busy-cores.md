@@ -12,7 +12,7 @@ however promptly the replays after it came. Each such step cut the lease, and th
 
 **Fix.** Copies wait in no queue that replays do not. So at a desk without multicast, a later replay that is quicker takes the place of a copy's sample (`subscriber/catch_up/congestion.rs`).
 
-**Test.** `so_do_those_that_live_on_their_leases`.
+**Test.** `desks_that_live_on_their_leases_lose_nothing_though_they_keep_waiting_for_a_core`.
 
 **Result.** Simulated, at 9,000 to 12,000 messages a second, 11 fresh draws of 12 lost 230,000 messages or more, and none loses any now. Real, eight desks at 12,000 a second on four cores with ten other busy threads, one run each:
 49,000 were lost before, and none after.

@@ -18,7 +18,7 @@ Each such move waits until desks have heard the new lanes, so it goes only as fa
 **Second fix.** A routed publisher also prices a layout with one lane for each audience, and takes the cheaper (`publisher/mapping/layout.rs`). None of those 24 draws loses now. It was not run on real slow ports.
 With many desks that all want different things it changes nothing, and a routed publisher still has at most 13 lanes in its first 210 s.
 
-**Test.** `their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little` and `routed_publishers_that_start_together_cost_a_slow_port_nothing`.
+**Test.** `the_few_first_lanes_of_a_crowd_do_not_overfill_the_port_of_a_desk_that_wants_little` and `routed_publishers_that_start_together_cost_a_slow_port_nothing`.
 
 **Cost.** Routers build a busy crowd's trees within seconds of its start, and not over 100 s.
 

@@ -17,7 +17,7 @@ Status: fixed
 **Tried.** A packet that was overtaken by over 6 ms counted as a jump and a fall. That mended 33021058, in 400 draws of 400, and was undone:
 on real processes, behind a narrow link that also reorders, a real queue went unseen. Healthy desks were three times as late, and desks that had been cut off lost more.
 
-**Test.** In `lineside-sim/tests/swarm.rs`, `nor_is_a_path_that_was_shorter_for_one_replay` and `unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies`.
+**Test.** In `lineside-sim/tests/swarm.rs`, `a_path_that_was_shorter_for_one_replay_is_no_queue` and `unsteady_heartbeats_of_an_idle_feed_do_not_keep_desks_from_their_copies`.
 Without its own part of the fix, each workload fails over half of 41 draws, and with it none. `a_thin_feed_loses_no_large_message_on_a_path_that_reorders` is expected to fail: 33021058 fails 2 draws of 400.
 
 **Result.** Simulated, on 25,232 fresh small worlds with reordering or a changing delay, each with one host that has no multicast: 18 failed before, and 6 with all three parts.

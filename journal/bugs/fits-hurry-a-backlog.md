@@ -15,16 +15,16 @@ What they drop is nearly a window old, and expires before it is fetched.
 **Fix.** The measure shrinks only until the backlog need not grow, so the throttle is no quicker than it would have become by itself. Of 400 fresh workloads (simulated, one draw each, against no mend at all),
 7 newly lose 105,000 messages in all, and 8 stop losing 271,000. The mend is kept, since the old bug was worse, and needed neither a narrow link nor a busy desk.
 
-**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `nor_do_those_fits_swamp_busy_desks` has passed since [busy desks go on reading](busy-desks-catch-up-slowly.md).
+**Tests.** `fits_after_a_long_pause_do_not_overflow_a_link`, in the simulator's `strained.rs`. `a_publisher_that_runs_in_fits_does_not_swamp_busy_desks` has passed since [busy desks go on reading](busy-desks-catch-up-slowly.md).
 
 **Attacked by someone else:** The mended test's workload lost nothing in 18 fresh draws, half with other rates, audiences or buffers (simulated). Of 120 fresh random workloads, one draw each, three lost 8,000 to 13,000 messages where an earlier build lost none, and three stopped losing, by up to 1,600. So the trade remains.
 
 **Later.** On real processes twelve desks behind a link with 1.7 times the room still lost about 200,000 messages (`fits-narrow`). The throttle's measure of the usual rate is now the true mean, which does not grow in fits.
-It lasts through further stops, and spreads exactly the time that each stop lost over the next fit. [Its speed follows the votes more closely](a-pause-swamps-a-minority.md) too. `nor_does_it_overflow_a_narrow_link_in_fits` shows it, and that scene lost nothing in two real runs.
+It lasts through further stops, and spreads exactly the time that each stop lost over the next fit. [Its speed follows the votes more closely](a-pause-swamps-a-minority.md) too. `a_publisher_that_runs_in_fits_does_not_overflow_a_narrow_link_with_its_backlog` shows it, and that scene lost nothing in two real runs.
 Busy desks still lost messages, because each mended hole overflowed their sockets again. That has been [mended](busy-desks-catch-up-slowly.md).
 
 With a window of 2 s the throttle could also keep a message for 1.8 s, and one stop then used up the time to repair it. Two desks at 1% loss lost up to 19 messages, in 17 simulated draws of 20.
-It now makes room for others only while 400 ms are left, and none of 40 draws loses (`nor_do_fits_on_a_lossy_link`). In 280 worlds with a pause of up to 0.72 windows, most with fits, no desk without a fault loses.
+It now makes room for others only while 400 ms are left, and none of 40 draws loses (`a_publisher_that_runs_in_fits_costs_desks_on_a_lossy_link_no_message`). In 280 worlds with a pause of up to 0.72 windows, most with fits, no desk without a fault loses.
 
 **Left.** After a pause of 0.9 to 2.5 windows, desks that can take 1.25 to 2 times the feed lose messages in 54 simulated worlds of 60. What was owed is published at once, so in many no bus could pass; those were not told apart.
 `nor_does_a_pause_of_a_whole_window` has one that could, and is expected to fail. Busy desks are also seconds late after a shorter pause, which is [the throttle's cost](a-pause-swamps-a-minority.md).
@@ -45,7 +45,7 @@ And in fits a minority could not slow the backlog below the feed's rate, which i
 **Fix.** The throttle goes by the last few fits (`publisher/live/fits.rs`), and leaves out the pause itself. `publish` notices a stop too. Once a quorum has been swamped, the least speed in fits is that which would be
 the usual least while the publisher runs, down to half of the feed, and only while the messages have time.
 
-**Test.** `nor_do_fits_that_waits_for_a_core_cut_in_two` and `nor_do_fits_overflow_a_minoritys_link`, in the simulator's `strained.rs`, and `nor_does_it_if_its_application_wakes_first`. Leaving out the pause itself has no test of its own.
+**Test.** `a_publisher_whose_fits_are_cut_in_two_by_waits_for_a_core_costs_desks_no_message` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link`, in the simulator's `strained.rs`, and `a_stopped_publisher_does_not_swamp_desks_if_its_application_wakes_before_its_driver`. Leaving out the pause itself has no test of its own.
 
 **Result.** Real, `fits-narrow` unpinned on four full cores: two runs of two lost 37,000 and 97,000 messages before, and none of six lost any after. The oldest message was still 9.7 s old in the one that was traced.
 Simulated, of 120 fresh worlds with a pause and fits, 21 lost 234,000 messages before, and 12 lose 40,000 now; one of those lost nothing before. Of 60 with a pause alone, 6 lost 1,600, and 4 lose 173.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The count goes on for as long as the publisher shows in any way that it lives. It waits for the answer to one knock, and begins again only when a second is needed.
 
-**Test.** `so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second`, in `scenarios/unicast.rs`, now at four rates.
+**Test.** `a_switch_that_forgets_the_control_group_is_reminded_before_a_sparse_feed_is_called_silent`, in `scenarios/unicast.rs`, now at four rates.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** A host where no publisher has answered is untried for 1.2 s. First knocks go 128 at a time, the longest waiting first, so that the socket is renewed before it is full.
 Both cases now give the whole state: 5 of 5, and 20 of 20 with 20 to 90 peers down. Only `--expect` can tell a host that is cut off for longer, or loses both ARP requests, from one that is down.
 
-**Test.** `nor_until_a_peer_that_is_silent_has_had_a_second_request_for_its_address`, `nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others`.
+**Test.** `a_watch_is_not_complete_until_a_silent_peer_has_had_a_second_request_for_its_address`, `peers_that_are_down_do_not_crowd_out_the_first_knocks_at_others`.
 
 **Cost.** If a peer is down or has no publisher, a new desk's first `Synced`, and so `get`, takes 1.3 s where it took 0.2 s (real). `sub` and `record` do not stop sooner than that after their start. With 90 peers down it is 1.8 s, and with some 150 `get` needs a longer `--timeout` (computed). Keys and messages come as soon as before.
 

@@ -13,5 +13,5 @@ It also passed runs that lost messages seconds after a tunnel of a size that the
 
 `forget` and `drops` still impair for as long as they last if copies may not fit `unicast_budget`, if anything has crashed, or if trouble began before the feeds. That now excuses delay, and loss only as any fault does.
 
-**Attacked by someone else:** A run in which nothing was owed passed with 0 deliveries, and now gives 2 (`nor_is_one_in_which_nothing_is_owed`). `forget` and `drops` were brought under the rule for tunnels
-(`so_does_a_lack_of_multicast_if_all_have_met`). A run in which only some desks get nothing [passed too](lab-excuses-impaired-desks.md).
+**Attacked by someone else:** A run in which nothing was owed passed with 0 deliveries, and now gives 2 (`a_run_in_which_nothing_is_owed_is_no_pass`). `forget` and `drops` were brought under the rule for tunnels
+(`a_lack_of_multicast_excuses_only_its_beginning_if_desks_and_publishers_have_met`). A run in which only some desks get nothing [passed too](lab-excuses-impaired-desks.md).

@@ -12,7 +12,7 @@ Status: partly fixed
 
 **Test.** `a_loss_notice_is_on_time_behind_a_very_deep_queue`. `a_loss_notice_is_on_time_though_heartbeats_take_over_a_second` shows what is left, and is expected to fail.
 
-**Also.** A tester of the fixes found notices up to 0.3 s late at desks whose ports are too narrow for the feed, after a publisher's pause and fits (simulated, 8 draws of 8). It was not traced. `so_it_is_on_an_overfull_port_after_a_publishers_pause_and_fits` is expected to fail.
+**Also.** A tester of the fixes found notices up to 0.3 s late at desks whose ports are too narrow for the feed, after a publisher's pause and fits (simulated, 8 draws of 8). It was not traced. `a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fits` is expected to fail.
 
 **It is not a proved limit.** The argument covers a delay longer than the window. In the first test it is 1.5 s of a window of 2, so the desk hears of each message in time to give it up by its own clock.
 That would throw away repairs that are on their way, so it is a trade and no impossibility. Both tests stay as expected failures.

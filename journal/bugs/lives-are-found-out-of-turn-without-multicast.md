@@ -15,7 +15,7 @@ And its patience with an elder was counted by the clock, in which it sent one he
 A life that was certainly born first goes first. A desk that seldom polls sends each request twice, and counts the time for which a greeting lay in its socket.
 On the fake clock, 960 rows of twelve lives lose nothing: polls every 25 to 1,000 ms, with and without `peers`, at no loss and 2%. It was developed on 480 others and on these.
 
-**Test.** `so_they_are_as_multicast_fails`, `and_as_it_fails_for_a_desk_that_polls_twice_a_second` and `so_they_are_however_they_are_looked_for`.
+**Test.** `lingering_lives_are_all_followed_as_multicast_fails`, `lingering_lives_are_all_followed_as_multicast_fails_for_a_desk_that_polls_twice_a_second` and `no_lingering_life_is_lost_on_a_lossy_path_at_any_rate_of_polls_with_or_without_peers`.
 
 **Cost.** Without multicast, each restart draws up to 60 knocks from each desk and is followed 50 ms later. A crashed life whose successor has another address, and whose copies had not begun, is given up after 450 ms and not 150.
 An elder on a host where its name has never been seen is found only if a publisher names it in time.

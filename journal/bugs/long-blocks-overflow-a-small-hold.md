@@ -13,7 +13,7 @@ Status: fixed
 **Test.** That one, and `reordered_answers_do_not_slow_a_fetch`.
 
 **Later.** Ten draws of 200 still lost. One cut left the evidence of loss between its two limits, where a lease neither grows nor is doubted, and on a thin feed it stayed there for half a second.
-Loss that goes on after a cut, with no queue, is now doubted at once, and evidence fades while there is no queue. None of 100 draws loses (`nor_does_any_draw_of_shared_loss_by_chance`).
+Loss that goes on after a cut, with no queue, is now doubted at once, and evidence fades while there is no queue. None of 100 draws loses (`desks_with_the_smallest_hold_lose_nothing_in_any_draw_of_shared_loss_by_chance`).
 
 **Cost.** Such desks draw more repairs while blocks are long.
 

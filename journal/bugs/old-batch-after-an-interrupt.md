@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It can take back the whole, and the map is always asked.
 
-**Test.** `it_can_give_back_the_whole_of_one_that_has_grown_old`, in `lineside/tests/api.rs`, and `test_changes_that_were_interrupted_are_not_the_last_word`.
+**Test.** `an_application_can_give_back_the_whole_of_a_batch_that_has_grown_old`, in `lineside/tests/api.rs`, and `test_changes_that_were_interrupted_are_not_the_last_word`.
 
 **Cost.** After such an interrupt, `changes` can have two values of a key, in order.
 

@@ -9,6 +9,6 @@ Nothing had to be outrun.
 
 **Fix.** Only a sender's latest datagram, seen for the first time, makes the publisher forget where it was.
 
-**Test.** `nor_do_its_own_old_requests_played_from_elsewhere`, in `lineside-seal --test replays`.
+**Test.** `a_desk_with_peers_is_not_cut_off_by_its_own_old_requests_played_from_elsewhere`, in `lineside-seal --test replays`.
 
 **Attacked by someone else:** the desk's own requests no longer do it, but [another desk's did](anothers-requests-cut-off-a-desk.md).

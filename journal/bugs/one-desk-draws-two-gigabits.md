@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** A desk can lack only the window, and what is published meanwhile. So each address has a ration of twice the window, refilled at twice the feed's rate or
 10 MB/s. When that is spent, its lease is the refill. A desk may pay a debt as fast as it likes, and meets the ration only if it needs everything more than twice.
 
-**Tests.** `one_desk_that_asks_for_everything_...` and `nor_does_it_get_more_by_asking_in_fits`, in `scenarios/floods.rs`.
+**Tests.** `one_desk_that_asks_for_everything_...` and `a_desk_that_asks_for_the_window_in_fits_gets_at_most_twice_the_feed_and_three_windows`, in `scenarios/floods.rs`.
 
 **What was left.** The promise is a twentieth of the publisher's time. An address gets more until it has drawn its ration, and for good on a feed of over 5 MB/s.
 `nor_does_it_get_more_when_the_window_is_full` showed it. No cap can keep both this promise and the window: a desk that was paused, or is off the lanes,

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The answer to a hello comes just after the socket was emptied, so an overflow does not hide it. A publisher that has been unheard for a window, and has left nine hellos unanswered, is silent.
 
-**Test.** `one_that_polls_once_a_second_has_the_dead_publishers_notice_within_two_windows`, in `scenarios/silence.rs`.
+**Test.** `a_desk_that_polls_once_a_second_has_a_dead_publishers_notice_within_two_windows`, in `scenarios/silence.rs`.

@@ -12,7 +12,7 @@ The publisher's own answer can do the same. It frees its window by chunks, and r
 
 **Fix.** A rewind keeps what the last heartbeat before its call had listed. If that heartbeat is older than its reach, so are those messages, whatever the publisher answers or the desk assumes.
 
-**Test.** `a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach` and `nor_if_a_welcome_comes_before_the_first_heartbeat`. On real processes the first case showed none in 5 runs. With only the answer bounded it had in 3 of 5.
+**Test.** `a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach` and `a_rewind_in_a_long_cut_names_nothing_before_its_reach_if_a_welcome_precedes_any_heartbeat`. On real processes the first case showed none in 5 runs. With only the answer bounded it had in 3 of 5.
 
 **Cost.** 16 bytes for each stream. A start that has left the window still errs early among the messages of the cut itself, as docs/protocol.md allows.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Only stretches that have left the window are joined. Messages that are skipped one by one take a bit each.
 
-**Test.** `a_rewind_past_forty_drops_names_only_what_was_skipped` and `so_does_one_on_a_stream_of_two_topics`. The random model now allows no such notice to name a message that was told.
+**Test.** `a_rewind_past_forty_drops_names_only_what_was_skipped` and `a_rewind_on_a_stream_of_two_topics_names_only_what_was_skipped`. The random model now allows no such notice to name a message that was told.
 
 **Cost.** A stream of which only some topics are wanted keeps a quarter of a byte for each message in the window.
 

@@ -10,11 +10,11 @@ Status: partly fixed
 
 **Fix.** The price is that of the streams that the desk wants. Desks are served while what keeps up with those fits nine tenths of the budget, and a place is lost or won back after 150 ms. Simulated with 32 desks, for two sizes of message and two windows, none now loses anything with bare messages up to 70% of the budget, where that was 60%. The third seed fails no draw of 30, where it failed 21.
 
-**Test.** `desks_without_multicast_are_all_served_if_their_messages_fit_the_budget` and `so_they_are_if_the_rest_of_their_lanes_would_not`, in `lineside-sim/tests/swarm.rs`.
+**Test.** `desks_without_multicast_are_all_served_if_their_messages_fit_the_budget` and `desks_without_multicast_are_all_served_though_their_whole_lanes_would_not_fit_the_budget`, in `lineside-sim/tests/swarm.rs`.
 
 **Cost.** With the budget full, backlogs have less room: desks that are served were up to 150 ms late at the median, where they were 60. The last of them may be told `OverBudget` and `Unicast` by turns.
 
-**Left.** Headers and room to gain still take a quarter of the budget. In the second seed a publisher crashes half a second after it restarts, while its desks, which took 250 ms to find it, are still paying that debt within the budget: `and_lose_nothing_when_a_publisher_restarts_several_times_under_load` is expected to fail.
+**Left.** Headers and room to gain still take a quarter of the budget. In the second seed a publisher crashes half a second after it restarts, while its desks, which took 250 ms to find it, are still paying that debt within the budget: `desks_without_multicast_lose_nothing_when_a_publisher_restarts_several_times_under_load` is expected to fail.
 In the fourth, desks crash while they are 180 ms late. In the fifth, sockets of 64 KiB overflow at each tick beside slow desks, and the sixth has [a hold that is under a round trip](a-hold-under-a-round-trip.md). Seed 71000002024843, with bursts and a window of 1 s, is like the first, and still loses. Nothing was tried for those.
 
 **Attacked by someone else:** Real processes, on cores that other work filled: eight desks, 1,000 messages a second, 1% loss. At 70% of the budget they lost 4,800 to 53,000 messages in four runs of four, in three of them all falling behind together, with the budget often half unused; so did the build before the fix. At 60% two runs of five lost, and at 30% or less, on copies, none of four. Idle cores were not tried.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A watcher reads on until it has the updates that it wants, or the sockets are empty, or a batch's time is up.
 
-**Test.** `so_does_one_whose_pattern_also_brings_many_plain_messages`. Real: all 30 a second at frames of 50, 100 and 200 ms.
+**Test.** `a_watcher_whose_pattern_also_brings_many_plain_messages_gets_many_changes_for_each_frame`. Real: all 30 a second at frames of 50, 100 and 200 ms.
 
 **Cost.** None.
 

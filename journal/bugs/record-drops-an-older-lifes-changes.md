@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Every change that the watcher does not give is an `early` line, unless it came by `--rewind`.
 
-**Test.** `so_it_has_if_both_twins_are_older_than_the_recording`.
+**Test.** `a_recording_has_the_changes_of_an_elder_twin_if_both_twins_began_before_it`.
 
 **Cost.** Most recordings of changing state now begin with a few `early` lines. Builds from before such lines call those files damaged.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Such a watch counts as complete, and keeps its lag.
 
-**Test.** `nor_without_a_change_after_another_publisher_has_closed`. `a_recording_in_which_a_publisher_of_state_closed_ends_well` guards the other side. The tester's case then lacked nothing in 30 runs.
+**Test.** `record_does_not_end_well_without_a_change_made_after_another_publisher_has_closed`. `a_recording_in_which_a_publisher_of_state_closed_ends_well` guards the other side. The tester's case then lacked nothing in 30 runs.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It always counts.
 
-**Test.** `nor_if_plain_messages_filled_it_first`.
+**Test.** `record_does_not_end_well_if_plain_messages_filled_it_before_it_had_the_state`.
 
 **Cost.** A file that is full before the publishers have all been found gives 3, even on a bus with no state.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The watcher answers instead, by stream (`has_all_state`): each must have been in step as its closed life ended. The recorder's own list of lives is gone. The same case now has all 50,000 keys, 5 of 5.
 
-**Test.** `nor_with_only_one_topic_of_a_publisher_that_has_closed`.
+**Test.** `record_does_not_end_well_with_only_one_topic_of_a_publisher_that_has_closed`.
 
 **Cost.** A recorder that is stopping also waits, for up to 1 s, for a publisher of state that it has only just heard.
 

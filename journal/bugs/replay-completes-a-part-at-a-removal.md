@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** That line completes only a life of which the recording names no state, and only once none of its predecessor's topics is left. One real run then gave the desk no part of the load.
 
-**Test.** `nor_one_that_dropped_a_topic_and_of_whose_own_only_a_part_came`. `but_a_life_with_no_topics_removes_those_of_the_last` guards what worked before.
+**Test.** `a_replay_does_not_complete_a_partly_recorded_successor_that_dropped_a_topic`. `in_a_replay_a_successor_with_no_topics_removes_those_of_the_life_before` guards what worked before.
 
 **Cost.** The replay's desks keep the dropped topic, as stale, where the recorder removed it.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** One place makes an actor complete. It does so only after all the lines of the first state, and once any doubt shows. A load waits for that as a change does. No real run of 15 then showed it.
 
-**Test.** `nor_for_a_moment_if_it_begins_after_the_death`.
+**Test.** `a_replay_that_begins_after_a_publishers_death_never_shows_its_state_as_live`.
 
 **Cost.** A life that becomes complete while in doubt holds the replay up by `behind_after`. Those of the first state wait together.
 

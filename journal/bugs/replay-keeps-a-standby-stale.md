@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Once an actor has a topic's whole state, it goes by the lines of its own stream alone. One real run then matched the file.
 
-**Test.** `nor_does_the_state_of_a_standby`.
+**Test.** `a_standbys_state_ends_live_in_a_replay_though_the_recorder_stayed_behind_on_its_topic`.
 
 **Cost.** None. A plain topic has no such lines, so all of its publishers still fall behind together.
 

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** At every `in_step` the actor's keys are brought to what the recording adds up to.
 
-**Test.** `and_gives_it_the_state_that_it_had_by_then`.
+**Test.** `a_replay_gives_a_life_that_came_back_as_a_twin_the_state_that_it_had_by_then`.
 
 **Cost.** `replay --onto` keeps another copy of the state.
 

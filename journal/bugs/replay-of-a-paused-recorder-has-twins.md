@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A life waits for all that the recorder's subscriber met before it, unless they were twins. At first a life that was only named in a notice waited too, for its own successor, which froze the replay: `a_life_that_was_only_named_does_not_end_its_successor_in_a_replay`.
 
-**Test.** `nor_when_the_state_of_a_later_life_was_recorded_first`.
+**Test.** `a_replay_does_not_turn_restarts_into_twins_when_a_later_lifes_state_was_recorded_first`.
 
 **Attacked by someone else:** restarts with pauses and cuts, on real processes. At `1484385`, a life that was named after its successor had begun held up every other publisher until the successor's last line, and then crashed that (3 runs of 3). At `2f90224` the same runs passed.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It then declares all its topics, and waits again. That at first left out topics that keep state, as another tester found. To wait for each of those in turn made a replay crawl, as a third found, so their changes are held meanwhile.
 
-**Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay`, `so_does_one_that_keeps_state` and `many_such_topics_do_not_hold_a_replay_up`.
+**Test.** `a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay`, `a_state_topic_that_begins_in_a_stale_spell_begins_stale_in_a_replay` and `many_such_topics_do_not_hold_a_replay_up`.
 
 **Cost.** Topics that began later in the recording are then `Behind` with the rest.
 

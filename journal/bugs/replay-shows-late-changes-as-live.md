@@ -11,7 +11,7 @@ Besides, desks fall behind only once a stall has lasted `behind_after`, and a `B
 **Fix.** The protocol now owns the stall, and its messages bear the time at which it began, or are half a window old if that is longer ago.
 The replay publishes nothing of a spell until it has lasted `behind_after`, and it remembers which topics are behind.
 
-**Tests.** `nor_does_it_show_changes_that_were_stale_as_live` and `nor_messages_that_came_while_the_recorder_was_behind`, in `lineside-cli`.
+**Tests.** `a_replay_onto_a_bus_does_not_show_changes_that_were_stale_as_live` and `a_replay_does_not_show_messages_that_came_while_the_recorder_was_behind_as_live`, in `lineside-cli`.
 
 **Cost.** Each stale spell can hold the replay up by `behind_after`. Late in a long spell, a message can be repaired for only half the window.
 

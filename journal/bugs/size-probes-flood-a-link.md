@@ -13,7 +13,7 @@ Fragments also cost 6% more bytes and are lost twice as often, which a link with
 **Fix.** On a strained bus, such probes are answered for one desk at a time, 40 times a second, and down to 10 if there are many publishers. While the multicast is split, so is all unicast, and no other desk's probes are answered.
 The lanes then write short packets, so that only long records need fragments.
 
-**Tests.** `nor_do_many_that_search_for_their_mtu` and `nor_do_their_fragments_overfill_a_link_with_little_room`.
+**Tests.** `many_desks_that_search_for_their_mtu_behind_one_link_cost_nobody_a_message` and `fragments_for_desks_with_a_small_mtu_do_not_overfill_a_link_with_little_room`.
 
 **Cost.** On a strained bus a small MTU is found later, and only by the first desk. While the multicast is split, everybody gets a fifth more packets, and unicast in fragments.
 

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A Welcome counts from when the kernel received it. To err late would skip messages, so the driver now notices when the wall clock, by which the kernel stamps, is set forward, and counts no wait from before that.
 
-**Test.** `so_it_does_however_long_the_answers_wait_in_its_socket` and `a_wall_clock_that_is_set_makes_no_wait_seem_longer`. The seed passes now that the model's desks are told the waits, and fails so without the fix.
+**Test.** `a_subscription_begins_at_its_call_however_long_the_answers_wait_in_its_socket` and `a_wall_clock_that_is_set_makes_no_wait_seem_longer`. The seed passes now that the model's desks are told the waits, and fails so without the fix.
 
 **Cost.** Two more readings of the clock for each batch of datagrams. A driver that has no stamps, such as the lab's UDP stand-in, starts as early as before.

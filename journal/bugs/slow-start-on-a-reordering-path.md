@@ -6,4 +6,4 @@ Status: open
 
 **Cause.** In one traced draw, desks knew where their streams began 0.1 to 0.2 s after their start. Up to 130 ms more passed before the first fetch, and the lease then took 0.1 to 0.2 s to grow past 200 kB a second, for messages of up to 20 kB. The judge allows a path's delay in a freeze, but not in the 250 ms before a desk is killed. Requests are now [repeated sooner](long-lossy-path-called-silent.md), which does not mend it.
 
-**Test.** `nor_do_desks_that_are_killed_with_delayed_messages_on_their_way`, in the simulator, which is expected to fail.
+**Test.** `desks_that_are_killed_with_delayed_messages_on_their_way_lose_nothing_while_healthy`, in the simulator, which is expected to fail.

@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** For a watcher, a read of the groups stops at the first events, and takes about as many datagrams at a time as the application takes events in 10 ms. The key now comes after 14 s,
 nearly all of which its publisher's first heartbeat spends in the socket. Reading ahead, as a subscriber does, would not do: a watcher can review its streams only when no event waits.
 
-**Test.** `so_does_a_watcher`, in `lineside/tests/held_up.rs`.
+**Test.** `a_watcher_that_is_slow_over_one_feed_still_finds_another`, in `lineside/tests/held_up.rs`.
 
 **Cost.** More system calls for a slow watcher. A `Transport` of one's own must implement `limit_batches` to benefit.

@@ -11,4 +11,4 @@ With the default hold the worst of the 140 is 195 ms.
 In the one draw of the test that fails, the desk shares a shadow that brings up to 35 times the feed, most of it of no use. With 300 KB more credit the freeze is 274 ms, and if it never leaves the lanes, 327 ms.
 Both together pass that draw, but a desk that never leaves them cannot pay a real backlog.
 
-**Test.** `nor_does_it_freeze_a_screen`, which is expected to fail.
+**Test.** `the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window`, which is expected to fail.

@@ -12,7 +12,7 @@ Status: fixed
 
 **Then.** The same tester missed a *living* publisher that began in the cut, in 12 tries of 110 with another publisher on the desk's own host. That one was heard throughout, so there was no hush. Now each host's silence counts.
 
-**Test.** `lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named`, `so_it_does_if_publishers_on_the_desks_side_of_the_cut_were_heard_throughout` and `but_not_over_a_short_pause_…` in `scenarios/epochs.rs`.
+**Test.** `lag_reaches_back_over_a_cut_until_a_life_that_crashed_in_it_has_been_named`, `lag_reaches_back_over_a_cut_though_publishers_on_the_desks_side_were_heard_throughout` and `lag_does_not_reach_back_over_a_publishers_short_pause_if_two_other_hosts_were_heard` in `scenarios/epochs.rs`.
 
 **Cost.** A command that is stopped within 1.3 s of a cut's end, or of a publisher's pause, waits for the rest of that time. If the cut outlasts the stop by over 0.7 s, it gives 3 though nothing may be missing.
 

@@ -17,7 +17,7 @@ A new load of over 125 kB/s in all begins on blocks of 16 ms if its lanes are de
 With half as much again of room, a start freezes desks for 0.25 to 1.0 s in twelve fresh draws (simulated), mostly 0.3, where it was 0.5 to 1.3.
 
 **Left.** A load shows only after 32 messages of each publisher. So the rack with little room still freezes for 1.5 to 3 s at the start, and with a window of 3 s it lost 36 messages in one draw of 44.
-`nor_does_it_behind_a_short_queue_with_little_room` is expected to fail. Taking 8 messages for enough halved that freeze, but doubled the other, since blocks then fell too far before strain was heard.
+`a_small_new_load_behind_a_short_queue_with_little_room_freezes_nobody` is expected to fail. Taking 8 messages for enough halved that freeze, but doubled the other, since blocks then fell too far before strain was heard.
 
 **Tried.** Sharing those 32 messages among the publishers, down to 8 each, took the median freeze from 1.1 s to 0.84 in 120 simulated draws, whether or not blocks then fell more slowly. None of the 120 lost a message, with or without that, so it was not kept.
 

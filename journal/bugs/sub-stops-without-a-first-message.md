@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** `sub` and `record` stop by `Subscriber::lag`, which counts both from the first moment. `sub` gives 1 whenever it has heard nobody.
 
-**Test.** `nor_before_it_knows_that_nobody_has_begun_its_topic` and `nor_before_it_has_looked_for_publishers`. The tester's cases then printed it in all 100 runs.
+**Test.** `sub_does_not_end_well_before_it_knows_that_nobody_has_begun_its_topic` and `sub_does_not_end_well_before_it_has_looked_for_publishers`. The tester's cases then printed it in all 100 runs.
 
 **Cost.** A stop waits for a heartbeat of each publisher that may have a wanted topic, and `sub` runs for 160 ms at least.
 

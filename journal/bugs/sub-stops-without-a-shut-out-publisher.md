@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It counts from when it is first named.
 
-**Test.** `its_messages_count_in_a_desk_s_lag_from_when_it_is_first_named`.
+**Test.** `a_shut_out_publisher_counts_in_a_desks_lag_from_when_it_is_first_named`.
 
 **Attacked by someone else:** the finder's script again, and 24 short runs of `sub` beside jobs that close or crash, on real processes. None stopped too soon, or said that it had stopped behind.

@@ -13,7 +13,7 @@ Status: fixed
 **Test.** `a_desk_that_subscribes_in_every_frame_is_not_kept_from_a_successor`.
 
 **Attacked by someone else:** real processes. It holds without rewinds. With a rewind of 0.1 s in each frame and a round trip of 20 ms, six desks of six were kept from the successor for 10 s, and lost its first messages.
-Now a rewind counts only if it reaches the close, and while a successor waits, only for 200 ms from the first: `nor_is_a_desk_that_rewinds_in_every_frame_kept_from_a_successor`.
+Now a rewind counts only if it reaches the close, and while a successor waits, only for 200 ms from the first: `a_desk_that_rewinds_into_a_closed_life_in_every_frame_is_not_kept_from_its_successor`.
 
 **Cost.** Later rewinds into the closed life are named and not delivered, and their notices span all that is untold of its window. A life that a watcher follows does not give way.
 

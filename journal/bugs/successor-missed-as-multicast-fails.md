@@ -12,7 +12,7 @@ Status: fixed
 **Fix.** A closed life is knocked at like any other for as long as it lingers, so it shows that multicast has failed. One on another host is found since publishers vouch for each other's lives.
 A desk that has no publisher left, and hears no heartbeat, searches every host that it has known.
 
-**Tests.** The four `so_does_one_…` after `a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed`, in `scenarios/unicast.rs`.
+**Tests.** The four after `a_desk_on_copies_finds_the_successor_of_its_only_publisher_that_has_closed`, in `scenarios/unicast.rs`.
 
 **Cost.** A desk that hears nobody sends each host four more knocks a second. One that lacks a closed life's multicast is `Behind` of `>` while that lingers.
 A successor on a new host, after the closed life has gone, is named by no datagram: the desk is then `Deaf`.

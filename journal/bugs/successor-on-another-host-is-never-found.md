@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** While a closed life lingers and its multicast is missing, the desk asks it for copies as it would any other. On real processes the desk then had every message, in 3 runs of 3, and none was over 0.7 s old.
 
-**Test.** `so_does_one_whose_multicast_fails_after_the_close_when_the_successor_is_on_another_host`.
+**Test.** `a_desk_whose_multicast_fails_after_a_close_finds_a_successor_on_another_host`.
 
 **Cost.** Such a desk sends a Hello a second to each life that lingers, and is sent its heartbeats, within that life's `unicast_budget`.
 

@@ -10,6 +10,6 @@ Status: fixed
 At first a burst left at twice the usual rate or more, and the first ticks were not spread at all, so desks still froze for 250 to 450 ms. It now leaves at the least steady speed that sends it within four block times,
 and [a new load begins on long blocks](a-new-load-freezes-desks.md). While blocks are above their shortest, one step of overflow counts as strain: it took two in a row, which a tick never gives.
 
-**Tests.** `ticks_that_overflow_shallow_queues_lose_nobody_anything` and `nor_do_those_ticks_freeze_anybody`, in the simulator's `strained.rs`.
+**Tests.** `ticks_that_overflow_shallow_queues_lose_nobody_anything` and `ticks_that_overflow_shallow_queues_freeze_nobody`, in the simulator's `strained.rs`.
 
 **Cost.** On such a network a message waits up to 60 ms for its turn. Each later try of quicker lanes still overflows a tick: nine draws froze for 112 to 157 ms.

@@ -16,4 +16,4 @@ Status: fixed
 
 **Attacked by someone else:** on real processes at 8ee4236: blocked requests, crashes with restarts, real twins, 20 `top`s at once, 20% loss, a cut, and pauses of either side. It held, except that a `top` which was itself paused over a restart showed `TWIN` in one picture (5 of 5).
 
-**Mended since.** Twins are told by the order in which their heartbeats were read: `nor_is_it_if_the_heartbeats_of_both_are_read_late`.
+**Mended since.** Twins are told by the order in which their heartbeats were read: `a_crashed_life_is_no_twin_of_its_successor_if_the_heartbeats_of_both_are_read_late`.

@@ -33,7 +33,7 @@ The last column is from just before the final form of the rule for overflows.
 
 **Still open.** Nothing is fetched ahead while the hold is a quarter full. If the lives owe about twice that, some expire, with notices.
 
-**Tests.** `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts`, `so_it_does_if_each_life_has_much_to_say`, `or_more_than_a_first_lease_brings_in_a_window` and `so_does_one_that_rewinds_into_them`. `and_if_they_say_more_than_it_can_hold` is expected to fail.
+**Tests.** `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts`, `a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts_of_3000_messages_each`, `a_desk_that_polls_twice_a_second_keeps_up_with_lives_too_large_for_a_first_lease` and `a_process_that_runs_twice_a_second_gets_every_life_when_it_rewinds_into_quick_restarts`. `and_if_they_say_more_than_it_can_hold` is expected to fail.
 
 **Cost.** Each life of the row may send a first window of 16 kB at the same moment, and more as that arrives, up to 800 kB a second at a desk that seldom polls. Five lives of 4,000 through a socket of 256 datagrams are up to 7.4 s late, where they were 6.3. Nothing is asked for ahead while the hold is a quarter full.
 A desk that lacks a closed life's last packet fetches it without waiting for parity, if a successor is waiting.

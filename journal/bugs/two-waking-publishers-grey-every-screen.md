@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A publisher knows each neighbour's clock from its answer to a hello, so a heartbeat counts for when it was sent, and an old one is not passed on. Of a life that never answered it, it says so, and a desk that has met that life takes no notice.
 
-**Test.** `nor_does_one_that_two_paused_publishers_name_in_turn`.
+**Test.** `a_dead_host_that_two_paused_publishers_name_in_turn_greys_no_screen`.
 
 **Cost.** A life that began and ended within the pause can still put a desk that started after it behind, for a round of names: half a second, and 100 ms for each publisher.
 

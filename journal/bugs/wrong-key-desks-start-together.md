@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It still gives 50 a second, but may be 4,096 ahead of that. One address and port gets three, until all have been paid for. On real processes 0 of 24 were then `Synced`, and all named the key.
 
-**Test.** `desks_that_knock_together_under_another_key_are_each_answered`, `but_the_answers_are_bounded`.
+**Test.** `desks_that_knock_together_under_another_key_are_each_answered`, `answers_to_knocks_under_another_key_are_bounded_however_many_desks_knock`.
 
 **Cost.** A burst of up to 4,096 short datagrams, and a table of as many addresses. Over 1,365 such desks at once, or a flood of knocks from many addresses, can still leave one unanswered. So can the loss of all three answers, until the others' are paid for.
 

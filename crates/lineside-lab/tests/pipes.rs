@@ -34,7 +34,7 @@ fn a_run_in_which_nothing_arrives_is_no_pass() {
 }
 
 #[test]
-fn nor_is_one_in_which_nothing_is_owed() {
+fn a_run_in_which_nothing_is_owed_is_no_pass() {
     let folder = tempfile::tempdir().unwrap();
     let workload = format!("{WORKLOAD}fault = [{{ kind = 'crash', on = 'desks' }}]");
     std::fs::write(folder.path().join("hollow.toml"), workload).unwrap();

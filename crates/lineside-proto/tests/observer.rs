@@ -92,7 +92,7 @@ impl Bus {
 }
 
 #[test]
-fn it_learns_a_catalog_that_takes_many_lookups() {
+fn an_observer_learns_a_catalog_that_takes_many_lookups() {
     let mut bus = Bus::new(5000);
     bus.run(2000);
     let Sighting { topics, streams, .. } = bus.sighting();
@@ -174,7 +174,7 @@ fn a_life_that_has_just_crashed_is_no_twin_of_its_successor() {
 }
 
 #[test]
-fn nor_is_it_if_the_heartbeats_of_both_are_read_late() {
+fn a_crashed_life_is_no_twin_of_its_successor_if_the_heartbeats_of_both_are_read_late() {
     let mut bus = Bus::new(1);
     bus.run(500);
     bus.publisher = Publisher::new(Settings::default(), "north", [3; 32], bus.now).unwrap();

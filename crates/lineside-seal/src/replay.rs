@@ -99,7 +99,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn so_does_the_sparse_one() {
+    fn a_sparse_window_admits_each_counter_once_unless_it_is_older_than_all_that_are_remembered() {
         let (mut window, mut seen, mut front) = (SparseWindow::default(), BTreeSet::new(), 1u32);
         for step in 0..20_000u32 {
             let chance = step.wrapping_mul(0x9e37_79b9) >> 8;

@@ -84,7 +84,7 @@ fn the_smallest_hold_loses_no_large_message() {
 
 #[test]
 #[should_panic(expected = ": 0 violations")]
-fn nor_does_it_freeze_a_screen() {
+fn the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window() {
     let text = include_str!("found/large_messages_and_a_short_window.toml");
     (1..=400).for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), loses_nothing));
 }
@@ -147,7 +147,7 @@ fn a_desk_on_a_path_that_jitters_catches_up() {
 
 /// It was sent one heartbeat in three, learnt nothing from those, and took each swing for a queue.
 #[test]
-fn so_does_one_that_has_no_multicast() {
+fn a_desk_without_multicast_on_a_path_that_jitters_catches_up() {
     let text = r#"
         duration_s = 15
         feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 32, rate = 3000 }]
@@ -168,7 +168,7 @@ fn so_does_one_that_has_no_multicast() {
 /// It once took half a second.
 #[test]
 #[should_panic(expected = "it was slow to catch up")]
-fn and_it_always_does_so_within_two_seconds() {
+fn a_desk_without_multicast_on_a_path_that_jitters_always_catches_up_within_two_seconds() {
     let text = r#"
         duration_s = 15
         feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 32, rate = 3000 }]
@@ -199,18 +199,18 @@ fn distant_desks_that_can_hold_four_round_trips_lose_nothing() {
 }
 
 #[test]
-fn nor_do_those_with_the_smallest_hold() {
+fn distant_desks_with_the_smallest_hold_lose_nothing() {
     assert_of_seeds(&[DISTANT_AND_LOSSY]);
 }
 
 #[test]
 #[should_panic(expected = "healthy desks lost")]
-fn nor_do_desks_that_are_killed_with_delayed_messages_on_their_way() {
+fn desks_that_are_killed_with_delayed_messages_on_their_way_lose_nothing_while_healthy() {
     try_draws(&scenario(9_800_710));
 }
 
 #[test]
-fn nor_does_any_draw_of_shared_loss_by_chance() {
+fn desks_with_the_smallest_hold_lose_nothing_in_any_draw_of_shared_loss_by_chance() {
     let mut draws = draws(include_str!("found/shared_loss_by_chance_is_no_jam.toml"), 1..=100, Some(64));
     assert!(draws.all(|(_, report)| loses_nothing(&report)), "they lost messages");
 }
@@ -263,7 +263,7 @@ fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
 
 #[test]
 #[should_panic(expected = "a notice was late")]
-fn so_it_is_on_an_overfull_port_after_a_publishers_pause_and_fits() {
+fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fits() {
     let text = r#"
         duration_s = 12.77
         feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 2000 }]
@@ -308,7 +308,7 @@ fn desks_catch_up_in_time_once_an_uplink_is_wide_again() {
 }
 
 #[test]
-fn so_they_do_in_every_draw() {
+fn desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
 
@@ -365,7 +365,7 @@ fn desks_that_keep_waiting_for_a_core_catch_up_on_a_wide_link() {
 
 /// They have no multicast, and their messages need two thirds of the budget.
 #[test]
-fn so_do_those_that_live_on_their_leases() {
+fn desks_that_live_on_their_leases_lose_nothing_though_they_keep_waiting_for_a_core() {
     let text = r#"
         duration_s = 8
         window_s = 3

@@ -20,7 +20,7 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn so_do_the_first_with_state_and_they_reach_snapshots_restarts_and_conflation() {
+fn the_first_seeds_with_state_keep_every_promise_and_reach_snapshots_restarts_and_conflation() {
     let (mut with_snapshots, mut with_all_three) = (0, 0);
     for seed in (FIRST_SEED_WITH_STATE..).take(400) {
         let text = scenario(seed);
@@ -97,7 +97,7 @@ fn a_life_whose_first_heartbeat_alone_comes_has_no_early_notice() {
 }
 
 #[test]
-fn nor_two_notices_when_its_second_straggles_in() {
+fn a_life_whose_second_heartbeat_straggles_in_does_not_have_two_notices() {
     try_draws(include_str!("found/the_second_heartbeat_straggles.toml"), 41);
 }
 
@@ -123,17 +123,17 @@ fn a_path_that_grows_longer_twice_is_no_queue() {
 }
 
 #[test]
-fn nor_is_it_in_any_draw() {
+fn a_path_that_grows_longer_twice_is_no_queue_in_any_draw() {
     try_draws(include_str!("found/a_path_that_grows_longer_twice.toml"), 300);
 }
 
 #[test]
-fn nor_is_a_detour_that_keeps_coming_back() {
+fn a_detour_that_keeps_coming_back_is_no_queue() {
     try_draws(include_str!("found/a_detour_that_keeps_coming_back.toml"), 8);
 }
 
 #[test]
-fn nor_is_a_path_that_was_shorter_for_one_replay() {
+fn a_path_that_was_shorter_for_one_replay_is_no_queue() {
     try_draws(include_str!("found/a_path_that_is_short_for_a_moment.toml"), 8);
 }
 
@@ -154,13 +154,13 @@ fn a_backlog_is_paid_quickly_once_its_path_is_empty() {
 }
 
 #[test]
-fn so_it_is_at_a_desk_that_started_on_a_strained_bus() {
+fn a_backlog_is_paid_quickly_on_an_empty_path_at_a_desk_that_started_on_a_strained_bus() {
     try_draws(include_str!("found/desks_that_start_on_a_strained_bus.toml"), 3);
 }
 
 #[test]
 #[should_panic(expected = "could have been saved")]
-fn and_in_every_draw_of_large_messages_through_loss() {
+fn a_backlog_of_large_messages_is_always_paid_in_time_through_loss_once_uplinks_are_wide_again() {
     try_draws(include_str!("found/large_messages_after_narrow_uplinks.toml"), 200);
 }
 
@@ -171,13 +171,13 @@ fn a_lease_leaves_its_allowance_in_time_for_a_short_window() {
 }
 
 #[test]
-fn so_does_that_of_a_new_desk_without_multicast_while_the_delay_changes() {
+fn the_lease_of_a_new_desk_without_multicast_grows_in_time_while_the_delay_changes() {
     try_draws(include_str!("found/new_desks_with_peers_and_a_changing_delay.toml"), 10);
 }
 
 #[test]
 #[should_panic(expected = "healthy desks lost")]
-fn and_that_of_one_whose_path_reorders() {
+fn the_lease_of_a_desk_without_multicast_grows_in_time_on_a_path_that_reorders() {
     try_draws(include_str!("found/peers_on_a_reordering_path.toml"), 10);
 }
 
@@ -197,13 +197,13 @@ fn desks_without_multicast_are_all_served_if_their_messages_fit_the_budget() {
 }
 
 #[test]
-fn so_they_are_if_the_rest_of_their_lanes_would_not() {
+fn desks_without_multicast_are_all_served_though_their_whole_lanes_would_not_fit_the_budget() {
     try_draws(include_str!("found/peers_want_half_of_their_lanes.toml"), 10);
 }
 
 #[test]
 #[should_panic(expected = "healthy desks lost")]
-fn and_lose_nothing_when_a_publisher_restarts_several_times_under_load() {
+fn desks_without_multicast_lose_nothing_when_a_publisher_restarts_several_times_under_load() {
     try_draws(include_str!("found/quick_restarts_without_multicast.toml"), 100);
 }
 

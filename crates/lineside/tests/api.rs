@@ -364,13 +364,13 @@ fn an_application_that_draws_after_each_batch_gets_many_messages_for_each_frame(
 
 /// Each batch was overdue after its first event.
 #[test]
-fn so_does_one_that_waits_for_its_display_before_it_reads_each_batch() {
+fn an_application_that_waits_for_its_display_before_reading_a_batch_gets_many_messages_a_frame() {
     wait_in_each_batch(false);
 }
 
 /// As on beginning a transaction.
 #[test]
-fn or_once_it_has_seen_the_first_event() {
+fn an_application_that_waits_after_the_first_event_of_each_batch_gets_many_messages_a_frame() {
     wait_in_each_batch(true);
 }
 
@@ -393,7 +393,7 @@ fn wait_in_each_batch(peeks: bool) {
 
 /// As when a signal's handler raises in Python, just after the poll.
 #[test]
-fn it_can_give_back_the_whole_of_one_that_has_grown_old() {
+fn an_application_can_give_back_the_whole_of_a_batch_that_has_grown_old() {
     let next_seq = |subscriber: &mut Subscriber| loop {
         let mut events = subscriber.poll(Duration::from_secs(1)).unwrap().to_copy().0;
         if let Some(Event::Message(message)) = events.find(|it| matches!(it, Event::Message(_))) {

@@ -294,7 +294,7 @@ fn an_empty_batch_means_that_nothing_is_left_to_read() {
 
 /// Plain messages give a watcher no update, and nor do those of a snapshot until it is whole.
 #[test]
-fn so_does_a_watchers() {
+fn an_empty_batch_from_a_watcher_means_that_nothing_is_left_to_read() {
     Namespace::new().unwrap().run(|| {
         let config = Config { interface: Some("lo".parse().unwrap()), window: PATIENCE, ..closing_at_once() };
         let (publisher, mut watcher) = (Publisher::open(&config, "box").unwrap(), Watcher::open(&config).unwrap());
@@ -351,7 +351,7 @@ fn an_application_that_is_slow_over_one_feed_still_finds_another() {
 
 /// It needs a snapshot too, which expires if each step of asking for it waits for a whole batch of the other feed.
 #[test]
-fn so_does_a_watcher() {
+fn a_watcher_that_is_slow_over_one_feed_still_finds_another() {
     let network = Network::with_hosts(2).unwrap();
     let open = |name| network.host(0).run(|| Publisher::open(&closing_at_once(), name)).unwrap();
     let busy = open("positions");
@@ -420,12 +420,12 @@ fn assert_watcher_with_a_backlog_finds_a_new_feed(is_behind_a_hole: bool, each: 
 }
 
 #[test]
-fn so_does_one_that_works_through_what_was_held() {
+fn a_watcher_that_works_through_what_was_held_still_finds_a_new_feed() {
     assert_watcher_with_a_backlog_finds_a_new_feed(true, Duration::from_millis(1), Duration::ZERO);
 }
 
 #[test]
-fn so_does_one_that_draws_frames_and_has_a_backlog() {
+fn a_watcher_that_draws_frames_and_has_a_backlog_still_finds_a_new_feed() {
     assert_watcher_with_a_backlog_finds_a_new_feed(false, Duration::from_micros(500), Duration::from_millis(33));
 }
 

@@ -153,7 +153,7 @@ fn a_watcher_that_draws_after_each_batch_gets_many_changes_for_each_frame() {
 }
 
 #[test]
-fn so_does_one_whose_pattern_also_brings_many_plain_messages() {
+fn a_watcher_whose_pattern_also_brings_many_plain_messages_gets_many_changes_for_each_frame() {
     let network = Network::with_hosts(2).unwrap();
     let publisher = signal_box(&network, 0);
     let plain = publisher.declare("signal.alarms").unwrap();

@@ -45,7 +45,7 @@ fn a_warning_of_every_topic_may_hand_over_to_their_own_but_not_be_late_or_leave_
 }
 
 #[test]
-fn so_must_a_stall_that_ends_in_a_notice_or_never() {
+fn a_stall_that_ends_in_a_loss_notice_or_never_ends_must_be_told_in_time() {
     let mut bus = attentive();
     bus.withhold(0, 4.1, 13.0);
     bus.events.retain(|(at, event)| *at < nanos(5.0) || !matches!(event, Event::Poll));

@@ -50,7 +50,7 @@ fn a_desk_apart_may_be_2_ms_later_while_another_fails_and_afterwards() {
 }
 
 #[test]
-fn a_desk_whose_usual_tail_is_long_may_have_twice_that() {
+fn a_desk_apart_may_have_twice_its_usual_tail_latency_if_that_tail_is_long() {
     let over = |ms: Nanos| {
         let bus = delayed(bus("rate = 5000", &[NEIGHBOUR_PAUSED], ""), 2.0, 2.1, 10 * MILLISECOND);
         let report = delayed(bus, 5.0, 5.1, ms * MILLISECOND).report();

@@ -96,7 +96,7 @@ fn a_tunnel_excuses_only_its_first_second_and_the_recovery_from_it() {
 }
 
 #[test]
-fn so_does_a_lack_of_multicast_if_all_have_met() {
+fn a_lack_of_multicast_excuses_only_its_beginning_if_desks_and_publishers_have_met() {
     let drops = "kind = 'link', on = 'desk', drops = 'multicast'";
     for (fault, from_s, at_s, is_healthy) in [
         (drops, 3.0, 3.5, false),
@@ -120,14 +120,14 @@ fn a_desk_that_loses_what_it_had_time_to_fetch_is_no_pass() {
 }
 
 #[test]
-fn nor_is_one_on_a_slow_port_that_is_never_told_what_it_missed() {
+fn a_desk_on_a_slow_port_that_is_never_told_what_it_missed_is_no_pass() {
     let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], gbit = 1, at_s = 3"]);
     bus.withhold(0, 4.0, 12.0);
     assert!(!bus.report().passed(), "the silent gap is excused");
 }
 
 #[test]
-fn nor_is_one_that_is_cut_off_for_good_and_gets_no_open_notice() {
+fn a_desk_that_is_cut_off_for_good_and_gets_no_open_notice_is_no_pass() {
     let mut bus = Bus::with(&["kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 4"]);
     let first = bus.withhold(0, 4.0, 12.0)[0];
     assert_eq!(bus.report().verdict(), Verdict::Failed);
@@ -167,7 +167,7 @@ fn a_fault_at_the_end_excuses_no_silence_that_began_long_before() {
 }
 
 #[test]
-fn nor_does_it_excuse_a_late_notice() {
+fn a_fault_at_the_end_excuses_no_late_notice_of_an_earlier_loss() {
     for (at_s, verdict) in [(5.2, Verdict::Passed), (8.0, Verdict::Failed)] {
         let mut bus = Bus::with(&[
             "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 2, for_s = 1.5",

@@ -101,7 +101,7 @@ fn tshark_reads_a_lossy_bus_as_the_library_does() {
 }
 
 #[test]
-fn on_the_sending_host_it_separates_datagrams_that_the_kernel_has_yet_to_cut_up() {
+fn on_the_sending_host_the_dissector_separates_datagrams_that_the_kernel_has_yet_to_cut_up() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
@@ -123,7 +123,7 @@ fn on_the_sending_host_it_separates_datagrams_that_the_kernel_has_yet_to_cut_up(
 
 /// One desk is no crowd, so no other capture here holds a fetch that names shadows.
 #[test]
-fn it_reads_the_speed_and_the_holes_of_a_fetch() {
+fn the_dissector_reads_the_speed_and_the_holes_of_a_fetch() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
@@ -141,7 +141,7 @@ fn it_reads_the_speed_and_the_holes_of_a_fetch() {
 
 /// The kinds that no other capture here is sure to hold, and the flags of a NAK, which are rarely set.
 #[test]
-fn it_reads_the_rarer_packets() {
+fn the_dissector_reads_the_rarer_packets() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("bus.pcapng");
     let _dumpcap = capture(&host, "lo", &file);
@@ -179,7 +179,7 @@ fn it_reads_the_rarer_packets() {
 }
 
 #[test]
-fn it_knows_every_kind_of_packet_that_the_library_does() {
+fn the_dissector_knows_every_kind_of_packet_that_the_library_does() {
     let is_known = |&kind: &u8| {
         let datagram = [&[b'L', VERSION, kind][..], &[0; 9]].concat();
         !matches!(Packet::parse(&datagram), Err(Malformed::UnknownKind(_)))

@@ -102,7 +102,7 @@ fn a_key_file_of_the_first_release_opens_whole_even_from_windows() {
 }
 
 #[test]
-fn keys_and_settings_in_utf16_are_refused_for_that() {
+fn keys_and_settings_in_utf16_are_refused_for_not_being_utf8() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let keys = save(directory.path(), "keys", utf16(&format!("\u{feff}{KEYS}")));
     assert_refused(&host, &format!("get a --interface lo --set key_file={keys}"), b"", "UTF-8");

@@ -72,7 +72,7 @@ fn a_path_that_not_even_halves_of_packets_fit() {
 }
 
 #[test]
-fn such_a_path_to_a_desk_is_seen_from_elsewhere() {
+fn doctor_on_another_host_names_a_desk_that_only_short_packets_reach() {
     let network = Network::with_hosts(3).unwrap();
     network.drop_matching(Link::Host(1), Direction::Down, "ip length > 576").unwrap();
     let _publisher =
@@ -151,7 +151,7 @@ fn one_publisher_of_two_that_does_not_arrive() {
 
 /// The third of its `peers` is a spare, with no publisher.
 #[test]
-fn nor_to_a_desk_with_peers() {
+fn doctor_and_ls_with_peers_fail_if_one_publisher_of_two_cannot_be_reached() {
     let network = Network::with_hosts(4).unwrap();
     network.drop_matching(Link::Host(3), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
     let _publishers = [0, 1].map(|host| start(network.host(host), &format!("pub news --name box{host}")));

@@ -138,7 +138,7 @@ fn sub_does_not_end_well_with_a_gap_that_it_knows_of() {
 
 /// The publisher may have begun the topic just before the stop, and long before the desk would be behind on it.
 #[test]
-fn nor_before_it_knows_that_nobody_has_begun_its_topic() {
+fn sub_does_not_end_well_before_it_knows_that_nobody_has_begun_its_topic() {
     let network = Network::with_hosts(2).unwrap();
     let _publisher = start(network.host(0), "pub other");
     let mut desk = start(network.host(1), "sub a --set behind_after=30s");
@@ -149,7 +149,7 @@ fn nor_before_it_knows_that_nobody_has_begun_its_topic() {
 }
 
 #[test]
-fn nor_before_it_has_looked_for_publishers() {
+fn sub_does_not_end_well_before_it_has_looked_for_publishers() {
     let host = Namespace::new().unwrap();
     let sub = || run(&host, "sub a --rewind 60s --timeout 1ms --interface lo");
     assert_eq!(sub().0, 1, "no publisher was heard");
@@ -184,7 +184,7 @@ fn record_does_not_end_well_without_the_state_that_it_was_fetching() {
 
 /// The recorder's plain subscription begins after the load, so it has all that it is owed and hears the close.
 #[test]
-fn nor_with_only_one_topic_of_a_publisher_that_has_closed() {
+fn record_does_not_end_well_with_only_one_topic_of_a_publisher_that_has_closed() {
     let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
     let slow = Rate { bits_per_s: 8_000_000, buffer_bytes: 64 << 10 };
     network.set_rate(Link::Host(1), Direction::Down, Some(slow)).unwrap();
@@ -208,7 +208,7 @@ fn nor_with_only_one_topic_of_a_publisher_that_has_closed() {
 
 /// A recorder has one socket for messages and one for state. Whichever of them lacks the last change, it must say so.
 #[test]
-fn nor_without_a_change_after_another_publisher_has_closed() {
+fn record_does_not_end_well_without_a_change_made_after_another_publisher_has_closed() {
     for spared in 0..2 {
         let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
         let mut busy = start(network.host(0), "put s.a k=0 --follow --name busy");
@@ -384,7 +384,7 @@ fn a_replay_onto_a_bus_does_not_show_a_dead_publishers_state_as_live() {
 }
 
 #[test]
-fn nor_for_a_moment_if_it_begins_after_the_death() {
+fn a_replay_that_begins_after_a_publishers_death_never_shows_its_state_as_live() {
     let mut lines = vec![
         json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
         json!({"event": "in_step", "seq": 5}),
@@ -415,7 +415,7 @@ fn a_replay_from_some_moment_is_complete_only_with_all_the_topics_of_that_moment
 
 /// The recorder was behind, and changes kept coming.
 #[test]
-fn nor_does_it_show_changes_that_were_stale_as_live() {
+fn a_replay_onto_a_bus_does_not_show_changes_that_were_stale_as_live() {
     let put = |seq: Value, value, at_us: u64| json!({"event": "put", "key": "N17", "seq": seq, "value": value, "at_us": at_us});
     let mut lines =
         vec![put(Value::Null, "clear", 1), json!({"event": "in_step", "seq": 5}), json!({"event": "stale"})];
@@ -436,7 +436,7 @@ fn nor_does_it_show_changes_that_were_stale_as_live() {
 
 /// The spell begins before the topic's first message, and that follows at once.
 #[test]
-fn nor_messages_that_came_while_the_recorder_was_behind() {
+fn a_replay_does_not_show_messages_that_came_while_the_recorder_was_behind_as_live() {
     let mut lines = vec![json!({"event": "behind", "lag_us": 900_000})];
     lines.extend((1..=50).map(|seq| json!({"event": "message", "seq": seq, "payload": "late", "at_us": seq * 20_000})));
     rehearse("sub --rewind 60s", &lines, |events| {
@@ -491,7 +491,7 @@ fn a_replay_onto_a_bus_does_not_make_a_load_that_never_finished_complete() {
 }
 
 #[test]
-fn nor_a_first_life_of_whose_topics_one_never_came() {
+fn a_replay_does_not_complete_a_first_life_one_of_whose_topics_never_came() {
     let stale = json!({"event": "stale", "topic": "b"});
     for of_the_other in
         [stale, json!({"event": "loss", "stream": "b", "first": 9, "last": null, "cause": "publisher_gone"})]
@@ -512,7 +512,7 @@ fn nor_a_first_life_of_whose_topics_one_never_came() {
 }
 
 #[test]
-fn nor_one_of_which_the_recorder_had_only_one_topic() {
+fn a_replay_deletes_no_keys_for_a_successor_of_which_the_recorder_had_only_one_topic() {
     let lines = [
         json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
         json!({"event": "in_step", "topic": "b", "seq": 1}),
@@ -530,7 +530,7 @@ fn nor_one_of_which_the_recorder_had_only_one_topic() {
 }
 
 #[test]
-fn nor_one_that_dropped_a_topic_and_of_whose_own_only_a_part_came() {
+fn a_replay_does_not_complete_a_partly_recorded_successor_that_dropped_a_topic() {
     let lines = [
         json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
         json!({"event": "in_step", "topic": "b", "seq": 1}),
@@ -547,7 +547,7 @@ fn nor_one_that_dropped_a_topic_and_of_whose_own_only_a_part_came() {
 }
 
 #[test]
-fn but_a_life_with_no_topics_removes_those_of_the_last() {
+fn in_a_replay_a_successor_with_no_topics_removes_those_of_the_life_before() {
     let lines = [
         json!({"event": "put", "key": "N19", "seq": null, "value": "danger"}),
         json!({"event": "in_step", "seq": 1}),
@@ -615,7 +615,7 @@ fn a_replay_does_not_turn_restarts_into_twins() {
 
 /// After a pause, the recorder's watcher goes straight to the last life.
 #[test]
-fn nor_when_the_state_of_a_later_life_was_recorded_first() {
+fn a_replay_does_not_turn_restarts_into_twins_when_a_later_lifes_state_was_recorded_first() {
     let mut lines = vec![json!({"event": "in_step", "epoch": "03", "topic": "s", "seq": 0})];
     for (epoch, at_us) in [("01", 300_000), ("02", 600_000), ("03", 900_000)] {
         let line = |event| json!({"event": event, "epoch": epoch, "seq": 1, "payload": epoch, "at_us": at_us});
@@ -687,7 +687,7 @@ fn record_does_not_end_well_if_it_heard_nobody_or_was_full_before_it_had_the_sta
 
 /// The datagrams that have the one value are dropped.
 #[test]
-fn nor_if_plain_messages_filled_it_first() {
+fn record_does_not_end_well_if_plain_messages_filled_it_before_it_had_the_state() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let state = start(&host, &format!("put a N17={} --interface lo", "x".repeat(1000)));
     let mut plain = start(&host, "pub b --rate 100 --interface lo");
@@ -719,7 +719,7 @@ fn a_topic_that_begins_in_a_stale_spell_begins_behind_in_a_replay() {
 }
 
 #[test]
-fn so_does_one_that_keeps_state() {
+fn a_state_topic_that_begins_in_a_stale_spell_begins_stale_in_a_replay() {
     let lines = [
         json!({"event": "in_step", "topic": "b", "seq": 0}),
         json!({"event": "stale", "topic": "b"}),
@@ -832,7 +832,7 @@ fn a_replay_onto_a_bus_lets_a_life_go_on_that_came_back_as_a_twin() {
 
 /// Its keys had become the standby's, so the recorder's watcher gave no differences.
 #[test]
-fn and_gives_it_the_state_that_it_had_by_then() {
+fn a_replay_gives_a_life_that_came_back_as_a_twin_the_state_that_it_had_by_then() {
     assert_replay_ends_live(&[
         json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}),
         json!({"event": "put", "key": "N19", "seq": null, "value": "clear"}),
@@ -890,7 +890,7 @@ fn a_replay_from_the_middle_of_a_load_does_not_stay_behind() {
 
 /// The recorder's subscriber stays behind on the topic, for another publisher of it has died.
 #[test]
-fn nor_does_the_state_of_a_standby() {
+fn a_standbys_state_ends_live_in_a_replay_though_the_recorder_stayed_behind_on_its_topic() {
     let behind = json!({"event": "behind", "lag_us": 900_000});
     let early = json!({"event": "early", "seq": 1, "key": "N17", "value": "danger"});
     let [put, in_step] =
@@ -989,7 +989,7 @@ fn a_recording_has_the_changes_of_an_elder_twin() {
 }
 
 #[test]
-fn so_it_has_if_both_twins_are_older_than_the_recording() {
+fn a_recording_has_the_changes_of_an_elder_twin_if_both_twins_began_before_it() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("incident");
     let await_line = |text: &str| {

@@ -101,7 +101,7 @@ fn whatever_happens_no_gap_is_silent_and_calm_brings_every_living_publisher_back
 
 /// Many of these lives end within their quiet start.
 #[test]
-fn the_same_holds_for_routed_publishers() {
+fn with_routed_publishers_no_gap_is_silent_and_calm_brings_every_living_one_back() {
     for seed in 0..100 {
         println!("seed {seed}");
         trial(seed, 3);

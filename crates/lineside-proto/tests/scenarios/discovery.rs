@@ -86,13 +86,13 @@ fn a_publisher_that_takes_seconds_to_answer_is_followed_all_the_same() {
 }
 
 #[test]
-fn nor_does_one_that_takes_four_cost_a_new_desk_its_first_messages() {
+fn a_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messages() {
     let (bus, feed, desk) = joining_one_that_answers_after(ms(4_000));
     assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
 }
 
 #[test]
-fn nor_if_its_feed_is_busy() {
+fn a_busy_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messages() {
     let mut bus = Bus::new();
     let feed = bus.start_publisher("feed");
     bus.declare(feed, "a", &["a"]);

@@ -584,7 +584,7 @@ fn hundreds_of_dead_lives_do_not_hide_one_that_lingers_from_a_rewind() {
 }
 
 #[test]
-fn and_if_too_many_linger_to_be_remembered_the_rewind_is_told_so() {
+fn a_rewind_gets_a_loss_notice_if_too_many_lives_linger_to_be_remembered() {
     // Killed as they linger, so that they need not all hear each other.
     let end = |bus: &mut Bus, job| {
         bus.close(job);
@@ -908,7 +908,7 @@ fn a_life_that_a_desk_missed_is_named_once_if_other_publishers_heard_it() {
 }
 
 #[test]
-fn so_it_is_if_the_only_one_that_did_has_closed_and_lingers() {
+fn a_life_that_a_desk_missed_is_named_once_if_its_only_witness_has_closed_and_lingers() {
     for go_away in ABSENCES {
         let mut bus = Bus::new();
         bus.settings.is_keyed = true;
@@ -919,7 +919,7 @@ fn so_it_is_if_the_only_one_that_did_has_closed_and_lingers() {
 }
 
 #[test]
-fn so_it_is_if_that_one_has_spoken_of_it_and_then_crashed() {
+fn a_life_that_a_desk_missed_is_named_once_if_its_witness_spoke_of_it_and_then_crashed() {
     for (is_keyed, is_dead) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut bus = Bus::new();
         bus.settings.is_keyed = is_keyed;
@@ -1105,7 +1105,7 @@ fn a_forgotten_desk_that_has_long_been_alone_is_told_of_a_life_of_a_quarter_seco
 }
 
 #[test]
-fn so_it_does_if_publishers_on_the_desks_side_of_the_cut_were_heard_throughout() {
+fn lag_reaches_back_over_a_cut_though_publishers_on_the_desks_side_were_heard_throughout() {
     for (seed, has_crashed) in (0..24).zip([false, false, true].into_iter().cycle()) {
         let (mut bus, _, desk) = Bus::seeded(seed).with_pair();
         let mut near = vec![desk];
@@ -1132,7 +1132,7 @@ fn so_it_does_if_publishers_on_the_desks_side_of_the_cut_were_heard_throughout()
 }
 
 #[test]
-fn but_not_over_a_short_pause_of_a_publisher_while_two_other_hosts_were_heard() {
+fn lag_does_not_reach_back_over_a_publishers_short_pause_if_two_other_hosts_were_heard() {
     let (mut bus, feed, desk) = Bus::pair();
     for (host, name) in [(2, "second"), (3, "third")] {
         bus.net.host = host;
@@ -1181,7 +1181,7 @@ fn a_cut_that_outlasts_a_publishers_pause_is_still_doubted() {
 
 /// Some of them count two ends at once, and leave before they are asked.
 #[test]
-fn nor_for_as_long_as_short_jobs_come_and_go() {
+fn short_jobs_that_come_and_go_do_not_keep_a_desk_lagging_after_a_cut() {
     let mut bus = Bus::closing_briefly();
     bus.start_publisher("feed");
     let desk = bus.start_subscriber(">");
@@ -1342,12 +1342,12 @@ fn a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts() {
 }
 
 #[test]
-fn so_it_does_if_each_life_has_much_to_say() {
+fn a_desk_that_polls_twice_a_second_keeps_up_with_quick_restarts_of_3000_messages_each() {
     follow_quick_restarts(3000);
 }
 
 #[test]
-fn or_more_than_a_first_lease_brings_in_a_window() {
+fn a_desk_that_polls_twice_a_second_keeps_up_with_lives_too_large_for_a_first_lease() {
     assert!(follow_quick_restarts(8000) < ms(5000));
 }
 
@@ -1368,7 +1368,7 @@ fn a_process_that_runs_twice_a_second_is_under_five_seconds_late_with_large_rest
 }
 
 #[test]
-fn so_does_one_that_rewinds_into_them() {
+fn a_process_that_runs_twice_a_second_gets_every_life_when_it_rewinds_into_quick_restarts() {
     let (mut bus, mut story) = (Bus::new(), Vec::new());
     for _ in 0..30 {
         let feed = start_again(&mut bus);
@@ -1412,12 +1412,12 @@ fn a_life_that_is_born_as_a_cut_ends_does_not_cost_the_one_before_its_turn() {
 }
 
 #[test]
-fn nor_does_it_at_a_desk_that_knew_no_publisher() {
+fn lives_keep_their_turns_as_a_cut_ends_at_a_desk_that_knew_no_publisher() {
     assert_lives_keep_their_turns_as_a_cut_ends(&[]);
 }
 
 #[test]
-fn nor_at_one_that_heard_a_publisher_beside_it_throughout() {
+fn lives_keep_their_turns_as_a_cut_ends_at_a_desk_that_heard_a_publisher_beside_it_throughout() {
     for offset in (0..50).step_by(7) {
         let mut bus = Bus::new();
         let (desk, beside) = (bus.start_subscriber("a"), bus.start_publisher("beside"));
@@ -1436,7 +1436,7 @@ fn nor_at_one_that_heard_a_publisher_beside_it_throughout() {
 
 /// News has it beat again before a whole interval has passed.
 #[test]
-fn nor_does_one_that_is_born_just_before() {
+fn a_life_that_is_born_just_before_a_cut_ends_does_not_cost_the_one_before_its_turn() {
     for (news_ms, healed_ms) in (0..50).step_by(5).flat_map(|news| (0..30).step_by(3).map(move |it| (news, it))) {
         let mut bus = Bus::new();
         let desk = bus.start_subscriber("a");
@@ -1542,7 +1542,7 @@ fn a_replaced_epoch_that_nobody_hears_is_reported_as_crashed_and_pays_a_later_su
 }
 
 #[test]
-fn one_that_still_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind() {
+fn a_replaced_epoch_that_answers_but_sends_no_heartbeats_keeps_a_later_subscription_behind() {
     for has_peers in [false, true] {
         let mut bus = Bus::new();
         let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
@@ -1599,7 +1599,7 @@ fn a_successor_of_which_nothing_has_been_told_waits_for_an_elder_that_is_found_l
 }
 
 #[test]
-fn one_that_dies_just_as_it_is_back_has_its_open_notice_again() {
+fn a_replaced_epoch_that_dies_just_as_it_is_back_has_its_open_notice_again() {
     for phase in (0..100).step_by(5) {
         let (mut bus, old, desk) = three_delivered();
         bus.net.cut(old);
@@ -1620,7 +1620,7 @@ fn one_that_dies_just_as_it_is_back_has_its_open_notice_again() {
 }
 
 #[test]
-fn one_that_has_closed_meanwhile_does_not_pass_for_current_as_it_returns() {
+fn a_replaced_epoch_that_closed_while_cut_off_does_not_pass_for_current_as_it_returns() {
     for phase in (0..50).step_by(5) {
         let (mut bus, old, desk) = Bus::pair();
         bus.net.cut(old);
@@ -1735,7 +1735,7 @@ fn a_successor_that_starts_while_a_closed_life_still_sends_is_no_twin_and_waits_
 }
 
 #[test]
-fn nor_is_one_that_starts_before_the_driver_has_acted_on_the_call_to_close() {
+fn a_successor_that_starts_before_the_driver_has_acted_on_the_call_to_close_is_no_twin() {
     let (mut bus, old, desk) = three_delivered();
     let (publisher, now) = bus.publisher(old);
     publisher.note_closing(now);
@@ -1840,7 +1840,7 @@ fn a_closed_life_that_is_heard_and_answers_nothing_does_not_hold_up_its_successo
 }
 
 #[test]
-fn nor_for_its_own_window_if_that_is_the_longer() {
+fn a_closed_life_that_answers_nothing_does_not_hold_up_its_successor_for_its_own_longer_window() {
     let (bus, desk, [_, new]) = fail_over_from(ms(60_000), |life| life == 0, ms(5000));
     assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=2)]);
 }
@@ -1856,7 +1856,7 @@ fn a_successor_that_waits_for_a_deaf_life_is_behind_and_comes_whole_a_third_of_a
 
 /// As when a desk's cable has been out, and its kernel loses a request for that host's address.
 #[test]
-fn but_it_is_waited_for_if_it_answers_again_within_three_seconds() {
+fn a_deaf_life_keeps_its_turn_before_its_successor_if_it_answers_again_within_three_seconds() {
     let (mut bus, desk, [old, new]) = fail_over_unheard(|life| life == 0, ms(3000));
     bus.net.heal();
     bus.run(ms(500));
@@ -1864,7 +1864,7 @@ fn but_it_is_waited_for_if_it_answers_again_within_three_seconds() {
 }
 
 #[test]
-fn or_if_the_successor_answers_nothing_either() {
+fn a_deaf_life_keeps_its_turn_if_its_successor_answers_nothing_either() {
     for millis in (1000..8000).step_by(130) {
         let (mut bus, desk, [old, new]) = fail_over_unheard(|_| true, ms(millis));
         bus.net.heal();
@@ -1890,7 +1890,7 @@ fn a_rewind_into_a_closed_life_names_only_what_it_reaches_unless_that_cannot_be_
 }
 
 #[test]
-fn nor_is_a_desk_that_rewinds_in_every_frame_kept_from_a_successor() {
+fn a_desk_that_rewinds_into_a_closed_life_in_every_frame_is_not_kept_from_its_successor() {
     for rewind in [ms(10), ms(8000)] {
         let mut bus = Bus::new();
         let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
@@ -1949,7 +1949,7 @@ fn a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_when_it_
 }
 
 #[test]
-fn so_is_one_that_a_rewind_reaches_on_a_topic_that_it_declared_unheard() {
+fn a_buried_life_is_named_to_a_rewind_that_reaches_a_topic_that_it_declared_unheard() {
     let mut bus = Bus::new();
     let (desk, old) = (bus.start_subscriber("a"), start_again(&mut bus));
     bus.run(ms(500));
@@ -1989,7 +1989,7 @@ fn a_rewind_into_hundreds_of_a_closed_lifes_streams_names_only_what_it_reaches()
 }
 
 #[test]
-fn so_does_a_second_rewind_whenever_it_follows_the_first() {
+fn a_second_rewind_into_a_closed_life_names_only_what_it_reaches_whenever_it_follows_the_first() {
     for (gap, is_away) in (10..200).step_by(10).flat_map(|gap| [(gap, false), (gap, true)]) {
         let mut bus = Bus::new();
         let (desk, feed) = (bus.start_subscriber("a"), start_again(&mut bus));

@@ -147,7 +147,7 @@ fn locates_without_a_token_bring_few_and_short_answers_and_the_names_once_a_seco
 }
 
 #[test]
-fn one_that_asks_of_more_streams_than_any_desk_would_is_not_looked_into() {
+fn a_locate_that_asks_of_more_streams_than_any_desk_would_is_not_answered() {
     for (streams, is_answered) in [(128, true), (129, false)] {
         let mut siege = Siege::new(1);
         let locate = Locate { token: Tag(0), nonce: Tag(1), topics: 1, streams: List::default() };
@@ -259,7 +259,7 @@ fn ask_for_everything(mut siege: Siege) {
 
 /// It waits until the publisher has forgotten its sweep.
 #[test]
-fn nor_does_it_get_more_by_asking_in_fits() {
+fn a_desk_that_asks_for_the_window_in_fits_gets_at_most_twice_the_feed_and_three_windows() {
     let mut siege = Siege::new(1);
     let (from, token) = siege.mad[0];
     let bytes = siege.fetch_everything(token, u32::MAX).into();

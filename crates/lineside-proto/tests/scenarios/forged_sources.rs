@@ -121,7 +121,7 @@ fn a_trickle_of_forgeries_does_not_make_a_desk_flood_a_bystander() {
 
 /// A desk waits out a window for the dead, and a close for as long as it is said to linger.
 #[test]
-fn nor_does_one_that_claims_a_long_window_or_a_long_close() {
+fn a_forgery_that_claims_a_long_window_or_a_long_close_does_not_make_a_desk_flood_a_bystander() {
     let long = Duration::from_secs(100_000);
     for case in 0..48 {
         let [has_feed, is_greeting, is_closed, is_old] = [1, 2, 4, 8].map(|bit| case & bit != 0);

@@ -305,7 +305,7 @@ fn a_topic_that_is_dropped_while_behind_is_not_called_current() {
 
 /// As on turning a page. An application that greys a topic from `Behind` to `Current` would keep it grey.
 #[test]
-fn it_is_once_it_is_wanted_again_and_has_shown_itself_to_be() {
+fn a_topic_dropped_while_behind_is_called_current_once_it_is_wanted_again_and_has_caught_up() {
     for is_over in [false, true] {
         let (mut bus, feed, _) = Bus::pair();
         let desk = bus.start_subscriber("other");
@@ -327,7 +327,7 @@ fn it_is_once_it_is_wanted_again_and_has_shown_itself_to_be() {
 }
 
 #[test]
-fn so_it_is_if_it_was_dropped_again_before_its_second_warning_was_read() {
+fn a_topic_dropped_again_before_its_second_warning_was_read_ends_current_when_wanted_again() {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("other");
     let id = bus.subscribe(desk, "a", NOW);

@@ -51,7 +51,7 @@ fn a_publisher_that_was_stopped_does_not_swamp_desks_with_its_backlog() {
 
 /// Hundreds of packets were filled before the driver had noticed the stop, and left together.
 #[test]
-fn nor_does_it_if_its_application_wakes_first() {
+fn a_stopped_publisher_does_not_swamp_desks_if_its_application_wakes_before_its_driver() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.publish(feed, "a", 1);
     bus.run(ms(300));

@@ -23,7 +23,7 @@ fn a_subscription_begins_at_its_call_however_late_it_finds_the_publisher() {
 }
 
 #[test]
-fn so_it_does_however_long_the_answers_wait_in_its_socket() {
+fn a_subscription_begins_at_its_call_however_long_the_answers_wait_in_its_socket() {
     let mut bus = Bus::new();
     let feed = bus.start_publisher("feed");
     bus.keep_publishing(feed, "a", 100, ms(10));
@@ -129,7 +129,7 @@ fn a_subscription_just_after_a_publishers_clock_stood_still_skips_nothing_in_sil
 }
 
 #[test]
-fn nor_if_that_publisher_closes_before_it_has_answered_again() {
+fn a_publisher_whose_clock_stood_still_leaves_no_silent_gap_if_it_closes_before_answering_again() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
     bus.declare(feed, "route", &["route.set", "route.clear"]);
@@ -148,7 +148,7 @@ fn nor_if_that_publisher_closes_before_it_has_answered_again() {
 }
 
 #[test]
-fn nor_if_it_never_answers_again() {
+fn a_publisher_whose_clock_stood_still_leaves_no_silent_gap_if_it_never_answers_again() {
     for end in [Bus::close, Bus::crash] {
         let mut bus = Bus::new();
         let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
@@ -267,12 +267,12 @@ fn a_desk_whose_clock_stood_still_gives_true_ages_to_what_it_fetches_from_a_long
 }
 
 #[test]
-fn nor_of_a_publisher_that_began_meanwhile() {
+fn a_desk_whose_clock_stood_still_misses_nothing_of_a_publisher_that_began_meanwhile() {
     assert_misses_nothing(freeze(|bus, _| bus.start_publisher("another")));
 }
 
 #[test]
-fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
+fn a_desk_whose_clock_stood_still_misses_nothing_if_no_older_publisher_is_left_to_show_it() {
     assert_misses_nothing(freeze(|bus, feed| {
         bus.crash(feed);
         bus.start_publisher("another")
@@ -280,7 +280,7 @@ fn nor_if_no_older_publisher_is_left_to_show_the_freeze() {
 }
 
 #[test]
-fn nor_if_the_older_publisher_shows_the_freeze_late() {
+fn a_desk_whose_clock_stood_still_misses_nothing_if_an_older_publisher_shows_the_freeze_late() {
     let (mut bus, nodes) = freeze(|bus, _| bus.start_publisher("another"));
     bus.net.cut(nodes[0]);
     bus.run(ms(400));
@@ -321,7 +321,7 @@ fn what_was_skipped_before_an_older_publisher_showed_the_freeze_is_named() {
 }
 
 #[test]
-fn so_is_what_was_skipped_of_one_that_closed_before_that() {
+fn what_was_skipped_of_a_publisher_that_closed_before_an_older_one_showed_the_freeze_is_named() {
     let (mut bus, [feed, desk, publisher]) = freeze(|bus, _| bus.start_publisher("another"));
     bus.net.cut(feed);
     bus.run(ms(400));
@@ -333,7 +333,7 @@ fn so_is_what_was_skipped_of_one_that_closed_before_that() {
 }
 
 #[test]
-fn even_if_nothing_had_hinted_at_the_freeze() {
+fn what_was_skipped_of_a_closed_publisher_is_named_though_nothing_had_hinted_at_the_freeze() {
     let (mut bus, [_, desk, publisher]) = freeze_unseen();
     bus.run(ms(400));
     bus.close(publisher);
@@ -633,7 +633,7 @@ fn a_rewind_in_a_long_cut_names_nothing_that_was_listed_before_its_reach() {
 
 /// The later subscription has yet to have its notice, so the desk is still giving up on the feed when that answers.
 #[test]
-fn nor_if_a_welcome_comes_before_the_first_heartbeat() {
+fn a_rewind_in_a_long_cut_names_nothing_before_its_reach_if_a_welcome_precedes_any_heartbeat() {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("b");
     ["a", "b", "c"].iter().for_each(|topic| bus.publish(feed, topic, 6));
@@ -748,7 +748,7 @@ fn a_rewind_past_forty_drops_names_only_what_was_skipped() {
 }
 
 #[test]
-fn so_does_one_on_a_stream_of_two_topics() {
+fn a_rewind_on_a_stream_of_two_topics_names_only_what_was_skipped() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("route.set"));
     bus.declare(feed, "route", &["route.set", "route.clear"]);

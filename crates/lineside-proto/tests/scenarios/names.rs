@@ -36,7 +36,7 @@ fn names_that_nobody_wants_do_not_shut_out_a_topic_that_is_wanted() {
 }
 
 #[test]
-fn nor_the_other_topics_of_its_stream() {
+fn names_that_nobody_wants_do_not_stall_a_stream_with_one_wanted_topic_of_two() {
     for is_wanted_first in [true, false] {
         let mut bus = Bus::new();
         let desk = bus.start_subscriber(if is_wanted_first { "a" } else { "other" });
@@ -52,7 +52,7 @@ fn nor_the_other_topics_of_its_stream() {
 }
 
 #[test]
-fn nor_do_they_hide_a_closed_life_from_a_rewind() {
+fn names_that_nobody_wants_do_not_hide_a_closed_life_from_a_rewind() {
     let mut bus = Bus::new();
     let desk = bus.start_subscriber("other");
     fill_the_table(&mut bus, "unwanted");
@@ -67,7 +67,7 @@ fn nor_do_they_hide_a_closed_life_from_a_rewind() {
 }
 
 #[test]
-fn nor_a_new_one_from_a_subscription_that_ends_after_a_pause() {
+fn names_that_nobody_wants_do_not_hide_a_new_life_from_a_subscription_that_ends_after_a_pause() {
     let mut bus = Bus::new();
     let desk = bus.start_subscriber("other");
     fill_the_table(&mut bus, "unwanted");
@@ -114,7 +114,7 @@ fn a_feed_that_hangs_stays_behind_until_it_is_back_though_the_desk_is_short_of_r
 }
 
 #[test]
-fn or_until_a_job_of_its_name_has_come_and_gone_with_nothing_to_say() {
+fn a_dead_feed_stays_behind_at_a_crowded_desk_until_an_empty_job_of_its_name_has_come_and_gone() {
     let mut bus = Bus::new();
     let desk = bus.start_subscriber("*");
     for life in 0..520 {

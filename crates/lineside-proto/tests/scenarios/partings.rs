@@ -148,7 +148,7 @@ fn a_topic_that_is_taken_up_again_after_its_open_notice_has_another() {
 }
 
 #[test]
-fn so_has_one_that_was_not_known_and_is_first_taken_up_after_the_notice_for_such() {
+fn an_unknown_topic_first_taken_up_after_the_notice_for_unnamed_topics_has_its_own_notice() {
     for (is_cut, is_replaced) in [(true, true), (true, false), (false, true)] {
         let (mut bus, feed, desk, _) = following();
         bus.subscribe(desk, "weather.>", NOW);
@@ -189,7 +189,7 @@ fn subscribe_in_a_long_cut_beside(hosts: u8) {
 }
 
 #[test]
-fn so_it_has_if_a_publisher_on_its_own_host_is_heard_throughout() {
+fn a_subscription_made_in_a_long_cut_has_its_own_notice_though_one_other_host_is_heard() {
     subscribe_in_a_long_cut_beside(1);
 }
 
@@ -398,7 +398,7 @@ fn a_rewind_is_still_owed_when_its_topic_is_dropped_at_once() {
 }
 
 #[test]
-fn nor_does_dropping_them_one_by_one() {
+fn dropping_topics_of_a_stream_one_by_one_does_not_hold_up_the_one_that_is_kept() {
     let (mut bus, feed, _) = Bus::pair();
     let names = Vec::from_iter((0..1000).map(|train| format!("train.{train}")));
     bus.declare(feed, "trains", &Vec::from_iter(names.iter().map(String::as_str)));

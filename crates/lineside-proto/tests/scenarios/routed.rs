@@ -144,12 +144,12 @@ fn forty_quiet_publishers_that_start_together_do_not_swamp_the_rendezvous_point(
 }
 
 #[test]
-fn nor_do_forty_busy_ones() {
+fn forty_busy_publishers_that_start_together_do_not_swamp_the_rendezvous_point() {
     forty_start_together(Bus::new(), ms(50), false);
 }
 
 #[test]
-fn nor_do_forty_that_are_too_busy_for_one_lane() {
+fn forty_publishers_too_busy_for_one_lane_do_not_swamp_the_rendezvous_point_as_they_start() {
     forty_start_with(Bus::new(), 1000, ms(50), false);
 }
 
@@ -163,7 +163,7 @@ fn busy_publishers_that_start_together_behind_slow_routers_lose_nothing() {
 
 /// All forty double their lanes at once, and must not move to them before their trees stand.
 #[test]
-fn nor_do_busier_ones_as_they_take_more_lanes() {
+fn forty_busy_publishers_lose_nothing_as_they_all_take_more_lanes_at_once() {
     forty_start_with(Bus::seeded(11), 1000, ms(50), false);
 }
 
@@ -182,7 +182,7 @@ fn desks_that_hear_no_probes_do_not_keep_a_crowds_lanes_shut_unless_they_are_mos
 
 /// They can never hear a probe, and kept everything back from the third for three quarters of the window.
 #[test]
-fn nor_do_desks_without_multicast_even_if_they_are() {
+fn desks_without_multicast_do_not_keep_a_crowds_lanes_shut_even_as_most_of_its_listeners() {
     let mut bus = routed_bus();
     let feeds = Vec::from_iter((0..10).map(|number| bus.start_publisher(&format!("feed{number}"))));
     let [first, second, _] = [(); 3].map(|()| bus.start_subscriber(">"));
@@ -199,7 +199,7 @@ fn nor_do_desks_without_multicast_even_if_they_are() {
 /// back has yet to come at the end.
 #[test]
 #[should_panic(expected = "left: [Got(")]
-fn nor_if_the_routers_take_nearly_twice_as_long() {
+fn busy_publishers_that_start_together_behind_very_slow_routers_lose_nothing() {
     let mut bus = Bus::new();
     bus.net.router = Some(Router::slower_by(ms(3)));
     forty_start_together(bus, ms(50), false);
@@ -212,13 +212,13 @@ fn with_a_short_window() -> Bus {
 }
 
 #[test]
-fn nor_do_they_with_a_window_that_is_shorter_than_their_turns() {
+fn forty_busy_publishers_lose_nothing_with_a_window_shorter_than_their_turns_to_start() {
     forty_start_together(with_a_short_window(), ms(50), false);
 }
 
 #[test]
 #[should_panic(expected = "Expired")]
-fn nor_with_that_window_do_those_that_are_too_busy_for_one_lane() {
+fn forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window() {
     forty_start_with(with_a_short_window(), 1000, ms(50), false);
 }
 
@@ -249,7 +249,7 @@ fn forty_that_began_with_a_lane_each_come_to_have_all_their_lanes_a_few_at_a_tim
 
 /// It wants a twentieth of six feeds, which is 0.6 Mbit/s, and has a port of 3.
 #[test]
-fn their_few_first_lanes_do_not_overfill_the_port_of_a_desk_that_wants_little() {
+fn the_few_first_lanes_of_a_crowd_do_not_overfill_the_port_of_a_desk_that_wants_little() {
     let mut bus = routed_bus();
     let (_full, thin) = (bus.start_subscriber(">"), bus.start_subscriber("*.0"));
     for number in 0..20 {
@@ -416,7 +416,7 @@ fn a_desk_that_hears_only_the_standby_group_stays_current_with_a_long_list() {
 }
 
 #[test]
-fn so_does_one_that_starts_beside_a_paused_desk_that_is_forgotten() {
+fn a_desk_that_starts_beside_a_paused_desk_that_is_forgotten_gets_every_message() {
     for ttl in [1, 3] {
         let (mut bus, feed, _) = forgotten_beside(paused_desk, ttl);
         let (before, desk) = (*bus.published(feed, "a").end(), bus.start_subscriber(">"));
@@ -485,7 +485,7 @@ fn a_publisher_that_only_other_publishers_hear_is_found_by_unicast() {
 
 /// A command stops once its lag is less than the time since it was told to.
 #[test]
-fn its_messages_count_in_a_desk_s_lag_from_when_it_is_first_named() {
+fn a_shut_out_publisher_counts_in_a_desks_lag_from_when_it_is_first_named() {
     let (mut bus, _, desk) = with_one_shut_out(true);
     bus.run(ms(200));
     let (subscriber, now) = bus.subscriber(desk);
@@ -525,7 +525,7 @@ fn a_publisher_that_nobody_hears_or_lists_is_not_missed_without_a_word() {
 }
 
 #[test]
-fn nor_is_one_that_is_shut_out_beside_another_on_its_host() {
+fn a_publisher_that_is_shut_out_beside_another_on_its_host_is_not_missed_without_a_word() {
     let (mut bus, _, desk) = routed_bus().with_pair();
     bus.subscriber(desk).0.set_publisher_ports(2..=17);
     bus.run(ms(2000));
@@ -559,7 +559,7 @@ fn a_dead_host_that_a_paused_publisher_names_on_waking_greys_no_screen() {
 }
 
 #[test]
-fn nor_does_one_that_two_paused_publishers_name_in_turn() {
+fn a_dead_host_that_two_paused_publishers_name_in_turn_greys_no_screen() {
     let (mut bus, first, desk) = Bus::pair();
     bus.net.host = 2;
     let second = bus.start_publisher("second");

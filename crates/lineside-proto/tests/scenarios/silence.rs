@@ -172,7 +172,7 @@ fn a_desk_whose_socket_overflows_before_every_poll_still_finds_out_that_a_publis
 }
 
 #[test]
-fn one_that_polls_once_a_second_has_the_dead_publishers_notice_within_two_windows() {
+fn a_desk_that_polls_once_a_second_has_a_dead_publishers_notice_within_two_windows() {
     let (mut bus, feed, desk) = Bus::pair();
     let busy = bus.start_publisher("busy");
     bus.keep_publishing(busy, "busy", 1300, Duration::from_micros(200));

@@ -67,7 +67,7 @@ impl Room {
 }
 
 #[test]
-fn they_lose_nothing_with_a_stock_socket_buffer_and_fetch_it_only_once() {
+fn sleepers_lose_nothing_with_a_stock_socket_buffer_and_fetch_the_feed_only_once() {
     let mut room = Room::new(0, Duration::ZERO);
     room.sleep([1000, 500, 300]);
     let speeds = Vec::from_iter((0..1600).map(|_| (room.bus.run(ms(10)), room.copies(ms(10))).1));
@@ -83,7 +83,7 @@ fn they_lose_nothing_with_a_stock_socket_buffer_and_fetch_it_only_once() {
 }
 
 #[test]
-fn nor_do_they_from_afar() {
+fn distant_sleepers_lose_nothing_with_a_stock_socket_buffer() {
     let mut room = Room::new(1, ms(50));
     room.sleep([1000, 500, 300]);
     room.bus.run(ms(16_000));
@@ -101,7 +101,7 @@ fn sleepers_lose_nothing_with_a_round_trip_of_300_ms() {
 
 #[test]
 #[should_panic(expected = "it lost messages")]
-fn nor_do_desks_that_cannot_stay_for_an_answer() {
+fn desks_that_cannot_stay_for_an_answer_lose_nothing() {
     let mut room = Room::new(2, Duration::ZERO);
     room.run_in_fits(16);
     room.assert_nothing_is_lost();
@@ -109,7 +109,7 @@ fn nor_do_desks_that_cannot_stay_for_an_answer() {
 
 /// Their debts put the bus on long blocks, and each drew more than the feed into a socket that was full.
 #[test]
-fn those_cost_their_publisher_little_and_their_neighbours_nothing() {
+fn desks_that_cannot_stay_for_an_answer_cost_their_publisher_little_and_neighbours_nothing() {
     let mut room = Room::new(2, Duration::ZERO);
     room.run_in_fits(12);
     let (copies, latency) = (room.copies(ms(12_000)), room.bus.worst_latency(room.healthy));
@@ -118,7 +118,7 @@ fn those_cost_their_publisher_little_and_their_neighbours_nothing() {
 
 /// Each lost packet cost it another sleep, and a lost repair another.
 #[test]
-fn on_a_lossy_path_one_that_sleeps_for_a_second_is_no_further_behind_than_that() {
+fn a_desk_that_sleeps_for_a_second_on_a_lossy_path_stays_within_about_a_second_of_the_feed() {
     for seed in 10..13 {
         let (mut bus, feed, desk) = Bus::seeded(seed).with_pair();
         bus.enlarge_socket(desk);

@@ -454,7 +454,7 @@ fn a_switch_that_forgets_only_the_control_group_is_reminded_before_anyone_is_cal
 }
 
 #[test]
-fn so_is_one_that_forgets_it_while_the_only_feed_has_four_messages_a_second() {
+fn a_switch_that_forgets_the_control_group_is_reminded_before_a_sparse_feed_is_called_silent() {
     let offsets = |period| (0..200).step_by(13).map(move |offset| (period, offset));
     for (period, offset) in [260, 230, 350, 500].into_iter().flat_map(offsets) {
         let (mut bus, feed, desk) = Bus::pair();
@@ -574,7 +574,7 @@ fn assert_finds_a_successor(mut bus: Bus, desk: Node) {
 }
 
 #[test]
-fn so_does_one_whose_multicast_fails_between_the_two_lives() {
+fn a_desk_whose_multicast_fails_between_two_lives_finds_the_successor() {
     let (mut bus, feed, desk) = busy_pair(true);
     bus.close(feed);
     bus.run(ms(100));
@@ -583,7 +583,7 @@ fn so_does_one_whose_multicast_fails_between_the_two_lives() {
 }
 
 #[test]
-fn so_does_one_whose_multicast_fails_after_the_first_life_has_gone() {
+fn a_desk_whose_multicast_fails_after_the_first_life_has_gone_finds_the_successor() {
     let (mut bus, feed, desk) = busy_pair(true);
     bus.close(feed);
     bus.run(ms(15_000));
@@ -593,7 +593,7 @@ fn so_does_one_whose_multicast_fails_after_the_first_life_has_gone() {
 
 /// Nobody hears the successor, so nobody names it, and the desk is not deaf.
 #[test]
-fn so_does_one_that_hears_another_host_while_multicast_fails_at_that_of_the_two_lives() {
+fn a_desk_that_hears_another_host_finds_a_successor_on_a_host_whose_multicast_fails() {
     let (mut bus, feed, desk) = busy_pair(true);
     let host = std::mem::replace(&mut bus.net.host, 2);
     let other = bus.start_publisher("other");
@@ -607,7 +607,7 @@ fn so_does_one_that_hears_another_host_while_multicast_fails_at_that_of_the_two_
 
 /// The closed life lingers, and hears its successor.
 #[test]
-fn so_does_one_on_copies_when_the_successor_is_on_another_host() {
+fn a_desk_on_copies_finds_a_successor_on_another_host() {
     let (mut bus, feed, desk) = busy_pair(true);
     bus.net.lose(move |it| it.is_multicast && it.to == desk);
     bus.run(ms(1000));
@@ -617,7 +617,7 @@ fn so_does_one_on_copies_when_the_successor_is_on_another_host() {
 }
 
 #[test]
-fn so_does_one_whose_multicast_fails_after_the_close_when_the_successor_is_on_another_host() {
+fn a_desk_whose_multicast_fails_after_a_close_finds_a_successor_on_another_host() {
     for (fails_after, starts_after) in [(100, 0), (100, 900), (900, 100), (100, 7000)] {
         let (mut bus, feed, desk) = busy_pair(true);
         bus.close(feed);
@@ -837,7 +837,7 @@ fn a_desk_that_polls_seldom_finds_the_last_of_many_peers_in_time() {
 }
 
 #[test]
-fn so_it_does_if_the_publisher_is_at_its_hosts_last_port() {
+fn a_desk_that_polls_seldom_finds_a_publisher_at_the_last_port_of_the_last_of_many_peers() {
     seldom_desk_finds_the_last_of_many_peers(15, 0);
 }
 
@@ -874,12 +874,12 @@ fn lingering_lives_are_all_followed_while_multicast_lasts() {
 }
 
 #[test]
-fn so_they_are_as_multicast_fails() {
+fn lingering_lives_are_all_followed_as_multicast_fails() {
     follow_lingering_lives(true, 10, 1);
 }
 
 #[test]
-fn and_as_it_fails_for_a_desk_that_polls_twice_a_second() {
+fn lingering_lives_are_all_followed_as_multicast_fails_for_a_desk_that_polls_twice_a_second() {
     follow_lingering_lives(true, 1, 2);
 }
 
@@ -913,7 +913,7 @@ fn loses_a_lingering_life(seed: u64, poll_ms: u64, has_peers: bool, loss: f64) -
 }
 
 #[test]
-fn so_they_are_however_they_are_looked_for() {
+fn no_lingering_life_is_lost_on_a_lossy_path_at_any_rate_of_polls_with_or_without_peers() {
     for (poll_ms, loss) in [(25, 0.02), (250, 0.02), (500, 0.02), (1000, 0.02)] {
         for (seed, has_peers) in [(0, false), (1, false), (2, true), (103, false), (107, false), (115, false)] {
             assert!(!loses_a_lingering_life(seed, poll_ms, has_peers, loss), "{seed} {poll_ms} {has_peers}");

@@ -116,7 +116,7 @@ fn a_publisher_that_loads_completes_and_closes_leaves_its_keys() {
 }
 
 #[test]
-fn so_does_one_that_completes_more_than_a_window_after_its_last_put() {
+fn a_publisher_that_completes_and_closes_over_a_window_after_its_last_put_leaves_its_keys() {
     let (mut bus, feed, desk, watch) = running(Pace::Every);
     bus.put(feed, "signal.north", "N17", "danger");
     bus.run(3000);
@@ -126,7 +126,7 @@ fn so_does_one_that_completes_more_than_a_window_after_its_last_put() {
 }
 
 #[test]
-fn so_does_one_that_closes_just_after_a_loss_and_hardly_lingers() {
+fn a_publisher_that_closes_just_after_a_loss_and_hardly_lingers_leaves_its_keys() {
     for linger_ms in [150, 500] {
         let mut bus = Bus::new(1);
         bus.settings.close_linger = Some(std::time::Duration::from_millis(linger_ms));
@@ -253,7 +253,7 @@ fn a_watch_waits_for_a_publisher_that_left_before_naming_its_topics_until_it_is_
 }
 
 #[test]
-fn so_it_does_for_one_that_crashed_without_ever_answering() {
+fn a_watch_waits_for_a_publisher_that_crashed_without_ever_answering() {
     let (mut bus, desk, [open, _]) = leave_unnamed(Bus::new(1), false, false);
     assert!(bus.synced(desk, open).is_none(), "it is complete without box");
 }
@@ -267,7 +267,7 @@ fn under_a_key_a_watch_waits_for_a_publisher_that_crashed_without_ever_answering
 }
 
 #[test]
-fn and_for_one_that_began_and_left_during_a_cut() {
+fn a_watch_waits_for_a_publisher_that_began_and_left_during_a_cut() {
     let (mut bus, other, desk, watch) = running(Pace::Every);
     bus.kill(other);
     bus.start_feed("witness");
@@ -311,7 +311,7 @@ fn crash_within_a_cut(is_known: bool, cut_ms: u64, act: impl Fn(&mut Bus, usize)
 }
 
 #[test]
-fn and_for_one_that_crashed_during_a_cut_if_it_had_topics_of_state_that_were_not_heard_of() {
+fn a_watch_waits_for_a_publisher_that_crashed_in_a_cut_only_if_it_had_unheard_state_topics() {
     for (is_known, cut_ms) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1200), (it, 4000)]) {
         let load = |bus: &mut Bus, feed| bus.put(feed, "signal.north", "N17", "danger");
         assert_eq!(crash_within_a_cut(is_known, cut_ms, load), ["box"], "{is_known} {cut_ms}");
@@ -371,7 +371,7 @@ fn a_watch_waits_for_a_life_whose_witness_has_gone() {
 }
 
 #[test]
-fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked() {
+fn a_watch_waits_for_a_life_whose_witness_counted_its_end_and_crashed_before_it_was_asked() {
     for (is_forgotten, heard_ms, restarts) in [(false, 60, false), (true, 250, false), (true, 150, true)] {
         let (mut bus, witness, desk, watch) = witnessed();
         bus.nodes[desk].is_cut = true;
@@ -397,7 +397,7 @@ fn so_it_does_if_the_witness_had_counted_its_end_and_crashed_before_it_was_asked
 }
 
 #[test]
-fn but_not_if_a_successor_that_began_in_the_cut_has_listed_its_topics_since() {
+fn a_watch_does_not_wait_for_a_life_missed_in_a_cut_once_its_successor_has_listed_its_topics() {
     let (mut bus, witness, desk, watch) = witnessed();
     bus.nodes[desk].is_cut = true;
     let [_, next] = [200, 1500].map(|lives_ms| {

@@ -287,7 +287,7 @@ fn a_new_watch_is_not_complete_while_a_publisher_that_has_answered_is_naming_its
 
 /// "south" begins while the desk is cut off, and may crash so long before the cut ends.
 #[test]
-fn nor_after_a_cut_without_one_that_began_meanwhile() {
+fn a_watch_is_not_complete_and_fresh_after_a_cut_without_a_publisher_that_began_meanwhile() {
     let fates = [None, Some(0), Some(200), Some(350), Some(700), Some(1500)];
     for (cut_ms, dead_ms) in [400, 417, 434, 3000].into_iter().flat_map(|it| fates.map(|fate| (it, fate))) {
         let mut bus = Bus::new(cut_ms);
@@ -315,7 +315,7 @@ fn nor_after_a_cut_without_one_that_began_meanwhile() {
 }
 
 #[test]
-fn nor_during_the_cut_though_no_publisher_that_it_knows_keeps_state() {
+fn a_watch_is_not_fresh_early_in_a_cut_though_no_publisher_that_it_knows_keeps_state() {
     let mut bus = Bus::new(1);
     let (desk, _) = (bus.start_desk(Pace::Every), bus.start_feed("plain"));
     let watch = bus.watch(desk, "signal.>", &[]);
@@ -380,14 +380,14 @@ fn knock_at_silent_hosts(hosts: u8) -> (u64, BTreeMap<SocketAddrV4, Vec<u64>>) {
 
 /// Every knock waits for the answer to ARP, and the kernel asks again only after a second.
 #[test]
-fn nor_until_a_peer_that_is_silent_has_had_a_second_request_for_its_address() {
+fn a_watch_is_not_complete_until_a_silent_peer_has_had_a_second_request_for_its_address() {
     let (complete_at, knocks) = knock_at_silent_hosts(2);
     assert!(knocks.values().all(|times| complete_at > times[0] + 1100), "complete at {complete_at} ms");
 }
 
 /// Knocks at hosts that are down stay in the socket's buffer, of which a stock one has room for some 160 more when it is renewed.
 #[test]
-fn nor_do_peers_that_are_down_crowd_out_the_first_knocks_at_others() {
+fn peers_that_are_down_do_not_crowd_out_the_first_knocks_at_others() {
     let (_, knocks) = knock_at_silent_hosts(40);
     let mut bursts = BTreeMap::<u64, usize>::new();
     knocks.values().flatten().for_each(|&at| *bursts.entry(at).or_default() += 1);

@@ -92,7 +92,7 @@ fn recorded_heartbeats_do_not_keep_a_watch_from_being_complete() {
 }
 
 #[test]
-fn under_a_key_that_holds_for_a_watch_that_expects_nobody_too() {
+fn under_a_key_recorded_heartbeats_do_not_keep_a_watch_that_expects_nobody_from_being_complete() {
     let (tapes, was_complete) = ([1, 2, 3].map(heartbeats_of), Cell::new(false));
     assert!(time_until(&tapes, (&[], true), |status| status.is_complete).is_some_and(|millis| millis < 2000));
     let is_undone = |status: Status| was_complete.replace(status.is_complete) && !status.is_complete;

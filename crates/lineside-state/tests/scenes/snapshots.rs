@@ -72,14 +72,14 @@ fn waits_for_a_quiet_topic_ms(mut bus: Bus) -> [u64; 12] {
 }
 
 #[test]
-fn nor_do_they_keep_the_first_from_a_snapshot_that_they_share() {
+fn desks_that_start_later_do_not_keep_the_first_from_a_snapshot_that_they_share() {
     let waits_ms = waits_for_a_quiet_topic_ms(Bus::with_defaults(1));
     assert!(waits_ms.iter().all(|&it| it < 5000), "they waited for each other: {waits_ms:?}");
 }
 
 #[test]
 #[should_panic(expected = "latecomers waited")]
-fn nor_do_latecomers_wait_if_they_cannot_hold_the_end_of_it() {
+fn latecomers_that_cannot_hold_the_end_of_a_shared_snapshot_do_not_wait_long() {
     let mut bus = Bus::with_defaults(1);
     bus.settings.held_bytes = 256 << 10;
     let waits_ms = waits_for_a_quiet_topic_ms(bus);
@@ -307,7 +307,7 @@ fn a_snapshot_of_a_life_that_has_closed_does_not_hold_up_the_next() {
 }
 
 #[test]
-fn nor_does_one_that_was_given_up_for_a_loss() {
+fn a_snapshot_that_was_given_up_for_a_loss_does_not_hold_up_the_next_life() {
     let mut bus = Bus::with_defaults(1);
     let old = bus.start_feed("box");
     (0..25_000).for_each(|n| bus.put(old, "track", &n.to_string(), &"x".repeat(200)));

@@ -128,7 +128,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_stays_silent_is_counted_and_tried_again() {
+    fn a_lane_that_stays_silent_is_counted_once_and_tried_again() {
         let (cures, count) = cures(|_| 1000, |now| now - 50);
         assert_eq!((Vec::from_iter(cures.iter().map(|it| it.0)), count), (vec![1500, 2250, 3000, 3750], 1));
         assert!(cures[1..].iter().all(|it| it.1.quiet.is_empty()));
