@@ -256,6 +256,7 @@ def doctor(world, d, scratch):
         cases += [
             ("format-false", notice(i, OTHER_FORMAT)),
             ("blackout-false", good[:1] + [(good[0][T], 0, 0, 0, 0, 0, BLACKOUT, 0)] + good[1:]),
+            ("blackout-false", put(i, r, (r[T], 0, 0, 60 * 10**9, 0, 0, BLACKOUT, 0))),
             ("poll-late", put(i, r, (r[T], 0, r[T] - 150_000_000, 0, 0, 0, OVERDUE, 0))),
         ]
         k = next(k for k in where(LOSS) if good[k][X] >> 63 and good[k][TOPIC] != 0xFFFF)
