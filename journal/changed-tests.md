@@ -307,8 +307,26 @@ From f6e956b to 2c0b4703, by someone who wrote none of it. The verdicts above st
 | `one_desks_tunnel_loses_nothing_…` | Its lag of under 100 ms was tried on its successor, which has 155 ms with a `max_datagram` of 1,472. Not restored, since at the default that tunnel drops nothing |
 | The twins of `a_site_behind_a_short_queue_often_…` and `desks_with_small_holds_…` | Each is cut short. Run for longer, with the cut's start scaled too, neither loses anything (one seed each), so the marks are allowed. The second is 3.9 s late after its allowance |
 | The three tests of five NAKs for a shared loss | Expected failures, unchanged. A trade, and no loss. Their passing twin allows 13, which is more than the 10 that `outside/` does |
-| The checker's rules for `max_age` and refused publishers | As strict for every workload that has neither: a skip without a `max_age` is a breach |
+| The checker's rules for `max_age` and refused publishers | As strict for every workload that has neither, and no desk that conflates (see the next section): a skip without a `max_age` is a breach |
 | The lab judges a real run by when link faults were really lifted | Sound: the fault did last that long. A fault that begins late still excuses from its planned start, as before |
 | `…_dawdles_…`, `a_publisher_refuses_messages_for_as_long_as_…`, `a_members_death_is_no_loss_…` | By their author's account only the set-up waits longer. The second was read, and is as strict |
 | `two_lans.rs` passes over a `Loss` of another epoch | As strict for the publisher under test. Its cause is a guess, and a false notice of an unknown epoch would now go unseen there |
 | The scenarios' story, the scenes' diary and members' world, `blackouts.rs` | As strict or stricter |
+
+## From 69f8782e to 9ff07f55
+
+What the sections above leave out. By reading, by someone who wrote none of it. Nothing was built or run. [The audit's move](one-outside-judge.md#checked-by-someone-else) has its own list.
+
+| Test or judge | Verdict |
+|---|---|
+| The checker passes over a `TooOld` notice of a state topic at a desk that conflates | **Weaker, and wider than it need be.** Such a desk is owed no change by itself, but the bus gives up a backlog only when it is stale, and `takes_a_snapshot_instead` asks for no fault and no age. A healthy screen that kept giving up young changes would lose nothing and be late with nothing, so long as it was synced again within a window and a second. The notice also escapes the judge's `WrongRange` and `Late`. It should still go through `check_notice`, with `behind_after` for its `max_age`. This touches four `found` workloads and the swarm's desks that conflate. **Not mended** |
+| `FalseAlarm` accepts a message that took 250 ms as a cause, on any path | The old rule was wrong: that message makes `Behind` true, whatever the path is allowed. Nothing changes on a quick path, where 50 ms was cause enough already. Wider than it need be, in that the message also excuses `Silent`, and alarms of other publishers, as it always did on a quick path. No test of the checker pins the new edge |
+| `an_age_is_right_…` | As strict. The four worlds, the 2 s pause and every limit stand, and all are checked again after a pause of 4 s. Behind the queue the fetch is demanded only after that one. By its author's account a pause of 6 s breaks the 5 ms limit through the allowance for drift, which the old test never asked about |
+| The stream's model test | **Weaker.** Half of its 4,000 cases now defer delivery, so the old check has half as many. 8,000 would restore it. Those that defer never drop the hold, so the model says nothing of the two together |
+| `a_short_outage_fails_a_close_if_…` | **Weaker.** It used to work out the verdict from traffic, and is now handed it. What raises the signal (`take_missed_request`, `has_open_requests`) has no test on the fake clock, only those of `pub` on real processes |
+| The tests of `stride.rs` | They go with the mechanism. A slow program's bound is sixteen times tighter, and a screen's first burst takes five frames, not four. A program with no frames that turns evenly slow has lost its test |
+| `two_lans.rs` keeps every publisher on one CPU | No assertion changed. The load is milder, since chance reordering is gone |
+| `state.rs` waits for a `Synced` that names its publisher; `standby.rs` publishes 6,000; `burst_in_one_list` compares numbers | Stricter |
+| `…_dawdles_…`, `with_a_backlog`, `a_members_death_is_no_loss_…` | Now read. As strict: only the set-up waits |
+| `wire.rs`, `forged_*.rs`, the field fuzzer and the dissector, for retirement | As strict. The fuzzer keeps its old seeds and steps, beside a new run |
+| The harnesses' `TooOld`, `Refused` and `RefusedFrom`, a node's host, `has_backlog` | As strict for older tests, which use none of them |

@@ -7,7 +7,7 @@ and every new event had to be taught to both. The audit also linked the bus's ow
 
 ## Rule by rule
 
-Where the limits differed, the stricter now holds. *New* and *tightened* say what `outside/` gained. A selftest spoils a good record for each new rule but `unexercised`.
+Where the limits differed, the stricter now holds, but for [those listed below](#checked-by-someone-else). *New* and *tightened* say what `outside/` gained. A selftest spoils a good record for each new rule but `unexercised`.
 
 | The audit's | In `outside/` |
 |---|---|
@@ -48,10 +48,10 @@ Its scenes are `dealt-medley`, `-crowd`, `-tight-crowd`, `-catch-up`, `-unicast`
 - The audit's clients called Rust. These call C, which wraps it, so a Rust `Batch` read slowly under faults is left to `crates/lineside/tests`.
 - Streams of several topics, messages of under 80 bytes, `has_twin`, another bus's name and what can be read on the wire are checked by probes, with fewer faults around them than in the medley.
   Patterns with `*`, and `flush`, are not used.
-- The medley's desks have hosts of their own, as `shared-hosts` covers the other case, and its elder twin is not paused, as `twins` covers that. A desk's events are not checked for a `Blackout` that is too long.
-- The audit subtracted starvation from each wait, and called a run with over a fifth of it unproven. `outside/` subtracts none, and calls the run `STARVED`.
+- The medley's desks have hosts of their own, as `shared-hosts` covers the other case, and its elder twin is not paused, as `twins` covers that.
+- The audit subtracted starvation from each wait, and called a run with over a fifth of it unproven. `outside/` allows for it only in `age-old` and `starts-early`, and calls a run `STARVED` if a rule on time breaks.
 - `unbounded` allows for the wait behind a stopped publisher's backlog, since a window now begins at first sending.
-- In the audit's scenes, `epoch` excuses an open notice as the audit did: after several faults that add up to a window, or one that strikes before the first answer.
+- In the audit's scenes, `epoch` excuses an open notice after several faults that add up to a window, or one that strikes before the first answer.
 - `recording-believed` gained one exception: the notice for `>` of a life that a new desk's rewind reaches. No older scene had restarted a desk just after a publisher's crash.
 
 ## First runs
@@ -69,3 +69,32 @@ Real processes, mostly once each, on six cores of a busy machine. The canaries o
 | `dealt-medley-key` | It collapsed twice, with every core full. Among its breaches were `life-untold`, `named-only`, `no-open-notice` and `recording-believed`, which may be the judge's or the bus's |
 
 The other 22 `dealt-*` have not been run, and none has passed yet.
+
+## Checked by someone else
+
+Both judges were read side by side, the audit as of 3122b6dc. No scene was run, and the probes and the scenes' loads were not compared.
+**`outside/` is not yet as strict as the audit was.** The limits in the table above are right, but several rules apply in fewer cases.
+
+These were mended in `judge.py`, and tried only on made-up records:
+
+| Rule | What passed |
+|---|---|
+| DeafTrue | Any `Blackout` at all, once the first publisher had begun: that birth always counted as its cause. Its length is now held to the longest spell unheard, and a second |
+| Twins | A `NameConflict` before the twin began |
+| SilenceTold, DeafTold, DetourTold | No notice was due for up to 7 s after a desk's pause. In `prompt` scenes it is now 1 s |
+| Heals | A map had up to 8 s after a fault, and 15 after a publisher's pause. In `prompt` scenes it now has the audit's 5. One that is level but still `Stale` has 2 s more |
+
+These are open, the worst first. All but the last three are in `check.c`.
+
+| Rule | What passes now, and did not |
+|---|---|
+| NoSilentGap | **A skipped message among the last 250 ms before its topic is dropped,** though a later one was delivered. `find_debts` does not count it as owed, so `gap` never sees it |
+| NoSilentGap, Repaired, Undisturbed | **At a desk that is later killed, a tail that never came,** even of an epoch that was closed or replaced long before. `settle` judges tails only if the desk ended cleanly |
+| Ended | An open notice after a close that was heard, at a desk with a pause or a network fault at any time in the run. `open-after-close` is off there |
+| ExactNotice | An open notice of a living publisher after 8.2 s unheard, or after the desk's own pause alone. In `prompt` scenes loss, a slow port and a slow application count towards the window too. The audit wanted 10 s of cuts and pauses, one of them not the desk's pause |
+| ExactNotice, Unmixed | After a crash, a notice for `>` at a desk that asked only for names that it knew, or that notice again and again |
+| Announced, Unmixed, ExactNotice | A life that ever has a twin is excused from its birth, not from the twin's. It may be announced twice, and so may one that was unheard for a window |
+| BehindTrue | A `Behind` of `>` with no cause, if it ends within a second. At a desk with no multicast it need never end |
+| Undisturbed | Lateness for 1.5 s after a new life at a desk with no multicast (0.5 before), for a second around each `Unicast` at a desk in a tunnel, and for up to 14 s after a publisher's pause (10 before) |
+| A run that proves too little | The audit wanted each rule put to the test, and a start on time. Its medley had to bring expiries, open notices and a conflict, and its state scene a removal and maps out of date. A catch-up needed half the desks in arrears. `unexercised` reads only counters |
+| The judge's own tests | The audit's 21 tests of spoilt records ran with the other tests. The selftests need root, and run only in `make outside` |
