@@ -31,6 +31,18 @@ Simulated at full size, on the new recovery at 869c0075: see [availability](../d
 each of two publishers had a full thread, since a send on a veth also pays for the bridge. Eight publishers filled all six cores, and four did too on the new recovery. Those runs had false lag or loss alarms, and with eight publishers and faults the desk lost 7,268 messages.
 Two of the six cores were also found full during a light scene, so other work may have shared them. It needs more cores.
 
+### A second try, at f6226d24
+
+The hypervisor took 12 to 31% of the six cores' time, so these runs show costs, and say little of latency.
+
+| A quarter of a full desk, three runs each in turn | The desk's cores | A publisher's | p99.9 |
+|---|---|---|---|
+| One LAN | 0.19, 0.19, 0.20 | 0.29, 0.27, 0.29 | 68, 96, 54 ms |
+| Two | 0.27, 0.29, 0.28 | 0.33, 0.34, 0.33 | 192, 273, 201 ms |
+
+Nothing was lost, but one run on two LANs froze for 361 ms, and one more with each fault of the first LAN for 624 ms. At full load, one LAN was 1.6 s late in a run of 4 s. Two longer runs on one LAN, and all four on two, fell so far behind that they did not finish.
+On two, `sendmmsg` took 40% of the six cores, half of it in the bridges, and the kernel's receiving thread filled one core. Packets were full. Sending a lane's packets as trains is the next thing to try, on a quiet machine.
+
 ## Checked by someone else
 
 Real: `pub`, `sub`, `put` and `get` on four hosts and two bridges without snooping, at 200 to 5,000 messages a second, on busy cores. About 25 scenes, most of them once, with each message's number checked against its payload.
