@@ -50,3 +50,25 @@ fn a_route_that_flaps_freezes_no_desk_for_half_a_second() {
     let report = run(1, text);
     assert!(report.kept_promises() && report.freeze_ms.is_some_and(|ms| ms < 500.0), "{report}");
 }
+
+/// The jitter keeps packets in order, so it passes for a queue both ways, though no link is a hundredth full. NAKs are then
+/// rationed, and what the outages took is fetched more slowly than it is lost.
+#[test]
+#[should_panic(expected = "a desk froze")]
+fn desks_on_an_idle_path_with_jitter_and_short_outages_freeze_for_under_three_seconds() {
+    let text = r#"
+        duration_s = 20
+        network = { jitter_us = 60000 }
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 32, rate = 8000 }]
+        desks = [{ name = "dispatch", count = 4, racks = [1, 1], topics = 16 }]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01 },
+            { kind = "link", on = "racks", pick = [1, 1], loss = 0.05, burst_ms = 60, at_s = 0 },
+        ]
+    "#;
+    for seed in 1..=4 {
+        let report = run(seed, text);
+        assert!(report.kept_promises(), "{report}");
+        assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 3000.0), "a desk froze: {report}");
+    }
+}
