@@ -11,7 +11,7 @@ use crate::harness::Told::*;
 use crate::harness::{Bus, NOW, Node, ms};
 
 /// Each rule is a pattern, and the name of its one publisher.
-fn set_list(bus: &mut Bus, desk: Node, rules: &[(&str, &str)]) {
+pub fn set_list(bus: &mut Bus, desk: Node, rules: &[(&str, &str)]) {
     let grant = |name: &str| Grant { names: Some(vec![name.into()]), addresses: None };
     set_grants(bus, desk, rules.iter().map(|&(pattern, name)| (pattern, grant(name))));
 }

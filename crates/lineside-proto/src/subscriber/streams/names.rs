@@ -176,9 +176,14 @@ impl Streams {
     /// Tells the application what it is still owed of a topic, none of which can be repaired any more.
     fn forget(&mut self, topic: TopicId, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
         let Some(id) = self.directory.stream_of(topic) else { return };
+        let retired_by =
+            self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.window));
+        // Another member of a feed may have told of the topic's end.
+        let is_kept = self.refusals.contain(topic)
+            && !sink.merger.has(self.slot)
+            && !self.streams[id.index()].has_told_end_of(topic)
+            && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
         if self.directory.is_wanted(topic) {
-            let retired_by =
-                self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.window));
             let is_owed = match self.wake(id).interest() {
                 Interest::Locating(join) => self.reaches(join, retired_by, clocks.contact),
                 _ => self.directory.kind(topic) != TopicKind::Snapshots,
@@ -192,7 +197,9 @@ impl Streams {
         sink.outlet(&self.directory, self.slot).forget(topic);
         self.streams[id.index()].forget_ending(topic);
         self.directory.forget(topic);
-        self.turnover.note_forgotten(sink.inbox.end(), topic);
+        if !is_kept {
+            self.turnover.note_forgotten(sink.inbox.end(), topic);
+        }
     }
 
     /// Topics may have come and gone whose names will never be known. One notice serves for all that were retired before it.

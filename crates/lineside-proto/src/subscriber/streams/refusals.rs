@@ -5,6 +5,10 @@ use std::collections::BTreeMap;
 use crate::TopicId;
 use crate::rights::Pass;
 use crate::subscriber::presence::Directory;
+use crate::wire::Stamp;
+
+/// So many forgotten topics keep their names here. One notice stands for any more.
+const MOST_FORGOTTEN: usize = 1024;
 
 #[derive(Debug, Default)]
 pub struct Refusals {
@@ -12,6 +16,10 @@ pub struct Refusals {
     pub(crate) pass: Option<Pass>,
     /// Each with the first message of its stream that was refused.
     pub topics: BTreeMap<TopicId, u64>,
+    /// Those that have been forgotten, which are told of if they are let in. Each has the
+    /// application's number for that message, and the time of its end.
+    pub forgotten: BTreeMap<TopicId, (u64, Stamp)>,
+    pub has_forgotten_more: bool,
 }
 
 impl Refusals {
@@ -28,6 +36,14 @@ impl Refusals {
         let is_refused = !self.permit(name);
         self.topics.extend(is_refused.then_some((topic, first)));
         is_refused
+    }
+
+    /// Says whether there was room, and so whether the topic's name must be kept.
+    pub fn keep_forgotten(&mut self, topic: TopicId, base: u64, retired_by: Stamp) -> bool {
+        let first = self.topics.get(&topic).filter(|_| self.forgotten.len() < MOST_FORGOTTEN);
+        self.forgotten.extend(first.map(|first| (topic, (first.saturating_sub(base), retired_by))));
+        self.has_forgotten_more |= first.is_none();
+        first.is_some()
     }
 
     /// The topics that match, and are not refused.

@@ -591,6 +591,10 @@ impl Stream {
         }
     }
 
+    pub fn has_told_end_of(&self, topic: TopicId) -> bool {
+        self.endings.as_ref().and_then(|it| it.of(topic)).is_some_and(|it| it.is_told)
+    }
+
     pub fn forget_ending(&mut self, topic: TopicId) {
         self.endings.take_if(|it| it.remove(topic));
     }

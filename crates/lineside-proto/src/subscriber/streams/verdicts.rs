@@ -3,7 +3,7 @@
 //! A topic that was followed ends in an open notice, and one that is let in begins with a notice of all that it has passed over.
 
 use super::sink::Subject;
-use super::{Clocks, Interest, JoinPoint, Sink, Streams, Subscriptions};
+use super::{Clocks, Interest, JoinPoint, QueuedEvent, Sink, Streams, Subscriptions};
 use crate::{Cause, StreamId, TopicId};
 
 impl Streams {
@@ -33,6 +33,37 @@ impl Streams {
             });
         }
         refused.into_iter().filter(|&topic| self.refuse(topic, is_delivering, sink)).collect()
+    }
+
+    /// Tells of the topics that a new pass lets in too late, since their publisher has forgotten them. Returns them.
+    pub fn admit_forgotten(
+        &mut self,
+        is_delivering: bool,
+        clocks: Clocks<'_>,
+        subscriptions: &Subscriptions,
+        sink: &mut Sink<'_>,
+    ) -> Vec<TopicId> {
+        let refused = self.refusals.topics.keys().copied();
+        let mut admitted = Vec::from_iter(refused.filter(|&it| self.refusals.permit(self.directory.names(it).0)));
+        let is_any_wanted = admitted.iter().any(|&it| subscriptions.join_point(self.directory.names(it).0).is_some());
+        if is_any_wanted && std::mem::take(&mut self.refusals.has_forgotten_more) && is_delivering {
+            sink.counters.loss_notices += 1;
+            sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Refused));
+        }
+        admitted.retain(|&topic| {
+            let Some((first, stamp)) = self.refusals.forgotten.remove(&topic) else { return false };
+            let join = subscriptions.join_point(self.directory.names(topic).0);
+            if is_delivering && join.is_some_and(|join| self.reaches(join, stamp.uptime(), clocks.contact)) {
+                let cause = Cause::Refused;
+                sink.counters.count_loss(cause, 0);
+                sink.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: true, first, last: None, cause });
+                sink.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
+            }
+            self.refusals.topics.remove(&topic);
+            self.turnover.note_forgotten(sink.inbox.end(), topic);
+            true
+        });
+        admitted
     }
 
     /// Nothing of the topic has been told from message `first` on. Returns its stream, if that is to resume at the present.

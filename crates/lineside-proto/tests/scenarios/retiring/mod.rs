@@ -268,3 +268,28 @@ fn an_observer_lists_only_the_topics_that_are_not_retired() {
     let topics = Vec::from_iter(seen.topics.iter().map(|it| (&it.name[..], seen.streams[&it.stream].newest - it.base)));
     assert_eq!((seen.topic_count, topics), (1, vec![("t.2900", 1)]));
 }
+
+#[test]
+fn topics_that_were_retired_and_forgotten_while_refused_are_told_of_when_their_publisher_is_let_in() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), start_desk(&mut bus, ">"));
+    bus.publish(feed, "t", 1);
+    bus.run(ms(500));
+    crate::rights::set_list(&mut bus, desk, &[(">", "other")]);
+    for topic in ["t", "u"] {
+        let (publisher, now) = bus.publisher(feed);
+        let id = publisher.declare(now, topic).unwrap();
+        publisher.publish(now, id, b"refused").unwrap();
+        publisher.retire(now, id).unwrap();
+    }
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 1", "t 2.. Refused"]);
+    bus.run(ms(40_000));
+    assert_eq!(told(&mut bus, desk), [""; 0]);
+    crate::rights::set_list(&mut bus, desk, &[(">", "feed")]);
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 2.. Refused", "t retired", "u 1.. Refused", "u retired"]);
+    bus.run(ms(500));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.freshness(now, "t").is_none_or(|it| !it.is_behind));
+}
