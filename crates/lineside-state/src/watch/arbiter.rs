@@ -72,7 +72,7 @@ impl Arbiter {
         for slot in members.into_iter().filter(|slot| !before.contains(slot)) {
             self.members.push(slot);
             self.dates.insert(slot, Dates::default());
-            let arrival = (Arrival::Snapshot, Span { from: streams[slot].born_at, until: streams[slot].changed_by });
+            let arrival = (Arrival::Snapshot, streams[slot].date());
             streams[slot].replica.values().keys().for_each(|key| self.note(slot, key, arrival, streams));
         }
     }

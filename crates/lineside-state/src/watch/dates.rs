@@ -65,6 +65,7 @@ impl Dates {
 /// The changes that passed while a stream was out of step. Its next snapshot is no older than they are.
 #[derive(Debug, Default)]
 pub(super) struct Glimpses {
+    /// The topic had no change before this time.
     first: Option<(Epoch, Instant)>,
     by_key: FxHashMap<CompactString, (Epoch, Instant)>,
 }
@@ -72,11 +73,19 @@ pub(super) struct Glimpses {
 impl Glimpses {
     pub fn note(&mut self, (epoch, seq): Version, key: Option<&str>, published_at: Instant) {
         if seq == 1 {
-            self.first = Some((epoch, published_at));
+            self.note_empty(epoch, published_at);
         }
         if let Some(key) = key.filter(|_| self.by_key.len() < MOST_GLIMPSES) {
             self.by_key.insert(key.into(), (epoch, published_at));
         }
+    }
+
+    pub fn note_empty(&mut self, epoch: Epoch, until: Instant) {
+        self.first = Some((epoch, until.max(self.empty_until(epoch))));
+    }
+
+    pub fn empty_until(&self, epoch: Epoch) -> Instant {
+        self.first.filter(|it| it.0 == epoch).map(|it| it.1).unwrap_or_default()
     }
 
     /// The date of one key in a snapshot that has this date.

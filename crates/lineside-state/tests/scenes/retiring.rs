@@ -119,6 +119,8 @@ fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
     let (members, desk) = (["box/a", "box/b"].map(|name| bus.start_feed(name)), bus.start_desk(Pace::Every));
     for member in members {
         bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+        let now = bus.now();
+        bus.feed(member).publisher.note_alive(now);
         put_unrecorded(&mut bus, member, Some(1), "at");
         bus.complete(member);
     }
@@ -153,5 +155,80 @@ fn the_last_change_of_a_retired_topic_is_called_stale_only_if_it_is_old() {
         bus.run(1000);
         assert!(topics_shown(&mut bus, desk).is_empty());
         assert_eq!(bus.desk(desk).screen.times_stale, if cut_ms > 0 { 2 } else { 0 });
+    }
+}
+
+/// Both have the key "first", at a number that later topics of the name do not reach.
+fn two_members(seed: u64) -> (Bus, [usize; 2]) {
+    let mut bus = Bus::new(seed);
+    let mut members = ["box/a", "box/b"].map(|name| {
+        let (member, now, phase) = (bus.start_feed(name), bus.now(), bus.dice.u64(..50));
+        bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+        bus.feed(member).publisher.note_alive(now);
+        put_unrecorded(&mut bus, member, Some(9), "first");
+        bus.complete(member);
+        bus.run(phase);
+        member
+    });
+    members.rotate_left(seed as usize % 2);
+    bus.run(500);
+    (bus, members)
+}
+
+fn use_name_again(bus: &mut Bus, member: usize, key: &str) {
+    retire(bus, member, "train.1");
+    put_unrecorded(bus, member, Some(1), key);
+}
+
+fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {
+    let (now, desk) = (bus.now(), bus.desk(desk));
+    desk.watches.entries(now, &desk.subscriber, ">").filter(|it| it.is_live).map(|it| it.key.into()).collect()
+}
+
+#[test]
+fn a_desk_that_starts_before_all_members_have_retired_a_name_shows_only_its_new_topic() {
+    for seed in 0..12 {
+        let (mut bus, members @ [leader, laggard]) = two_members(seed);
+        use_name_again(&mut bus, leader, "second");
+        bus.run(200);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "train.>", &["box"]);
+        for _ in 0..2000 {
+            bus.run(1);
+            let keys = live_keys(&mut bus, desk);
+            assert!(keys == ["second"] || !bus.status(desk, watch).is_complete, "seed {seed}: {keys:?}");
+        }
+        assert!(bus.status(desk, watch).is_complete);
+        use_name_again(&mut bus, laggard, "second");
+        for ms in 0..2000 {
+            if ms == 1000 {
+                bus.kill(members[seed as usize / 2 % 2]);
+            }
+            bus.run(1);
+            assert_eq!(live_keys(&mut bus, desk), ["second"], "seed {seed} at {ms}");
+        }
+    }
+}
+
+#[test]
+fn a_member_that_returns_with_two_retirements_of_a_name_does_not_end_its_third_topic() {
+    for seed in 0..8 {
+        let (mut bus, members @ [present, absent]) = two_members(seed);
+        let desk = bus.start_desk(Pace::Every);
+        bus.watch(desk, "train.>", &["box"]);
+        bus.run(500);
+        bus.nodes[absent].is_cut = true;
+        for key in ["second", "third"] {
+            [present, absent].into_iter().for_each(|member| use_name_again(&mut bus, member, key));
+            bus.run(if seed < 4 { 400 } else { 5000 });
+        }
+        bus.heal(absent);
+        for ms in 0..9000 {
+            if ms == 8000 {
+                bus.kill(members[seed as usize / 2 % 2]);
+            }
+            bus.run(1);
+            assert_eq!(live_keys(&mut bus, desk), ["third"], "seed {seed} at {ms}");
+        }
     }
 }

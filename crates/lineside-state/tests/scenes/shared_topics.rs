@@ -501,6 +501,8 @@ fn a_feed_with_members_takes_a_topic_over_from_a_plain_publisher_and_gives_it_ba
     bus.run(100);
     let member = bus.start_feed("box/a");
     bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+    let now = bus.now();
+    bus.feed(member).publisher.note_alive(now);
     for (number, aspect) in (1..).zip([Some("caution"), Some("danger"), None, Some("caution")]) {
         let (now, feed) = (bus.now(), bus.feed(member));
         let id = feed.keeper.declare(now, &mut feed.publisher, TOPIC).unwrap();
@@ -514,4 +516,30 @@ fn a_feed_with_members_takes_a_topic_over_from_a_plain_publisher_and_gives_it_ba
     bus.kill(member);
     start_feed(&mut bus, "plain", "danger");
     assert_eq!(looks(&mut bus, desk, 2000).last().unwrap(), "danger live");
+}
+
+#[test]
+fn an_open_standby_takes_over_while_the_desk_is_cut_off_for_over_a_window() {
+    for (names, case) in NAMES.into_iter().flat_map(|names| (0..4).map(move |it| (names, it))) {
+        let (mut bus, is_declared, is_complete) = (Bus::new(1), case & 1 > 0, case & 2 > 0);
+        let (desk, standby) = (bus.start_desk(Pace::Every), bus.start_feed(names[1]));
+        let primary = start_feed(&mut bus, names[0], "clear");
+        if is_declared {
+            bus.declare(standby, TOPIC);
+        }
+        if is_complete {
+            bus.complete(standby);
+        }
+        bus.watch(desk, "signal.>", &[]);
+        bus.run(1000);
+        bus.put(primary, TOPIC, "N17", "caution");
+        bus.run(500);
+        bus.nodes[desk].is_cut = true;
+        bus.kill(primary);
+        bus.run(500);
+        bus.put(standby, TOPIC, "N17", "danger");
+        bus.complete(standby);
+        let seen = looks_through_a_cut(&mut bus, desk, 5000);
+        assert_eq!(seen.last().unwrap(), "danger live", "{is_declared} {is_complete}");
+    }
 }
