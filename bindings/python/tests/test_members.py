@@ -13,6 +13,7 @@ def test_members_are_merged_with_notices_for_gaps_and_lost_spares(subscriber: li
         for member in a, b:
             member.publish("signal.17", b"clear", number=1)
             member.publish("signal.17", b"danger", number=4)
+            member.alive()
         seen: list[object] = []
         for event in subscriber:
             match event:
@@ -46,9 +47,11 @@ def test_a_watcher_is_told_of_a_member_that_differs_goes_and_returns() -> None:
         lineside.Watcher("td", expect=["box"]) as watcher,
     ):
         a.put("td", "K", b"clear", number=5)
+        a.alive()
         a.mark_complete()
         next(it for it in watcher if isinstance(it, lineside.Synced))
         b.put("td", "K", b"danger", number=5)
+        b.alive()
         b.mark_complete()
         alarm = next(it for it in watcher if isinstance(it, lineside.MemberDiffers))
         assert (alarm.member, alarm.topic, alarm.seq) == ("box/b", "td", 5)

@@ -389,6 +389,7 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
         OK(lineside_try_put_numbered(members[i], state, 2, "N19", "x", 1));
         OK(lineside_delete_numbered(members[i], state, 3, "N19"));
         OK(lineside_try_delete_numbered(members[i], state, 4, "N21"));
+        OK(lineside_alive(members[i]));
     }
     lineside_config_free(config);
 

@@ -42,6 +42,7 @@ fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() 
     feed(&mut b, "4 four\n");
     seen.extend(until(&mut lines, "event", "spare_lost"));
     let mut a = open(0, "a");
+    feed(&mut a, "\n");
     seen.extend(until(&mut lines, "event", "spare_back"));
     feed(&mut b, "-\n");
     seen.extend(until(&mut lines, "event", "spare_lost"));

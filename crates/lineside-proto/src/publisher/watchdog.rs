@@ -24,7 +24,9 @@ impl Watchdog {
         if !(SHORTEST_PLEDGE..=LONGEST_PLEDGE).contains(&within) {
             return Err(Error::BadSetting { setting: "alive_within", limit: "from 100 ms to a day" });
         }
-        Ok(Self { within, is_member, alive_until: now + within, announced: now + within })
+        // A member may begin with a backlog.
+        let alive_until = if is_member { now } else { now + within };
+        Ok(Self { within, is_member, alive_until, announced: alive_until })
     }
 
     /// Says whether desks need to hear of this before the next regular heartbeat.

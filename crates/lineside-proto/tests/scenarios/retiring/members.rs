@@ -5,7 +5,9 @@ use crate::harness::{Bus, Node, ms};
 
 fn start_member(bus: &mut Bus, name: &str) -> Node {
     let member = bus.start_publisher(name);
-    bus.publisher(member).0.pledge(ms(1_000_000), true).unwrap();
+    let (publisher, now) = bus.publisher(member);
+    publisher.pledge(ms(1_000_000), true).unwrap();
+    publisher.note_alive(now);
     member
 }
 

@@ -527,3 +527,20 @@ fn a_member_that_is_always_a_little_behind_is_a_spare_again_in_the_end() {
     world.run(3500);
     assert!(world.take_notices().contains(&"spare back feed/0".into()));
 }
+
+#[test]
+fn a_member_that_starts_alone_with_a_backlog_is_not_live_until_it_says_so() {
+    let mut world = World::new(1, 1);
+    world.kill(0);
+    world.run(1000);
+    world.members[0].lag_ms = 500;
+    world.start(0, 0);
+    world.members[0].has_backlog = true;
+    for _ in 0..600 {
+        world.run(1);
+        assert!(!world.is_live(0) && !world.is_live(1));
+    }
+    (world.members[0].lag_ms, world.members[0].has_backlog) = (0, false);
+    world.run(200);
+    assert!(world.is_live(0) && world.is_live(1));
+}
