@@ -85,11 +85,13 @@ A Python `LiveMap` that names nobody, and publishers of different names. Real pr
 | They agree, or the successor starts after the other's end | Live | Live | Live |
 | The standby was open all along, and loads 1 s after the other's end | Live | **Stuck** until it put the key again | Live in 0.17 s |
 | A feed with members succeeds a plain publisher | Had no members | **Stuck,** whatever the feed put | Live in 0.18 s |
-| The open standby takes over while the desk is cut off for 5 s | Live | | **Stuck** |
+| The open standby takes over while the desk is cut off for 5 s | Live | **Stuck** | Live, on the fake clock |
 | They differ as three desks begin, and the one with the older value is then killed | Live at all | | **Stuck** at two, and disputed at the third |
 
 A first state was dated from its publisher's birth. But the desk hears the puts that load it, so each key is now dated no earlier than its last change that was heard, or else the topic's first. A feed's changes never reached the arbiter, and now do.
-The search passed 300 new seeds after that. In the last two rows the desk heard no put. Their cure is a date for each key in a snapshot, which was not built.
+The search passed 300 new seeds after that. In the last two rows the desk heard no put. But in the first of them it knew that the standby's topic was undeclared or empty as the cut began, which bounds its dates.
+That alone did not do: the dead publisher's values were dated up to the desk's lapse, and now are up to their last change.
+The last row stays, as does a standby that had begun to load before the cut. To give the live one's value could show the older as live. The cure is a date for each key in a snapshot, which was not built.
 
 ## Limits
 

@@ -45,7 +45,7 @@ Real runs were of Python and C programs on busy cores, one each unless stated.
 |---|---|
 | 1 | **Holds,** for the array. `lineside_next` has no such limit. It is not small: a program that turned to 30 ms a message read them up to 2.0 s old with no `Behind` from an array of 64, and 5.0 to 6.0 s from one of 256. f6e956b gave 2.0 and 6.0 (two runs each). Programs with frames of 200 and 500 ms were more current than on f6e956b |
 | 2 | **The limit holds. "The most that a lookup can do" was not yet done:** [two hand-overs](shared-topics.md#hand-overs-checked-by-someone-else) kept an earlier value, and are mended. Two more still do, only because a snapshot has no dates. That is a choice of format, so they are a known issue |
-| 3 | **Holds only after a member's first stated time.** One that never called `alive` was live for all 2 s of that. The desk can know that no word was given, so this part is a known issue again |
+| 3 | **Holds only after a member's first stated time.** One that never called `alive` was live for all 2 s of that. The desk can know that no word was given, so a member is now live only from its first call |
 | 4 | **Holds.** `record`, `replay` and `replay --onto` all gave 3 after the host's link had been down, and all 0 otherwise |
 | 5 | **Holds,** since wall clocks need not agree. By reading |
 | 6 | **Is no impossibility,** as it says. The expected failure and its row stay |

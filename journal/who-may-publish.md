@@ -47,5 +47,7 @@ Messages that already wait for the application when a list takes their topic awa
 Python and `get` on real processes, one or two runs each. These were right: a live, dead or closed stray that a new list shuts out; a namesake on another host while the true publisher is cut off; a refused member or namesake that retires the topic;
 a publisher that is let in again; and files that are empty, misspelt, or have CRLF and a byte-order mark.
 
-One case is open. A publisher was refused, retired two topics, and was let in after it had forgotten them. The one that the desk had followed got no `Retired`, and stayed `Behind` until its name was declared again. The other, which began while it was refused, got no `Loss`.
+One case was wrong. A publisher was refused, retired two topics, and was let in after it had forgotten them. The one that the desk had followed got no `Retired`, and stayed `Behind` until its name was declared again. The other, which began while it was refused, got no `Loss`.
 If it is let in sooner, both get their notices. With the name declared again meanwhile, one of those also named a message that had been delivered.
+
+A desk now keeps the names of up to 1,024 such topics of an epoch, and gives each an open `Loss` and `Retired` when it is let in. One `Loss` for `>` stands for any more. Members' topics are left as they were, since another member may have told of their end.

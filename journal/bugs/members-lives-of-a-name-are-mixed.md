@@ -9,11 +9,22 @@ Status: partly fixed
 **Fixed.** A member that began within 10 s after a retirement was taken to bring copies of that topic. When the name was used again, messages came twice, or with the other member dead not at all, and with no `Loss`.
 Its topic is now a later one if its first message differs from the old one's of that number, or lies beyond its end. Test: `a_member_that_began_just_after_a_retirement_…`, two.
 
-**Open.**
+**Fixed for state,** on the fake clock.
 
 - Member a retires a topic and declares the name again, and b has yet to. A desk that starts then pairs a's new topic with b's old one. It showed the old value as live, until b retired that. It then took no more from a, so when b died it stayed stale, with an open notice (one run).
 - Member b is cut off while both retire and declare a name twice. On its return, the end of its second topic ends a's third at a watcher. When b died the key stayed stale, though a was live (one run of two).
-- By reading, the mended fault remains for a member that began before the retirement and never had the topic, or whose first number is lower than any that the desk compared.
+
+A watcher now counts each member's retirements of a name, with those that its catalog still remembers, and does not follow one that has made fewer than another since both began.
+A member may have retired it unseen, or never have had it, so one that is live 10 s after the others' last retirement counts as level. Until then it is no spare for that topic.
+Pairing retirements by their times was rejected, since a member that was paused makes several at once.
+Tests: `a_desk_that_starts_before_all_members_have_retired_a_name_…` and `a_member_that_returns_with_two_retirements_…`.
+
+**Open,** all by reading.
+
+- Plain topics are still paired by the order in which they are met.
+- A starting watcher that meets the lagging member first shows its topic until it meets the other, before the watch is complete.
+- The first case remains if a has forgotten its retirement, or if b lags by over 10 s and is live all the same.
+- The first fault remains for a member that began before the retirement and never had the topic, or whose first number is lower than any that the desk compared.
 
 The cure is for the source to number the lives of a name, as it does messages. That changes the API, and was not built.
 
