@@ -1,6 +1,7 @@
 //! A map from topic numbers, which only rise and of which any may be retired.
 
 use crate::TopicId;
+use crate::growth::push_sparingly;
 
 /// A sorted list. Up to the first number that is missing, a lookup is an index, so only those who retire topics pay for a search.
 #[derive(Debug)]
@@ -32,7 +33,7 @@ impl<T> TopicMap<T> {
         } else {
             self.ids.push(topic);
         }
-        self.values.push(Some(value));
+        push_sparingly(&mut self.values, Some(value));
         self.len += 1;
     }
 

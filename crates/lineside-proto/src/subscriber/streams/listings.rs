@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::StreamId;
+use crate::growth::push_sparingly;
 
 /// A default window of heartbeats, for twenty streams.
 const LEAST_LACKS: usize = 4096;
@@ -26,7 +27,7 @@ impl Listings {
         if self.runs.last().is_none_or(|run| run.1 != born_after) {
             self.runs.push((self.newest.len(), born_after));
         }
-        self.newest.push(0);
+        push_sparingly(&mut self.newest, 0);
     }
 
     /// Says whether that is news.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::endings::Ending;
 use super::{Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
+use crate::growth::push_sparingly;
 use crate::wire::{Catalog, CatalogEntry, CatalogItem, Gap, Heartbeat, List, Retirement, Stamp, TopicHistory};
 use crate::{Cause, StreamId, TopicId, TopicKind};
 
@@ -143,12 +144,8 @@ impl Streams {
 
     fn add_streams_through(&mut self, last: StreamId) {
         for id in (self.streams.len() as u32..=last.0).map(StreamId) {
-            // Streams are most of a full table's memory, so their list does not double.
-            if self.streams.len() == self.streams.capacity() {
-                self.streams.reserve_exact(self.streams.len() / 4 + 1);
-            }
-            self.streams
-                .push(Stream::new(id, None).resumed_at(self.former_cursors.get(id.index()).map_or(1, |&it| it)));
+            let next = self.former_cursors.get(id.index()).map_or(1, |&it| it);
+            push_sparingly(&mut self.streams, Stream::new(id, None).resumed_at(next));
             self.directory.add_stream();
             self.listings.add_stream(self.declared_after());
             self.routes.add_stream();
