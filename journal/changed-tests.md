@@ -330,3 +330,5 @@ What the sections above leave out. By reading, by someone who wrote none of it. 
 | `…_dawdles_…`, `with_a_backlog`, `a_members_death_is_no_loss_…` | Now read. As strict: only the set-up waits |
 | `wire.rs`, `forged_*.rs`, the field fuzzer and the dissector, for retirement | As strict. The fuzzer keeps its old seeds and steps, beside a new run |
 | The harnesses' `TooOld`, `Refused` and `RefusedFrom`, a node's host, `has_backlog` | As strict for older tests, which use none of them |
+
+The stream's model demanded that a stream whose delivery is put off has no hole, which is false if a later message is missing. It now demands that such a hole is a true one, and runs 8,000 cases again. Nobody else has read that change.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::controller::Signs;
+use super::signs::Signs;
 use crate::Instant;
 use crate::tuning::{
     CUT, EMPTY_QUEUE, EXCESS_LOSSES, HEAVY_LOSS, HOPELESS_LOSS, LIMIT_LASTS, LOSS_MARGIN, STANDING_QUEUE, STEP,

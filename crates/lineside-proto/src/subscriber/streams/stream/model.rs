@@ -131,7 +131,7 @@ fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(4000))]
+    #![proptest_config(ProptestConfig::with_cases(8000))]
 
     #[test]
     fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps(), defers in any::<bool>()) {
@@ -151,7 +151,9 @@ proptest! {
             take(&mut stream, step, outlet);
             model.take(step);
             if stream.is_deferred {
-                prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)) && !stream.has_hole());
+                prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)));
+                // What merely waits for its turn is no hole. One beyond it may show now, or when the wait ends.
+                prop_assert!(!stream.has_hole() || model.next.unwrap() <= model.newest_whole);
                 continue;
             }
             prop_assert_eq!(&outcomes(outlet.inbox), &model.outcomes);
