@@ -1,11 +1,11 @@
-# The cost of topics follows those that move; the cost of a thousand desks does not yet
+# The cost of topics follows those that move
 
 This work is [kept with the new recovery](data-plane-status.md), and is not in the tree. The first map that waits is 8fb0a9ad.
 
 ## The problems
 
 1. **Many topics.** Every beat listed as many streams as 20 pages hold, and both ends went through all streams some hundred times a second. With 100,000 topics a desk's core was full, and it got an eighth of its messages.
-2. **Many desks on shared cores.** `peak.toml` at a thousandth of its rate loses most of its messages on real processes. **That is not mended.**
+2. **Many desks on shared cores.** `peak.toml` at a thousandth of its rate loses most of its messages on real processes. That has [its own entry](many-desks.md), and the first tries are below.
 
 ## Many topics
 
@@ -54,6 +54,6 @@ Runs vary so much that only the first step is likely to be real. In a scenario t
 **At full size neither made a difference.** With 1,080 subscribers on 32 cores, in turn, 6cee3c09 lost 81, 74 and 69%, and with the first two changes 81, 69 and 74%. Every run ended with gaps unsettled, and with 7 to 613 findings of an old screen that passed for live, which were not traced.
 Over half of the publishers opened the bus late, by up to 15 s, so the collapse begins before any message.
 
-A desk is still woken by every heartbeat, and still sends each publisher a hello a second, which is answered by unicast. So a publisher needs a neighbour entry for each desk on its subnet.
+[What followed](many-desks.md).
 
     lineside-lab run workloads/peak.toml --net multicast --rate-div 1000

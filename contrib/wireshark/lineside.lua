@@ -53,7 +53,7 @@ local layouts = {
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
-        "gets_only_short flag", "is_rationed flag", "is_seldom flag", "desk_name !text",
+        "gets_only_short flag", "is_rationed flag", "pause time", "desk_name !text",
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },

@@ -17,3 +17,5 @@ It now follows the stream, and says `Resumed` if it goes on in order, and `Order
 
 **Test.** Of the order: `streams_that_go_on_from_an_open_notice_stay_in_order_and_whole`, on the fake clock. In 4,000 more seeds 8,721 streams went on, all in order and whole.
 `disorder_after_an_early_open_notice_is_told_from_resumption` shows that the checker sees the difference. `desks_that_cannot_even_read_the_heartbeats_are_told_in_time` has the late and missing notices in the simulator, and is expected to fail. No fix was tried: a desk cannot name in time what it has no time to read of.
+
+**Since.** [Lateness no longer breeds requests,](../many-desks.md) and joins and the start cost less. A machine that cannot carry the heartbeats still collapses.

@@ -1,6 +1,6 @@
 # Dead epochs take a quarter of a desk's core
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** With forty feeds of 50 topics, the review that comes every 25 ms took 0.08 ms at first, and 6 ms after 840 crashes (test profile, busy machine).
 
@@ -29,3 +29,5 @@ A review of those 400 takes 0.7 ms, where it took 6.0 (real clock, test profile,
 **Attacked by someone else:** The third fix does not end it. On real processes and busy cores the probe `dead-epochs` still fails, with 11.3 and 7.8% of a core, against 10.4 and 12.6% before.
 
 **Fourth fix.** [The streams of the dead rest](../control-plane.md). The three tests are now named `a_long_dead_publishers_…`, and all pass. The probe has not been run again.
+
+**Fifth fix.** [Regular work leaves the long dead out,](../many-desks.md) but for one pass a second. The probe passes.

@@ -26,7 +26,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
         some_of(live().filter(|it| is_so(it)).map(describe), false)
     };
     let desks = |is_so: &dyn Fn(&ListenerState) -> bool| {
-        let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.quiet_for < REPORTS_LAST);
+        let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.unexplained_quiet() < REPORTS_LAST);
         some_of(
             states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)),
             live().any(leaves_desks_out),

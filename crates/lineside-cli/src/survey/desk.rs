@@ -7,7 +7,7 @@ use std::time::Duration;
 use lineside::observer::ListenerState;
 use serde::Serialize;
 
-/// Reports come each second, and one may be lost.
+/// Reports come a second after any pause, and one may be lost.
 const SILENT_AFTER: Duration = Duration::from_millis(2500);
 
 /// One subscriber, summed over the publishers that named it.
@@ -61,7 +61,7 @@ impl Desk {
             |paths: Vec<(u32, u32)>| (median(paths.iter().map(|it| it.0)), median(paths.iter().map(|it| it.1)));
         let (loss, typical_loss) = medians(measured.map(|it| it.0).collect()).max(medians(all.collect()));
         let (loss, typical_loss) = (f64::from(loss) / 1e6, f64::from(typical_loss) / 1e6);
-        let state = if last_heard > SILENT_AFTER {
+        let state = if last_heard > SILENT_AFTER && states().any(|it| it.unexplained_quiet() > SILENT_AFTER) {
             DeskState::Silent
         } else if loss >= 0.5 {
             DeskState::Starved

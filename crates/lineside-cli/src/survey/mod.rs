@@ -235,7 +235,7 @@ fn is_live(sighting: &Sighting) -> bool {
 }
 
 fn silent_desks(sighting: &Sighting) -> usize {
-    sighting.worst_listeners.iter().filter(|it| it.quiet_for >= COUNTED_FOR).count()
+    sighting.worst_listeners.iter().filter(|it| it.unexplained_quiet() >= COUNTED_FOR).count()
 }
 
 /// A status names only as many as fit in a datagram.

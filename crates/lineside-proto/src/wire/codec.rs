@@ -210,6 +210,7 @@ impl Field<'_> for DeskName {
 
 /// 0, or 1 and the value.
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
+    #[inline]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         reader.get::<bool>()?.then(|| reader.get()).transpose()
     }

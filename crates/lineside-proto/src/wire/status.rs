@@ -93,3 +93,10 @@ impl Field<'_> for SocketAddrV4 {
         writer.put(&self.port());
     }
 }
+
+impl ListenerState {
+    /// For how long it has been quiet beyond the pause that it announced.
+    pub fn unexplained_quiet(&self) -> Duration {
+        self.quiet_for.saturating_sub(self.report.pause)
+    }
+}

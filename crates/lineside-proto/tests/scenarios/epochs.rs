@@ -517,15 +517,16 @@ fn epochs_that_are_over_cost_a_desk_little_time() {
         }
         bus.run(ms(1000));
         let ((subscriber, now), mut buffer) = (bus.subscriber(desk), [0; 1472]);
+        // A desk at rest reviews only this often.
         let review = |step: u64| {
             let started = std::time::Instant::now();
-            while subscriber.poll_transmit(now + ms(25 * step), &mut buffer).is_some() {}
+            while subscriber.poll_transmit(now + ms(100 * step), &mut buffer).is_some() {}
             started.elapsed()
         };
         (1..=12).map(review).min().unwrap()
     };
     let [fresh, aged] = [40, 880].map(|lives| (0..3).map(|_| review_after(lives)).min().unwrap());
-    assert!(aged < fresh * 10, "a review, which comes every 25 ms, takes {fresh:?} at first and then {aged:?}");
+    assert!(aged < fresh * 10, "a review takes {fresh:?} at first and then {aged:?}");
 }
 
 /// The others are announced too, and go silent later, so it is the first to be forgotten.

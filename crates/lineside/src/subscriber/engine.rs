@@ -36,6 +36,8 @@ pub(crate) struct Engine {
     /// What went wrong on the standby thread, for the next poll to tell.
     pub(super) failure: Option<Error>,
     read_at: Instant,
+    /// When the oldest datagram of the last read had come.
+    first_came_at: Instant,
     /// Whether the last read emptied the sockets.
     is_drained: bool,
     hears_other_format: bool,
@@ -74,6 +76,7 @@ impl Engine {
         let counters = protocol.counters().entries().chain(link.counters().entries());
         let page = CounterPage::new(&config.bus, None, link.identity(), counters);
         let now = clock::now();
+        let load = Load::new(now, link.counters().receive_buffer_bytes);
         Ok(Self {
             protocol,
             link,
@@ -81,12 +84,13 @@ impl Engine {
             consumed: 0,
             failure: None,
             read_at: now,
+            first_came_at: now,
             is_drained: true,
             hears_other_format: false,
             path_notices: PathNotices::new([0, 1].map(|lan| config.interfaces.get(lan).map_or("", String::as_str))),
             bus: config.bus.clone(),
             page,
-            load: Load::new(now),
+            load,
             resolver,
             publishers_file,
         })
@@ -122,7 +126,10 @@ impl Engine {
 
     pub(crate) fn next_turn(&self, now: Instant) -> Instant {
         let next_read = if self.protocol.has_room() { self.link.lans.next_deadline() } else { Instant::NEVER };
-        self.protocol.next_turn().min(next_read).min(now + TEND_INTERVAL)
+        // On a crowded machine, requests wait for the end of a nap too.
+        let timers_at =
+            self.protocol.next_turn().max(self.load.yields_until().min(self.protocol.freshness_holds_until()));
+        timers_at.min(next_read).min(now + TEND_INTERVAL)
     }
 
     /// How long to let datagrams gather.
@@ -163,7 +170,11 @@ impl Engine {
                 }
                 outcome => outcome.doing("wait for datagrams")?,
             }
-            now = self.take_turn(woke_at, woke_at.min(now + patience))?;
+            let wait = now + nap..now + patience;
+            now = self.take_turn(woke_at, woke_at.min(wait.end))?;
+            if !patience.is_zero() {
+                self.load.note_wake_up(woke_at - self.first_came_at.clamp(wait.start, wait.end));
+            }
             self.update_page(now);
             late_reads += usize::from(now - start >= timeout);
             if self.waiting() > 0 || (late_reads > 0 && self.is_drained) || late_reads == MOST_LATE_READS {
@@ -188,9 +199,11 @@ impl Engine {
         }
         let mut turn = Turn::new(&mut self.link, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;
+        self.first_came_at = turn.first_came_at;
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_read(now, received, self.protocol.is_hurried());
+        self.load.allow_nap(now, received, self.protocol.idle_nap(now));
         self.log_other_format();
         self.publishers_file.iter_mut().for_each(|file| file.follow(now, &mut self.protocol));
         if self.protocol.has_room() && self.link.supervise(now) {
@@ -239,13 +252,22 @@ struct Turn<'a> {
     now: Instant,
     looked_at: Instant,
     received: usize,
+    first_came_at: Instant,
     has_changed_groups: bool,
     failure: Option<io::Error>,
 }
 
 impl<'a> Turn<'a> {
     fn new(link: &'a mut Link, now: Instant, looked_at: Instant) -> Self {
-        Self { link, now, looked_at, received: 0, has_changed_groups: false, failure: None }
+        Self {
+            link,
+            now,
+            looked_at,
+            received: 0,
+            first_came_at: Instant::NEVER,
+            has_changed_groups: false,
+            failure: None,
+        }
     }
 
     /// Returns the time, and how many datagrams were read.
@@ -272,8 +294,10 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        self.received =
-            self.link.receive(|now, waited, from, bytes| protocol.handle_waiting_datagram(now, waited, from, bytes))?;
+        self.received = self.link.receive(|now, waited, from, bytes| {
+            self.first_came_at = self.first_came_at.min(now - waited);
+            protocol.handle_waiting_datagram(now, waited, from, bytes);
+        })?;
         if self.link.under_other_keys() > under_other_keys {
             protocol.note_other_key();
         }

@@ -3,6 +3,7 @@
 mod batch;
 mod forks;
 mod heap;
+mod kernel;
 mod memory;
 pub(crate) mod netlink;
 mod options;
@@ -21,6 +22,7 @@ pub(crate) use self::batch::{Inbox, Outbox};
 pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
 pub(crate) use self::heap::give_back_free_memory;
+pub(crate) use self::kernel::kernel_version;
 pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
 pub(crate) use self::options::{
     bound_interface, exclude_sources, interface_flags, interface_mtu, is_interface_running, is_send_buffer_half_full,

@@ -109,7 +109,7 @@ pub(crate) fn neighbour_table() -> io::Result<(u32, u64)> {
     limit.zip(refusals).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
-fn open(kind: Type) -> io::Result<Socket> {
+pub(crate) fn open(kind: Type) -> io::Result<Socket> {
     Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_ROUTE.into())).map_err(|error| {
         let cure = "a sandbox must allow AF_NETLINK, as in systemd's RestrictAddressFamilies";
         let is_forbidden = matches!(error.raw_os_error(), Some(libc::EAFNOSUPPORT | libc::EPERM | libc::EACCES));

@@ -6,17 +6,43 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
+use std::sync::{Arc, Weak};
 
 use libc::{
     BPF_ABS, BPF_ALU, BPF_AND, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_MISC, BPF_RET, BPF_RSH,
     BPF_TAX, BPF_W, BPF_X, SKF_AD_IFINDEX, SKF_AD_OFF, SKF_NET_OFF,
 };
-use socket2::SockFilter;
+use socket2::{SockFilter, Socket};
+
+use crate::log;
 
 const DESTINATION_ADDRESS: u32 = (SKF_NET_OFF + 16) as u32;
 const INTERFACE_INDEX: u32 = (SKF_AD_OFF + SKF_AD_IFINDEX) as u32;
 const PASS: u32 = u32::MAX;
 const DROP: u32 = 0;
+
+/// What a socket is to pass, until there is time to compile that.
+pub(super) struct Filter {
+    socket: Weak<Socket>,
+    interface_index: u32,
+    groups: Vec<Ipv4Addr>,
+}
+
+impl Filter {
+    pub(super) fn new(socket: &Arc<Socket>, interface_index: u32, groups: Vec<Ipv4Addr>) -> Self {
+        Self { socket: Arc::downgrade(socket), interface_index, groups }
+    }
+
+    pub(super) fn attach(self) {
+        let Some(socket) = self.socket.upgrade() else { return };
+        if let Err(error) = socket.attach_filter(&passing(self.interface_index, self.groups.into_iter())) {
+            // The old filter would shut new groups out. The protocol drops what it does not want.
+            let keep_to_interface = || socket.attach_filter(&passing_all(self.interface_index));
+            _ = keep_to_interface().or_else(|_| socket.detach_filter().and_then(|()| keep_to_interface()));
+            log::warn(format!("no socket filter ({error}), so neighbours' groups cost CPU; raise net.core.optmem_max"));
+        }
+    }
+}
 
 /// The program that passes whatever comes in by this interface.
 pub(super) fn passing_all(interface_index: u32) -> Vec<SockFilter> {

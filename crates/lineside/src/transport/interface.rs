@@ -11,6 +11,10 @@ use crate::peers::{self, LookUp};
 use crate::sys::netlink::{self, Address};
 use crate::{Config, Error, Peer, Result, sys};
 
+/// From this version of Linux on, listing the addresses takes no lock. Up to so many are then simply listed each second.
+const LISTS_WITHOUT_LOCK: Option<(u32, u32)> = Some((6, 9));
+const MOST_POLLED: usize = 16;
+
 /// A network interface with an IPv4 address.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Interface {
@@ -41,7 +45,10 @@ impl Interface {
 
 /// The host's addresses, kept up to date.
 pub(super) struct Host {
-    watch: Socket,
+    socket: Socket,
+    /// Whether that is told of changes, as it is where a listing is long or can wait for the rest of the machine. Every join
+    /// goes through every such socket, in any namespace and under one lock, so a thousand of them make joins three times as slow.
+    is_watching: bool,
     addresses: Vec<Address>,
     is_stale: bool,
 }
@@ -59,13 +66,23 @@ pub(super) enum Choice {
 
 impl Host {
     pub(super) fn open() -> Result<Self> {
-        let watch = netlink::watch_addresses().doing("list the network interfaces")?;
-        Ok(Self { watch, addresses: netlink::addresses().doing("list the network interfaces")?, is_stale: false })
+        let addresses = netlink::addresses().doing("list the network interfaces")?;
+        if sys::kernel_version() >= LISTS_WITHOUT_LOCK && addresses.len() <= MOST_POLLED {
+            let socket = netlink::open(socket2::Type::RAW).doing("list the network interfaces")?;
+            return Ok(Self { socket, is_watching: false, addresses, is_stale: false });
+        }
+        let socket = netlink::watch_addresses().doing("list the network interfaces")?;
+        Ok(Self {
+            socket,
+            is_watching: true,
+            addresses: netlink::addresses().doing("list the network interfaces")?,
+            is_stale: false,
+        })
     }
 
-    /// Lists the addresses again only if they have changed, since that can wait for the rest of the machine.
+    /// Lists the addresses again, unless a watch shows that they have not changed.
     pub(super) fn refresh(&mut self) {
-        self.is_stale |= netlink::has_news(&self.watch);
+        self.is_stale |= !self.is_watching || netlink::has_news(&self.socket);
         if self.is_stale
             && let Ok(addresses) = netlink::addresses()
         {
@@ -197,7 +214,7 @@ impl Host {
     }
 
     fn flags(&self, address: &Address) -> InterfaceFlags {
-        sys::interface_flags(&self.watch, &address.device).unwrap_or(InterfaceFlags::empty())
+        sys::interface_flags(&self.socket, &address.device).unwrap_or(InterfaceFlags::empty())
     }
 }
 

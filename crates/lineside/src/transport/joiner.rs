@@ -2,7 +2,8 @@
 //!
 //! The kernel changes memberships under a lock that all network configuration on the machine shares. While it is
 //! removing a container's interfaces, say, a join can take a second. So a subscriber hands its changes to a thread
-//! that does nothing else, and fetches whatever it misses meanwhile.
+//! that does nothing else, and fetches whatever it misses meanwhile. That also attaches the socket filter, whose
+//! compilation takes another such lock and interrupts every core. The slower the kernel, the more joins share one filter.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use super::filter::Filter;
 use super::memberships::{Channel, Memberships};
 use crate::{log, sys};
 
@@ -29,6 +31,8 @@ pub(super) enum Change {
     Retry,
     /// The interface now has this index.
     MoveTo(u32),
+    /// Attach the latest filter, if that has not been done.
+    Filter,
 }
 
 pub(super) struct Joiner {
@@ -40,6 +44,7 @@ pub(super) struct Joiner {
 
 struct Shared {
     memberships: Mutex<Memberships>,
+    filter: Mutex<Option<Filter>>,
     held: AtomicU64,
     failures: AtomicU64,
     /// Changes that have been asked for and not yet made.
@@ -48,8 +53,13 @@ struct Shared {
 
 impl Joiner {
     pub(super) fn new(memberships: Memberships) -> Self {
-        let shared =
-            Shared { memberships: Mutex::new(memberships), held: 0.into(), failures: 0.into(), waiting: 0.into() };
+        let shared = Shared {
+            memberships: Mutex::new(memberships),
+            filter: Mutex::new(None),
+            held: 0.into(),
+            failures: 0.into(),
+            waiting: 0.into(),
+        };
         Self { wanted: BTreeSet::new(), shared: Arc::new(shared), queue: None }
     }
 
@@ -87,12 +97,19 @@ impl Joiner {
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
             // A reminder is repeated for as long as it is needed, and must not be what fills the queue.
             Change::Remind(..) if self.shared.waiting.load(Relaxed) > MAX_WAITING as u64 / 4 => return Ok(()),
-            Change::Retry | Change::MoveTo(..) | Change::Remind(..) => {}
+            Change::Retry | Change::MoveTo(..) | Change::Remind(..) | Change::Filter => {}
         }
         self.shared.waiting.fetch_add(1, Relaxed);
         match &self.queue {
             Some(queue) => queue.send(change).map_err(|_| io::Error::other("the thread that joins groups has died")),
             None => self.shared.apply(change),
+        }
+    }
+
+    pub(super) fn set_filter(&mut self, filter: Filter) {
+        let earlier = self.shared.filter.lock().unwrap_or_else(PoisonError::into_inner).replace(filter);
+        if earlier.is_none() {
+            _ = self.change(Change::Filter);
         }
     }
 
@@ -127,6 +144,11 @@ impl Shared {
             Change::StepOut(channel) => memberships.step_out(channel),
             Change::Remind(group, source) => memberships.remind(group, source),
             Change::Retry => memberships.retry(),
+            Change::Filter => {
+                let filter = self.filter.lock().unwrap_or_else(PoisonError::into_inner).take();
+                filter.into_iter().for_each(Filter::attach);
+                Ok(())
+            }
             Change::MoveTo(index) => memberships.move_to(index),
         };
         self.held.store(memberships.held() as u64, Relaxed);

@@ -140,6 +140,18 @@ impl Transport for Metered {
         self.transport.wait(timeout)
     }
 
+    fn wake_for_groups(&mut self, wakes: bool) {
+        self.transport.wake_for_groups(wakes);
+    }
+
+    fn may_have_waited_for_link(&self) -> bool {
+        self.transport.may_have_waited_for_link()
+    }
+
+    fn overflow_drops(&self) -> u64 {
+        self.transport.overflow_drops()
+    }
+
     fn tend(&mut self) {
         self.transport.tend();
     }

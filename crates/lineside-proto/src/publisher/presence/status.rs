@@ -82,7 +82,7 @@ fn worst_of(listeners: Vec<ListenerState>) -> Vec<ListenerState> {
         ranking(&listeners, |it| it.report.behind_by.map_or(0, |lag| lag.as_millis().try_into().unwrap_or(u32::MAX))),
         ranking(&listeners, |it| it.report.loss_ppm),
         ranking(&listeners, |it| it.naks_per_second),
-        ranking(&listeners, |it| it.quiet_for.as_millis() as u32),
+        ranking(&listeners, |it| it.unexplained_quiet().as_millis() as u32),
         ranking(&listeners, network_troubles),
     ];
     let mut is_taken = vec![false; listeners.len()];

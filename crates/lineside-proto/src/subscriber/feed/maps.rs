@@ -6,6 +6,7 @@ use super::parts::Feed;
 use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::mapping::{Groups, Listening};
+use crate::subscriber::presence::Urgency;
 
 impl Feed {
     /// For how long its multicast has been missing, if it is worth a knock.
@@ -47,7 +48,9 @@ impl Feed {
         }));
         if let Some(cure) = self.silent_lanes.review(now, &lanes) {
             desk.counters.times_forgotten += u64::from(cure.is_forgotten);
-            desk.groups.cure(&cure, self.lanes.source, self.is_routed);
+            if desk.ration.try_spend(now, Urgency::Needed) {
+                desk.groups.cure(&cure, self.lanes.source, self.is_routed);
+            }
         }
     }
 }

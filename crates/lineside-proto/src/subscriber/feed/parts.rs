@@ -6,6 +6,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::repeats::Repeats;
 use crate::subscriber::catch_up::CatchUp;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Vote};
@@ -88,6 +89,7 @@ pub(in crate::subscriber) struct Feed {
     pub(super) early_names: EarlyNames,
     pub(super) streams: Streams,
     pub(super) stalls: Stalls,
+    pub(super) repeats: Repeats,
     pub(super) lanes: Lanes,
     pub silent_lanes: SilentLanes,
     pub(super) is_routed: bool,
@@ -116,6 +118,9 @@ pub(in crate::subscriber) struct Feed {
     pub(super) request_timeout: RequestTimeout,
     pub(super) lookup: NameLookup,
     pub(super) locator: Locator,
+    /// The desk's ration has had no room for one of its repeats, and the next try is then.
+    pub(super) repeats_from: Instant,
+    pub(super) fetched_at: Instant,
     pub(super) wake_at: Instant,
 }
 
@@ -176,6 +181,7 @@ impl Feed {
             early_names: EarlyNames::default(),
             streams: Streams::new(slot),
             stalls: Stalls::default(),
+            repeats: Repeats::default(),
             lanes: Lanes::new(*address.ip()),
             silent_lanes: SilentLanes::default(),
             is_routed: beat.is_routed(),
@@ -199,6 +205,8 @@ impl Feed {
             request_timeout: RequestTimeout::default(),
             lookup: NameLookup::IDLE,
             locator: Locator::new(&mut desk.rng),
+            repeats_from: now,
+            fetched_at: now,
             wake_at: now,
         }
     }
@@ -235,6 +243,11 @@ impl Feed {
 
     pub fn deadline(&self) -> Instant {
         self.wake_at
+    }
+
+    /// About how many desks follow it. One that has not answered may be forged, and has none.
+    pub fn proven_audience(&self) -> u16 {
+        self.contact.token().map_or(0, |_| self.catch_up.audience)
     }
 
     pub(super) fn lacks_names(&self) -> bool {

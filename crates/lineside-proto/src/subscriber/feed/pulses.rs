@@ -22,6 +22,7 @@ const ONE_BEAT: std::time::Duration = ms(4);
 impl Feed {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now - desk.idle_wait, beat.uptime, Channel::Lanes);
+        let was_silent = self.liveness.is_silent();
         let is_list_long = self.streams.all().len() > SHORT_LIST;
         let begins_beat = if is_list_long {
             beat.uptime > self.liveness.beat_uptime + ONE_BEAT
@@ -47,7 +48,18 @@ impl Feed {
         self.tell(desk);
         let (is_over, clocks) = (self.is_over(), Clocks { contact: &self.contact, proven: &self.survey.clock });
         let beat = &self.streams.follow_turnover((beat, is_over), clocks, desk.for_names());
-        self.survey.hear(beat, &mut self.streams);
+        let is_at_rest = is_recent
+            && !was_silent
+            && self.standing == Standing::Current
+            && beat.topics == self.directory().topic_count()
+            && !is_list_long
+            && self.streams.awake().next().is_none();
+        let repeated = self.repeats.hear(beat, is_at_rest).filter(|&count| count == self.streams.all().len());
+        self.survey.hear(beat, &self.streams);
+        match repeated {
+            Some(streams) => self.streams.hear_same_list(beat, streams),
+            None => self.streams.hear_list(beat),
+        }
         // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
         if !self.is_over() && self.state.is_none_or(|state| state.complete_topics.is_none()) {
             self.state = beat.state.0.or(self.state);
@@ -70,22 +82,27 @@ impl Feed {
             self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
                 self.catch_up.hear_heartbeat(now, beat);
-                self.contact.pace_reports(beat.is_cheapest, beat.audience, self.catch_up.whole_rate);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
+                self.contact.pace_reports(beat.is_cheapest, (beat.audience, publishers), self.catch_up.whole_rate);
                 if beat.stopped_for.0.is_some() {
                     self.contact.way_back.note_stop();
                 }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
                 self.catch_up.spacing = self.contact.way_back.spacing();
             }
-            self.streams.needs_tuning |= now >= self.tuned_at + RETUNE_INTERVAL;
+            self.streams.needs_tuning |= repeated.is_none() && now >= self.tuned_at + RETUNE_INTERVAL;
             self.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
             let is_wanted = self.streams.wanted().next().is_some();
             self.is_hurried = beat.is_hurried && is_wanted;
             let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
-            self.streams.learn_states(beat, clocks, &mut desk.sink());
+            if repeated.is_none() {
+                self.streams.learn_states(beat, clocks, &mut desk.sink());
+            }
         }
-        if begins_beat {
+        if repeated.is_some() {
+            let has_work = self.ends_read.is_behind() || self.streams.needs_tuning;
+            self.wake_at = self.wake_at.min(if has_work { now } else { self.contact.hello_due_at() });
+        } else if begins_beat {
             self.follow_up(now, desk);
         } else {
             (self.has_later_pages, self.wake_at) = (true, now);
@@ -121,7 +138,7 @@ impl Feed {
             }
             self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
             if self.survey.clock.is_loose() {
-                self.contact.report_soon(now);
+                self.contact.measure_again(now);
             }
             self.path.hear_service(welcome.service);
             self.backoff.round_trip = self.contact.round_trip();

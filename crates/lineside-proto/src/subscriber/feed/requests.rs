@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use super::parts::Feed;
+use crate::settings::MANY_PUBLISHERS;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::live::Workbench;
-use crate::subscriber::presence::Standing;
+use crate::subscriber::presence::{Standing, Urgency};
 use crate::time::ms;
-use crate::wire::{Body, Rare, Recall, Report};
+use crate::tuning::STEP;
+use crate::wire::{Body, Rare, Recall, Report, Verdict};
 use crate::{Instant, Purpose, Transmit, peers};
 
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
@@ -28,10 +30,16 @@ impl Feed {
         if std::mem::take(&mut self.has_later_pages) {
             self.follow_up(now, desk);
         }
-        if self.path.reception.poll_knock() && self.is_worth_a_knock(now) {
-            return Some(peers::knock(self.bus, self.contact.address, buffer));
+        if self.path.reception.is_knock_due() {
+            if !self.is_worth_a_knock(now) {
+                self.path.reception.poll_knock();
+            } else if desk.ration.try_spend(now, Urgency::Needed) && self.path.reception.poll_knock() {
+                return Some(peers::knock(self.bus, self.contact.address, buffer));
+            }
         }
-        if let Some((first, token)) = self.ends_read.poll(now).zip(self.contact.token()) {
+        if let Some((first, token)) = self.ends_read.poll(now).zip(self.contact.token())
+            && desk.ration.try_spend(now, Urgency::Needed)
+        {
             let since = desk.subscriptions.spans().map(|(join, _)| join.since).fold(self.found_at, Instant::min);
             let recall = Body::Recall(Recall { token, first, since: self.contact.uptime_before(since, SIGHTED_FOR) });
             return Some(Transmit::unicast(
@@ -65,18 +73,20 @@ impl Feed {
             // A desk that needs copies will hear nothing more until it has asked for them.
             let is_due =
                 now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
-            let hello = (has_stirred && is_due).then(|| self.write_hello(now, desk, buffer));
+            let hello = (has_stirred && is_due && desk.ration.try_spend(now, self.urgency_of_hello(desk)))
+                .then(|| self.write_hello(now, desk, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
-        self.wake_at = self.contact.hello_due_at();
+        let rationed = |at: Instant, is_repeat: bool| if is_repeat { at.max(self.repeats_from) } else { at };
+        self.wake_at = rationed(self.contact.hello_due_at(), self.urgency_of_hello(desk) == Urgency::Needed);
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines = [
                 self.lanes.deadline(),
                 self.shadows.deadline(),
-                self.catch_up.deadline(),
-                self.lookup.deadline(),
-                self.locator.deadline(),
+                rationed(self.catch_up.deadline(), self.would_repeat_fetch(desk)),
+                rationed(self.lookup.deadline(), self.lookup.is_waiting()),
+                rationed(self.locator.deadline(), self.locator.is_waiting()),
                 self.snapshots.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
@@ -92,12 +102,19 @@ impl Feed {
             let skips_past = self.streams.routes().is_moving();
             let has_joined = self.lanes.tune_to(now, groups, skips_past, &mut desk.groups);
             let has_given_up_waiting = self.is_routed && self.lanes.await_trees(&self.streams.routes().lanes_in_use());
-            if has_joined || has_given_up_waiting {
-                self.contact.report_soon(now);
+            let has_first_interests = self.contact.has_yet_to_report() && self.streams.wanted().next().is_some();
+            if has_joined || has_given_up_waiting || has_first_interests {
+                self.contact.report_lanes(now);
             }
         }
         if now >= self.contact.hello_due_at() {
-            return Some((self.write_hello(now, desk, buffer), Purpose::Control));
+            match self.urgency_of_hello(desk) {
+                Urgency::Needed if !self.may_repeat(now, desk) => {}
+                Urgency::Optional if !desk.ration.try_spend(now, Urgency::Optional) => {
+                    self.contact.put_off_hello(desk.ration.next_try(now, &mut desk.rng));
+                }
+                _ => return Some((self.write_hello(now, desk, buffer), Purpose::Control)),
+            }
         }
         if self.contact.token().is_none() && !self.contact.way_back.is_rationed() {
             let (whom, subscriptions) = ((self.epoch, self.lookup.declared), &desk.subscriptions);
@@ -122,10 +139,16 @@ impl Feed {
         if self.lanes.have_given_up() | self.shadows.have_given_up() {
             self.catch_up.give_up_on_lanes(now, &self.streams);
         }
-        if let Some(lookup) = self.lookup.poll(now, token, &self.contact) {
+        if now >= self.lookup.deadline()
+            && (!self.lookup.is_waiting() || self.may_repeat(now, desk))
+            && let Some(lookup) = self.lookup.poll(now, token, &self.contact)
+        {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if let Some(len) = self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
+        if now >= self.locator.deadline()
+            && (!self.locator.is_waiting() || self.may_repeat(now, desk))
+            && let Some(len) =
+                self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
         {
             return Some((len, Purpose::Control));
         }
@@ -135,7 +158,51 @@ impl Feed {
         if std::mem::take(&mut self.is_fetch_ahead_due) {
             return Some((self.write_fetch_ahead(now, token, desk, buffer), Purpose::Fetch));
         }
-        Some((self.poll_fetch(now, token, desk, buffer)?, Purpose::Fetch))
+        if now >= self.catch_up.deadline() && self.would_repeat_fetch(desk) && !self.may_repeat(now, desk) {
+            return None;
+        }
+        let len = self.poll_fetch(now, token, desk, buffer)?;
+        self.fetched_at = now;
+        Some((len, Purpose::Fetch))
+    }
+
+    /// Whether the last fetch has brought nothing yet. Each publisher bounds those that it gets, but not their sum at a desk of many.
+    fn would_repeat_fetch(&self, desk: &Desk) -> bool {
+        desk.counters.publishers >= MANY_PUBLISHERS as u64
+            && self.catch_up.unanswered_since().is_some_and(|at| at <= self.fetched_at)
+            && self.streams.have_holes()
+    }
+
+    fn may_repeat(&mut self, now: Instant, desk: &mut Desk) -> bool {
+        if now >= self.repeats_from && !desk.ration.try_spend(now, Urgency::Needed) {
+            self.repeats_from = desk.ration.next_try(now, &mut desk.rng);
+        }
+        now >= self.repeats_from
+    }
+
+    fn urgency_of_hello(&self, desk: &Desk) -> Urgency {
+        match self.contact.unanswered_hellos() {
+            0 if self.must_keep_reporting(desk) => Urgency::Owed,
+            1.. if desk.awaits_many && self.contact.token().is_none() => Urgency::Optional,
+            _ => self.contact.urgency(),
+        }
+    }
+
+    /// Whether the publisher does something for this desk that lapses without a report each second.
+    fn must_keep_reporting(&self, desk: &Desk) -> bool {
+        desk.has_two_lans || self.path.needs().call_for_service()
+    }
+
+    /// Whether a report would tell neither the publisher nor an operator of any trouble.
+    pub(super) fn is_calm(&self, desk: &Desk) -> bool {
+        let is_desk_calm =
+            desk.behind_by.is_none() && desk.counters.unheard_hosts == 0 && !desk.controller.loss.is_heavy();
+        is_desk_calm
+            && !self.must_keep_reporting(desk)
+            && self.vote.get() == Verdict::Content
+            && self.silent_lanes.count() == 0
+            && self.catch_up.delay.delay < STEP
+            && !(self.is_cheapest || self.catch_up.has_large_debt || self.is_stale())
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -158,7 +225,7 @@ impl Feed {
             was_forgotten: desk.groups.was_forgotten(now),
             gets_only_short: self.gets_only_short_packets(),
             is_rationed: self.contact.way_back.is_full(),
-            is_seldom: self.contact.reports_seldom(),
+            pause: self.contact.plan_pause(self.is_calm(desk), self.must_keep_reporting(desk)),
             name: Rare(desk.name),
         };
         // A lost hello is only chance while NAKs get through.

@@ -20,7 +20,12 @@ impl Feed {
             self.contact.fall_back(&mut desk.rng);
         }
         self.elders.review(now, read.until);
-        self.review_path(now, read.length, desk);
+        // After a rest, the part of it since the last heartbeat already counts towards a knock.
+        let unheard = (read.until - self.liveness.beat_came_at).min(desk.rest).min(read.length);
+        self.review_path(now, read.length - unheard, desk);
+        if !unheard.is_zero() {
+            self.review_path(now, unheard, desk);
+        }
         if self.forgoes_at.is_some_and(|at| now >= at) {
             self.forgo_rewinds(desk);
         }
@@ -79,6 +84,9 @@ impl Feed {
             self.reviews += self.streams.awake().take(1).count();
         }
         let has_resumed = self.streams.resume_parked(&mut desk.hold);
+        if self.contact.is_pausing() && !self.is_calm(desk) {
+            self.contact.end_pause(now);
+        }
         self.review_catch_up(now, desk);
         if has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {
             self.follow_up(now, desk);

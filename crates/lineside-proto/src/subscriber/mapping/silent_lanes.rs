@@ -63,6 +63,10 @@ impl SilentLanes {
         self.found.iter().filter(|found| found.2 >= TIMES_TO_COUNT).count()
     }
 
+    pub fn has_suspects(&self) -> bool {
+        !(self.suspects.is_empty() && self.found.is_empty())
+    }
+
     pub fn is_due(&self, now: Instant) -> bool {
         now >= self.look_at
     }

@@ -12,6 +12,9 @@ const SHORTEST: Duration = ms(500);
 /// After a cut, the first life to answer may not be the eldest.
 const ELDERS_ANSWER_WITHIN: Duration = ms(300);
 
+/// One that is heard gets longer, since it may have a crowd to answer. It could also be a recording.
+const HEARD_ELDERS_ANSWER_WITHIN: Duration = ms(2500);
+
 /// A working network brings a desk some heartbeat or greeting of a new life by this age.
 const HEARD_WITHIN: Duration = ms(2000);
 
@@ -54,9 +57,11 @@ impl Blackouts {
     }
 
     /// The beginning and end of the next spell that has ended, given that all has been read up to `read_until`.
+    /// The eldest life that is heard, and has yet to answer, claims to have been born by `unproven_birth`.
     pub fn next(
         &mut self,
         read_until: Instant,
+        unproven_birth: Instant,
         lives: impl Iterator<Item = Lifetime> + Clone,
     ) -> Option<(Instant, Instant)> {
         loop {
@@ -66,8 +71,10 @@ impl Blackouts {
                 Some(until) => self.covered_until = until,
                 None => {
                     let eldest = later.min_by_key(|life| life.born_by);
-                    self.covered_until =
-                        eldest.filter(|it| read_until - it.answered_at > ELDERS_ANSWER_WITHIN)?.born_by;
+                    let patience = |it: &Lifetime| {
+                        if unproven_birth < it.born_by { HEARD_ELDERS_ANSWER_WITHIN } else { ELDERS_ANSWER_WITHIN }
+                    };
+                    self.covered_until = eldest.filter(|it| read_until - it.answered_at > patience(it))?.born_by;
                     self.cuts.has_ended_blackout |= self.late_birth > from;
                     return Some((from, self.covered_until));
                 }

@@ -125,6 +125,10 @@ impl Hearsay {
         self.sought.values().filter(|it| it.is_in_doubt).map(|it| it.missed_at).min()
     }
 
+    pub fn seeks_any(&self) -> bool {
+        !self.sought.is_empty()
+    }
+
     pub fn is_sought(&self, epoch: Epoch) -> bool {
         self.sought.contains_key(&epoch)
     }

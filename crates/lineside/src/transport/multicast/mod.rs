@@ -13,6 +13,7 @@ mod tests;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lineside_proto::wire::BASE_DATAGRAM;
@@ -25,6 +26,7 @@ use self::sockets::{arrival_index, open_group_sender, open_known_port, open_rece
 use super::Membership;
 use super::clog::Clog;
 use super::egress::Egress;
+use super::filter::Filter;
 use super::follower::Follower;
 use super::joiner::{Change, Joiner};
 use super::marking::Marking;
@@ -33,11 +35,11 @@ use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
-use super::{Datagram, Group, Interface, SocketCounters, Transport, filter};
+use super::{Datagram, Group, Interface, SocketCounters, Transport};
 use crate::error::Doing;
 use crate::peers::LookUp;
 use crate::sys::{self, Inbox, Outbox, Uninherited};
-use crate::{Addresses, Config, Error, Peer, Ports, Result, log};
+use crate::{Addresses, Config, Error, Peer, Ports, Result};
 
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
 
@@ -53,7 +55,7 @@ pub struct Multicast {
     namespace: Option<u64>,
     local_address: SocketAddrV4,
     /// Receives every joined group, on the bus's port.
-    from_groups: Socket,
+    from_groups: Arc<Socket>,
     /// Sends to and receives from single peers, on a port of its own.
     peers: Uninherited<Socket>,
     /// Sends to groups from that same port. Datagrams for an unreachable peer sit in their socket's buffer until ARP
@@ -104,7 +106,7 @@ impl Multicast {
     fn open_looking_up(config: &Config, look_up: LookUp) -> Result<Self> {
         let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
         let sockets = Self::open_with(config, look_up, None, longest_sent)?;
-        for socket in [&sockets.from_groups, &sockets.peers] {
+        for socket in [&*sockets.from_groups, &sockets.peers] {
             _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
         }
         Ok(sockets)
@@ -157,7 +159,7 @@ impl Multicast {
             addresses,
             interface,
             local_address,
-            from_groups,
+            from_groups: Arc::new(from_groups),
             peers: Uninherited::new(peers),
             to_groups,
         })
@@ -171,7 +173,7 @@ impl Multicast {
     /// From now on `readable` shows its arrivals, and each has its time.
     fn become_one_of_two(&mut self, readable: &Epoll) -> io::Result<()> {
         (self.readable, self.is_one_of_two) = (Epoll(readable.0.try_clone()?), true);
-        for socket in [&self.from_groups, &self.peers] {
+        for socket in [&*self.from_groups, &self.peers] {
             self.readable.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
             _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
         }
@@ -198,6 +200,10 @@ impl Transport for Multicast {
 
     fn send(&mut self, batch: &[Datagram<'_>]) {
         self.send_batch(batch);
+    }
+
+    fn may_have_waited_for_link(&self) -> bool {
+        self.egress.is_full(crate::clock::now())
     }
 
     fn is_blinking(&mut self) -> bool {
@@ -250,12 +256,12 @@ impl Transport for Multicast {
         let either = [Group::CONTROL, self.standby].map(|group| self.addresses.address(group));
         let groups = self.joiner.wanted().chain(either.into_iter().filter(|_| self.may_be_away));
         let index = arrival_index(&self.from_groups, &self.interface);
-        if let Err(error) = self.from_groups.attach_filter(&filter::passing(index, groups)) {
-            // The old filter would shut new groups out. The protocol drops what it does not want.
-            let keep_to_interface = || self.from_groups.attach_filter(&filter::passing_all(index));
-            _ = keep_to_interface().or_else(|_| self.from_groups.detach_filter().and_then(|()| keep_to_interface()));
-            log::warn(format!("no socket filter ({error}), so neighbours' groups cost CPU; raise net.core.optmem_max"));
-        }
+        self.joiner.set_filter(Filter::new(&self.from_groups, index, groups.collect()));
+    }
+
+    fn wake_for_groups(&mut self, wakes: bool) {
+        let flags = if wakes { EpollFlags::EPOLLIN } else { EpollFlags::empty() };
+        _ = self.readable.modify(&self.from_groups, &mut EpollEvent::new(flags, 0));
     }
 
     fn wait(&mut self, timeout: Duration) -> io::Result<()> {

@@ -20,7 +20,7 @@ impl Multicast {
     ) -> io::Result<usize> {
         let worth_reading = std::mem::replace(&mut self.worth_reading, [true; 2]);
         let (mut count, mut peers_are_read) = (0, true);
-        let sockets = [&self.from_groups, &self.peers].into_iter().zip(&mut self.overflow);
+        let sockets = [&*self.from_groups, &self.peers].into_iter().zip(&mut self.overflow);
         for ((socket, overflow), _) in sockets.zip(worth_reading).filter(|it| it.1) {
             let before = count;
             self.counters.receive_calls += 1;
@@ -60,12 +60,12 @@ impl Multicast {
 
     /// Called about once a second.
     pub(super) fn tend_receiving(&mut self) {
-        self.overflow.iter_mut().zip([&self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
+        self.overflow.iter_mut().zip([&*self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
     }
 
     /// Adds what the kernel counts of the two sockets.
     pub(super) fn receive_counters(&self) -> SocketCounters {
-        let buffers = [&self.from_groups, &self.peers].into_iter().flat_map(sys::receive_buffer);
+        let buffers = [&*self.from_groups, &self.peers].into_iter().flat_map(sys::receive_buffer);
         SocketCounters {
             kernel_drops: self.counters.kernel_drops + buffers.map(|it| u64::from(it.drops)).sum::<u64>(),
             overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),
