@@ -46,12 +46,13 @@ def test_a_watcher_is_told_of_a_member_that_differs_goes_and_returns() -> None:
         lineside.Publisher("box", member="b", alive_within=600) as b,
         lineside.Watcher("td", expect=["box"]) as watcher,
     ):
-        a.put("td", "K", b"clear", number=5)
+        # Until its first sign of life, b would be a lost spare beside a live a.
+        b.alive()
         a.alive()
+        a.put("td", "K", b"clear", number=5)
         a.mark_complete()
         next(it for it in watcher if isinstance(it, lineside.Synced))
         b.put("td", "K", b"danger", number=5)
-        b.alive()
         b.mark_complete()
         alarm = next(it for it in watcher if isinstance(it, lineside.MemberDiffers))
         assert (alarm.member, alarm.topic, alarm.seq) == ("box/b", "td", 5)

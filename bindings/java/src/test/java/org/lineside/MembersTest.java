@@ -15,8 +15,8 @@ class MembersTest extends OnPrivateBus {
             assertThrows(IllegalArgumentException.class, () -> a.declare("signal.9").publish(new byte[1]));
             a.declare("signal.9").publishNumbered(7, new byte[1]);
             b.declare("signal.9").publishNumbered(7, new byte[1]);
-            a.alive();
             b.alive();
+            a.alive();
             a.sourceGone();
             List<String> seen = new ArrayList<>();
             while (seen.size() < 2) {
@@ -58,8 +58,8 @@ class MembersTest extends OnPrivateBus {
                 Watcher watcher = Watcher.open(CONFIG)) {
             a.declareState("td").putNumbered(5, "K", new byte[] {1});
             b.declareState("td").putNumbered(5, "K", new byte[] {2});
-            a.alive();
             b.alive();
+            a.alive();
             a.markComplete();
             b.markComplete();
             long watch = watcher.watch("td", "box");
