@@ -40,6 +40,27 @@ With the first trial the p99 is under 1 s in all 48 runs. Neither trial is a men
 Even that would not have saved every message from the crash. With a crash at 10 s added to a like world, 8 runs lost 2,145 on f6e956b, 1,230 now, and 1,012 with the first trial.
 Any hole that is a quarter of a second old when its publisher dies counts.
 
+## A partial mend, not in the product
+
+While NAKs are rationed, fetches do the lanes' mending. So a fetch could always ask for the 0.12 of a feed that the cheapest lanes may spend on repairs, unless loss is heavy.
+That is the commit "Let fetches have the lanes' repair share while NAKs are rationed". On 24 seeds that it was not chosen on (201 to 224):
+
+| Jitter up to | 40 ms | 60 ms |
+|---|---|---|
+| f6e956b | 0 | 11,149 (12) |
+| Without it | 3,779 (6) | 4,571 (11) |
+| With it | 0 | 0 |
+
+It stops the loss and not the cause: the p99 is still up to 5.3 s, and a path that loses over 0.12 would outrun it.
+It was left out because only part of the simulator's tests have run on it. `bystanders`, `choices`, `crowds` and 31 of the 33 `draws` passed, and none failed.
+`shared_lines`, where rations matter most, `strained`, `swarm` and the protocol's scenarios are among those that have not.
+
+| Also tried, on seeds 101 to 124 | Lost at 40 and 60 ms | Worst p99 | Why not |
+|---|---|---|---|
+| The same with 0.25 | 0, 0 | 1.8 s | It is twice what a tight link is known to bear |
+| Outside a crowd, only heavy loss cuts the speed below 0.1 | 0, 0 | 6.4 s | It gains less, and touches more desks |
+| A swing of 8 ms is other people's if the delay is over 32 | 1,810, 0 | 10 s | It only moves the threshold |
+
 ## Wrong guesses
 
 - That holes outlived the window in the real run. Their publishers died first.
