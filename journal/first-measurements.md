@@ -512,3 +512,26 @@ On 24 machines, with 108 subscribers at a tenth of the rate, the bus of 0db8afb 
 The first three runs were trials of the classical bus on 12 machines, at commits that were not noted. With 36 subscribers at a tenth of the rate, `peak`
 lost 724,663 healthy pairs, most behind one slow machine, and `peak-clean` none, with a freeze of 1,457 ms. A small
 workload with every real fault lost no healthy pair, and showed [a fault in the fabric](fabric.md#what-failed).
+
+## What the mends cost
+
+Wire format 3 (bdeb1f8) against 6 (a2835e8 simulated, and d5e542b real), alternately, on a 32-core virtual machine that ran nothing else. In the real runs its cores waited for their host for up to 9% of the time. No run lost a message. Recovery times were not measured again.
+
+```sh
+lineside-lab sim workloads/peak.toml --duration 4                                                # simulated at full size, one run
+lineside-lab run workloads/peak.toml --net multicast --rate-div 10 --desk-div 100 --seed 51251   # real, three runs, with about 24 cores busy
+```
+
+| | Simulated: before | after | Real: before | after |
+|---|---|---|---|---|
+| p50, ms | 0.21 | 0.68 | 1.18 to 1.27 | 1.70 to 2.99 |
+| p99.9, ms | 1.15 | 2.42 | 5.6 to 6.5 | 23 to 25 |
+| The worst desk's p99.9, ms | 1.17 | 9.6 | 6.6 to 8.7 | 28 to 33 |
+| Freeze, ms | 21 | 243 | 23 to 27 | 127 to 176 |
+| Wire over payload: a desk | 1.98 | 2.10 | 1.85 to 1.86 | 1.82 to 2.00 |
+| ... a publisher | 2.75 | 1.62 | 1.71 to 1.72 | 1.40 to 1.48 |
+| Cores: a desk | 0.47 | 0.45 | 0.31 | 0.35 to 0.38 |
+| ... a publisher | 0.20 | 0.11 | 0.45 to 0.46 | 0.43 to 0.46 |
+
+At wire format 4 (0677bcb) the simulated freeze was 51 ms. It has probably grown because [a new load begins on long blocks](bugs/a-new-load-freezes-desks.md). One real run of three then froze for 536 ms with no fault, which
+was never traced and has not recurred.

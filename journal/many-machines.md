@@ -28,8 +28,9 @@ No run had a duplicate, a wrong message or a silent gap. In the last two the fau
 
 **The aim is missed.** It was nothing lost, and a freeze within 100 ms of the path's longest stall.
 
-- **The loss began before any fault,** in the first two seconds, and had ended by the fifteenth. The fabric was five times slower in that run than in old's, so the pair does not show that old would have done better.
+- **The lag behind the loss began before any fault,** in the first two seconds, and had ended by the fifteenth. The fabric was five times slower in that run than in old's, so the pair does not show that old would have done better.
   The pause and the partition, which came later, froze healthy desks for at most 2.0 s, and with old for 3.9 s.
+  [It was traced](bugs/jitter-passes-for-a-queue.md) to one desks' machine that stalled. Its holes were still open when their publishers lost power.
 - **Catch-up is far slower than par in both.** The paused machine was current after 17 s (old: 12), and the half that was cut off after 12.5 (old: 12.8), where par is under 1 s.
   That may overstate it, since healthy desks here are seldom within the 50 ms that counts as current.
 - **Packets were nearly full in every run, with no link full.** So the fabric's jitter seems to pass for congestion.
