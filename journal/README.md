@@ -21,7 +21,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 ## The rest
 
 **Today's recovery.** [Where it stands](data-plane-status.md) · [why it was held back twice](judging-the-new-recovery.md) and [then taken](the-third-judgement.md) · [speeds that were never tried](unproven-speeds.md) · [the way back](way-back.md) · [publishers behind a policer](policed-publishers.md) ·
-[who gets the shadows](who-gets-the-shadows.md) · [many feeds, one speed](many-feeds-one-speed.md) · [many topics and many desks](control-plane.md) ·
+[who gets the shadows](who-gets-the-shadows.md) · [many feeds, one speed](many-feeds-one-speed.md) · [many topics](control-plane.md) and [their end](retiring-topics.md) · [many desks](many-desks.md) · [on real processes](new-recovery-on-real-processes.md) ·
 [quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
 [shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
 
