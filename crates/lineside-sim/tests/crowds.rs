@@ -422,3 +422,19 @@ fn a_lossy_path_that_becomes_longer_is_not_taken_for_a_full_queue() {
 fn a_member_of_a_crowd_whose_hold_is_full_still_gains() {
     assert_of_draws(include_str!("found/crowd_with_full_holds.toml"), 1..=4, Some(508), loses_nothing);
 }
+
+/// Each tick queues for about a millisecond, at ports that are a tenth full and never overflow.
+#[test]
+fn chance_loss_at_the_end_of_a_burst_does_not_slow_repair() {
+    let text = r#"
+        duration_s = 6
+        warmup_s = 1
+        network = { host_gbit = 0.1 }
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 96, rate = 8000, zipf = 0.8, tick_ms = 5, duty = 0.01 }]
+        desks = [{ name = "dispatch", count = 24, racks = [1, 1], topics = 48 }]
+        fault = [{ kind = "link", on = "desks", dir = "both", loss = 0.01 }]
+    "#;
+    assert_of_draws(text, 101..=104, None, |report| {
+        loses_nothing(report) && report.worst_p999_ms.is_some_and(|ms| ms < 10.0)
+    });
+}
