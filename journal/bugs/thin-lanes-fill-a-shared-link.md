@@ -30,7 +30,7 @@ Repairs and answers overflow that queue in steady running. Merging from the very
 Several desks on slow ports that want different topics keep lanes apart, even if a shared link elsewhere needs them merged.
 
 **Test.** `thin_lanes_merge_for_desks_that_share_a_link`, `thin_lanes_merge_for_desks_that_share_a_link_with_little_room` and `merged_thin_lanes_part_as_far_as_a_port_that_slows_needs`, in `bystanders.rs`; `strain_does_not_flood_the_slow_ports_of_a_small_bus_if_their_delay_jitters` and `nor_when_the_load_has_just_risen`, in `strained.rs`.
-`sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` was expected to fail, and has passed since [desks ration their repeats](../many-desks.md). That is one seed, and was not traced, so it is no cure.
+`sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` is expected to fail. It passed at 4539d09d, by chance: with 24 other draws of its world, healthy desks lose in 15 there, in 16 once one chance loss is no overflow, and in all 24 with the old recovery (simulated).
 
 **Cost.** A byte in reports and in heartbeats of wire format 5. Under strain, desks of a small bus get more that they do not want. A paused one's socket then holds less that it does, and it lost 59,000 messages where it had lost 36,000 (`harsh` 7312).
 Those desks still freeze for 0.5 to 2 s as the load begins. The hellos and welcomes that follow a move can overflow a link that is nearly full: those forty desks freeze for 1.1 s in the median draw, where it was 0.4.
