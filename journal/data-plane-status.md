@@ -1,6 +1,6 @@
 # Where the new recovery stands
 
-It is far better than f6e956b (*old* below) where the way back is thin, behind policers, and beside hopeless desks. On narrow links it spares healthy desks as well as old does, but **pays faulty desks' debts more slowly, and they lose more.**
+It is far better than f6e956b (*old* below) where the way back is thin, behind policers, and beside hopeless desks. It is now in the tree. On narrow links it loses about as much as old, and [real processes have a longer tail](new-recovery-on-real-processes.md).
 It is hardly smaller. The decisions are listed in [the index](README.md). Figures are simulated, in one draw, and each says at which commit.
 
 ## The targets
@@ -8,12 +8,12 @@ It is hardly smaller. The decisions are listed in [the index](README.md). Figure
 | Target | State |
 |---|---|
 | Small seeds: nothing lost, no promise broken | Of 600 fresh seeds at 4b41fbdc, none breaks a promise or loses what could have been saved. The last runs of 10,000 were at b1de348d and 037bec20, and had no failure. The target is 200,000 |
-| Narrow families: less lost than old | **Missed:** 743,736 against 714,232. No desk without a fault loses, and no promise is broken. See below |
-| Workloads that the designer did not see | At 526cce68, desks with no fault lose 1,733 (old: 25,190), and all desks 1.85 million (2.88). Behind the publishers' policer it is still worse: 1,358 against 13. That set was [partly spent](judging-the-new-recovery.md#held-out-workloads) |
-| Tests that passed still pass | **Missed.** Nine are expected failures. See below |
+| Narrow families: less lost than old | Met on 100 fresh worlds at 4539d09d: 1.90 million against 2.13. **Missed** on 60 older ones at 4b41fbdc: 743,736 against 714,232. No desk without a fault loses, and no promise is broken. See below |
+| Workloads that the designer did not see | [Safer overall, and worse in one of thirty](the-third-judgement.md) |
+| Tests that passed still pass | **Missed.** Eleven are expected failures. See below |
 | Three loops, 4,000 lines, 100 constants | **Missed.** The [ration of requests](way-back.md) is a fourth loop. 6,066 lines and 201 constants at 4b41fbdc (old: 6,800 and 192) |
-| `peak` at full size | Its freezes were [traced and mended](quick-lanes.md). No run has been as long as a window, and the bad days have not been run at full size |
-| Real processes | **Not shown.** The [latest mends](unproven-speeds.md) to catch-up were only simulated |
+| `peak` at full size | **Missed:** [1.58 ms, with freezes of 240 and 56 ms](quick-lanes.md). No run has been as long as a window, and the bad days have not been run at full size |
+| Real processes | **Missed,** on [one machine](new-recovery-on-real-processes.md) and on [thirty](many-machines.md) |
 
 These seeds were fresh at 52600f49. Since then `narrow` 810005 and `held` 810205 have been looked into, and no rule was made for either. They are 60 worlds, where the target asks for 1,200.
 
@@ -26,6 +26,15 @@ These seeds were fresh at 52600f49. Since then `narrow` 810005 and `held` 810205
 
 Why `harsh` and `held` lose more than at 52600f49 is not traced. Two `harsh` worlds, 810007 and 810011, lose messages that could have been saved.
 
+These seeds were chosen before any was run, and run once. *Old* is here the old recovery as it stood at 2f409b9c, whose simulated hold is 128 MiB by default.
+
+| Old, 4539d09d | Pass | Lost in all | Lost with no fault | A bystander froze for 250 ms |
+|---|---|---|---|---|
+| 40 `harsh` from 930000 | 28, 34 | 1,135,156, 1,014,158 | 0, 0 | 5, **6** |
+| 20 `site` from 930100 | 17, 19 | 292,620, **318,653** | 0, 0 | 3, **6** |
+| 20 `held` from 930200 | 6, 9 | 702,184, 563,570 | 7,110, 0 | 7, 3 |
+| 20 `narrow` from 930300 | 12, **11** | 0, 0 | 0, 0 | 6, 4 |
+
 ## What was traded
 
 These tests passed at f6e956b, and are now expected failures. Their rows are in [the known issues](../docs/known-issues.md).
@@ -34,6 +43,7 @@ These tests passed at f6e956b, and are now expected failures. Their rows are in 
   lose messages with a short window or a small hold. Copies of them with the defaults pass.
 - `a_desk_that_polls_five_times_a_second_catches_up` and `a_tunnel_whose_delay_swings_leaves_no_desk_behind_though_max_datagram_is_too_long_for_it` are the price of one datagram size.
 - Three tests allow five NAKs for a shared outage, which now draws about ten. [That bought `peak`'s tail](quick-lanes.md).
+- Two tests of [what a desk reports of its MTU](changed-tests.md#the-new-recovery-read-again). `doctor` then blames the wrong thing, so these must be mended.
 
 Several tests pass on their own draws with little margin: `reordered_answers_do_not_slow_a_fetch`, the two of distant desks with small holds, and the 400 draws of `uplink_wide_again`.
 

@@ -2,56 +2,55 @@
 
 In order. [The known issues](../docs/known-issues.md) have each open bug and its test.
 
-## 1. Wrong answers and silent losses
+Any change to which packets go when gives the simulator's tests new draws, and several pass with little margin. So run all of the protocol's, the state crate's and the simulator's tests before each such change lands.
 
-| Fault | A way to mend it |
-|---|---|
-| [An unevenly slow reader of C's array gets `Behind` late](bugs/slow-messages-pass-for-frames.md). **f6e956b did a little better** | Nothing can be put into the array, so such callers must move to `lineside_next` |
-| [`get` can go back when a publisher moves and then hangs within a cut](shared-topics.md) | Members' numbers cure it. Publishers that merely share a topic have none |
-| [A lone member that trails its source looks current](members.md), and a desk that follows only state gets `MemberBack` early | A member would have to state its source's time |
-| `sub` and `record` give 0 after a distant cut that leaves no trace on their host | An empty bus looks the same |
-| A new publisher behind a deep queue brings `Behind` of `>` late | Count its grace from when it was first heard, less the queue |
-| [A publisher that takes six seconds to answer costs a new desk its first messages](bugs/a-slow-publisher-is-never-followed.md) | It is neither mended nor proved impossible |
+## Mends that wait in the history
 
-[A late notice behind a deep queue](bugs/late-notice-behind-a-deep-queue.md) is not proved to be a limit. [A terminated Python worker](bugs/a-terminated-worker-closes-nothing.md) is a choice: the library takes no signal from its application.
+Each was merged and taken out again, because no whole run of the tests had covered it. `git cherry-pick` brings one back.
 
-## 2. The new data plane
+| Commits | What they do | What stands in the way |
+|---|---|---|
+| 511b50bb, 1b773d07, d20fab21, ec7d143c | 65,000 topics that begin at once lose nothing, in five real runs | The simulator's tests were not finished, and one new test has never run |
+| FLEET | Less is lost [on a path that jitters](bugs/jitter-passes-for-a-queue.md) | See its entry |
+| PEAK | [`peak`'s freezes](quick-lanes.md) | See its entry |
+| cfd03cba | The checker demands that what a `LiveMap` skips was really old | It fires in 27 of 8,000 worlds with state. The bus seems to skip on an upper bound of its lag, where it should need proof |
 
-It is kept in the history. [Its entry](data-plane-status.md) says how to bring it back and what fails, and [another](judging-the-new-recovery.md) why it was held back. Before it can replace the old:
+## 1. Wrong answers
 
-1. Run every test on it once. Five are known to fail, and at least two of those come from how long the cheapest price waits.
-2. Mend the late notices at hopeless ports, the collapse on a link with 1.3 times the room, and the loss in `full-ports`.
-3. Run `peak` at full size after its last mend, and the real scenes `control`, `pub-faults` and `bad-port`.
-4. Name in the README the six tests that it trades, and judge it on new held-out workloads.
+- The first table of the known issues: a reused name among members, a hand-over that stays disputed where f6e956b recovered, and a refused member's retired topic.
+- `doctor` can blame the MTU wrongly, since the search for it went. While it is suspected, a desk could send a size probe with each hello.
+- [Eight limits have arguments](what-a-desk-cannot-know.md). Those of the six-second publisher and the late notices are no proofs.
+- With 1,080 real subscribers there were up to 467 findings under "an old screen never passes for a live one". Smaller runs had only false alarms, but the kinds were not kept at full size.
+- `notice-too-wide` showed once in `churn-faults`, and `dealt-unicast` loses at healthy desks, as with f6e956b. Both were on starved cores.
 
-These wait for it: a stock socket buffer ([the driver's entry](standby-thread.md)), [a full link that starves catch-up](bugs/a-full-link-starves-catch-up.md), [a routed start with slow ports](bugs/slow-ports-prolong-a-routed-start.md),
-and the simulator's default hold, which is 128 MiB where the library's is 2 GiB. The simulator [is no quicker](simulator-speed.md).
+## 2. The data plane
+
+[Its entry](data-plane-status.md) has the targets and a list. Besides:
+
+- [Real `pub-faults`](new-recovery-on-real-processes.md) failed three runs of six, with healthy desks up to 0.9 s late. A paused publisher's backlog and slow ticks are paced too gently.
+- No run at full size has been as long as a window, and the bad days and isolation have not been run at full size.
+- `max_rate` seems to be passed by desks that fetch what has not been sent. Unicast catch-up can overflow the publisher's own queue.
 
 ## 3. The control plane
 
-[What exists](control-plane.md) is kept with the new data plane: `feed.rs` is split, and 100,000 topics lose nothing. With it, 1,080 real subscribers still lose 69 to 81%, and old screens pass for live ones in that collapse, which is not traced.
-Not built: heartbeats that wake nobody, calm desks without unicast, `retire`, stated limits, and one state and clock for an epoch.
+[1,080 real subscribers](many-desks.md) still lost about half with an early form of the last change, whose final form has not been run at that size. Idle cost is not shown to be 0.3%.
+Not built: answers by multicast, fewer idle heartbeats, and a start that fits a stock neighbour table.
+With [100,000 topics](retiring-topics.md), waits reach 0.7 s, a new watcher takes 15 s, and a desk keeps every name. `retire` has no rule in the checker, and flat memory is not shown.
 
 ## 4. Availability
 
-- [Two LANs](two-lans.md): a full desk's load failed on six real cores, and "at most 5 ms added" is not shown. Watchers get no notices of paths. `a_switch_that_forgot_the_desks_groups_…` failed once in 68 runs.
-- [Members](members.md): at 450,000 messages a second, a second fault adds 0.2 to 2.2 s. They have no rules in the checker or `outside/`, no place in the simulator, and no button on the screen.
-- Not begun: `max_age`, and who may publish what.
-- Nobody else has read the mends that the testers of these two made.
+- [Two LANs](two-lans.md) at a full desk's load froze in four runs of six.
+- [Members](members.md) at 450,000 messages a second are not shown to add under 20 ms, and have no place in the simulator.
 
-## 5. The driver's missed targets
+## 5. The driver
 
-- Ten desks that stall for 8 s at full load lose nothing on memory that the machine has used before, but lost 403,522 messages on a fresh virtual machine.
-- The thread's cost is under the noise of 6%, so the target of 3% is not shown.
-- One detector of an absent process stays, and `fetch_ahead`. C's batches again follow the program's measured speed. Three expected failures stop the whole process, and none is proved impossible.
+[Its entry](standby-thread.md) has the stock socket buffer, the stalls on a fresh machine, the thread's cost and the expected failures.
+`…_both_are_full` in `two_lans.rs` failed once on a very busy machine, and a publisher that is starved for 400 ms before its first answer can fail tests that allow no `Loss`.
 
-## 6. From the outside check
+## 6. The outside check
 
-- Trace `poll-late`, and the losses that `twins` and `past-the-window` each showed once.
-- The audit accepts a repeated notice for `>` after any subscription, which is looser than the documents.
-- Nobody but their author has read the check's new rules, its `sleepers` scenes, or the probe `state-rules`, which now demands a dispute where publishers differ.
+It is [less strict than the audit was](one-outside-judge.md) in ten ways. `make test-networks`, `make soak` and the fuzzers have not run on this tree.
 
 ## 7. Not begun
 
-The speed work, and the runs on many machines. `make test-networks`, `make soak`, `make audit` and the fuzzers have not run on this tree's wire format.
-`lineside-audit` is not yet folded into `outside/`, many tests' names do not stand alone, and docs/performance.md still has the figures of format 6.
+The speed work, the recorder, and [the full run on many machines](many-machines.md). The crates are not grouped, and most of docs/performance.md is of older designs.
