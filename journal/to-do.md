@@ -11,7 +11,7 @@ Each was merged and taken out again, because no whole run of the tests had cover
 | Commits | What they do | What stands in the way |
 |---|---|---|
 | 511b50bb, 1b773d07, d20fab21, ec7d143c | 65,000 topics that begin at once lose nothing, in five real runs | The simulator's tests were not finished, and one new test has never run |
-| FLEET | Less is lost [on a path that jitters](bugs/jitter-passes-for-a-queue.md) | See its entry |
+| a5be0287 | Less is lost [on a path that jitters](bugs/jitter-passes-for-a-queue.md) | See its entry |
 | PEAK | [`peak`'s freezes](quick-lanes.md) | See its entry |
 | cfd03cba | The checker demands that what a `LiveMap` skips was really old | It fires in 27 of 8,000 worlds with state. The bus seems to skip on an upper bound of its lag, where it should need proof |
 
