@@ -6,9 +6,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
+- [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [Desks on slow ports keep a healthy one behind for 20 s after routed publishers start](slow-ports-prolong-a-routed-start.md)
+- [A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come](jitter-passes-for-a-queue.md)
+- [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
@@ -17,7 +19,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
-- [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
@@ -33,26 +34,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
-- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
-- [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
-- [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
+- [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
-- [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
-- [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
-- [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
 
 ## Limits
 
@@ -79,6 +75,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
 - [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
+- [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
 - [A desk that is short of room calls a hung feed's topics current](a-forgotten-feed-is-called-current.md)
@@ -145,6 +142,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
 - [After 512 crashes, a rewind into a job that has just closed gets nothing, untold](dead-lives-hide-one-that-lingers.md)
@@ -171,7 +169,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A host that has no publisher any more was knocked at eight times a second, for good](endless-knocking.md)
 - [A publisher that comes back to a crowded desk is delivered twice](epoch-told-twice.md)
 - [`pub` and `put` told of an error ten seconds late, and `replay --onto` not at all](errors-told-after-the-close.md)
+- [Desks without multicast that must fetch lose most of their messages on a busy host](fetching-desks-starve-on-busy-cores.md)
 - [When twenty routed publishers start together, desks on slow ports lose messages](few-first-lanes-overfill-slow-ports.md)
+- [Where packets are few, a path's own delay passes for a queue](few-packets-make-a-false-queue.md)
 - [A watcher gives old changes on a stream that is not called stale](filled-batches-hide-old-changes.md)
 - [Behind a deep queue, a desk's backlog costs its healthy neighbours messages](fillers-fill-a-link.md)
 - [A life whose first heartbeat alone has come is given up at once](first-heartbeat-has-no-time.md)
@@ -329,12 +329,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An application that reads less than once a second never finds a publisher](seldom-polled.md)
 - [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
 - [A desk that is finding a tunnel calls a healthy publisher silent](silent-while-a-tunnel-is-found.md)
+- [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
 - [An application that was slow is told late that a publisher has died](slow-application-delays-an-open-notice.md)
 - [A desk that is behind its socket ignores every heartbeat](slow-desk-ignores-heartbeats.md)
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
 - [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
 - [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
 - [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
+- [Desks on slow ports keep a healthy one behind for 20 s after routed publishers start](slow-ports-prolong-a-routed-start.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
 - [A watcher that was slow over one feed never got the state of another](slow-watcher-never-gets-a-new-feed.md)
 - [A small hold loses large messages](small-hold-loses-large-messages.md)
@@ -363,6 +365,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
+- [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
 - [`top` shows a desk without multicast as ever further behind](top-calls-a-detoured-desk-behind.md)
@@ -373,6 +376,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A topic that is declared during a cut passes for current, and can be lost with no notice](topic-declared-unheard.md)
 - [A desk behind a tunnel whose backlog is expiring never finds the tunnel, and loses the rest](tunnel-and-a-short-window.md)
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
+- [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
 - [A twin, even a dead one, deletes keys and leaves the watch complete](twin-deletes-keys.md)
 - [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
 - [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
