@@ -119,6 +119,47 @@ Neither of the last two rows has been kept yet. Each changes every simulated tes
 We guessed that the limit on NAKs was too low, since the busiest publisher hears 79,000 a second and the limit is 80,000. With 133,000, a larger fast path and times of arrival,
 about a thousand feeds turned cautious at the start, and the p99 of all was 118 to 202 ms. The limit protects the publisher, and stays.
 
+## `peak` past its first second
+
+Each run is at full size for 3 s: `lineside-lab sim workloads/peak.toml --duration 3 --seed N`. Percentiles are timed from 1.5 s, and times are in ms. No run lost a message or broke a promise.
+The targets are 1.5 ms at the worst desk, and freezes of 120 ms at the start and 50 later. **The product misses all three.** Three commits that are not in it meet the two for freezes, and miss the first by 2%.
+
+| | Seed | p99.9 of all | At the worst desk | Freeze at the start | Later | Bytes a byte |
+|---|---|---|---|---|---|---|
+| 3d05085d | 9101 | 1.397 | 1.583 | 240 | 56 | 1.61 |
+| With times of arrival in the simulator | 9101 | 1.394 | 1.902 | 207 | 32 | 1.55 |
+| That, with brief cautions and a third of the spread after an outage | 9101 | 1.391 | 1.490 | 44 | 13 | 1.55 |
+| | 9102 | 1.390 | 1.491 | 50 | 8 | 1.55 |
+| That, with repeats that wait for parity, and a share of 0.6 for parity ahead | 9101 | 1.391 | 1.497 | 82 | 13 | 1.55 |
+| **4539d09d, the product** | 9103 | 1.396 | **2.123** | **203** | **136** | 1.60 |
+| | 9104 | 1.396 | **1.626** | **189** | **146** | 1.61 |
+| With times of arrival (9db83fd2) and brief cautions (a1b740eb) | 9103 | 1.393 | 1.660 | 66 | 13 | 1.54 |
+| That, with up to four losses on a busy feed taken for chance (2f667dc5) | 9103 | 1.388 | 1.519 | 42 | 11 | 1.54 |
+| | 9104 | 1.391 | 1.527 | 60 | 12 | 1.55 |
+
+With the start included, the p99.9 of all is 23 to 24 ms in every row, since the pacer holds a new load. The whole 20 s was not run.
+
+**The freezes come from caution at the start.** Counters in the first five runs showed no feed turning cautious after 0.2 s, and no cautious NAK after 1.5 s. No NAK was sent at the cheapest price.
+On seed 9101, feeds turned cautious 2,030 times, and 2,014 of those were for a seeming overflow. Times of arrival left none of that kind, but those for unanswered NAKs rose from 16 to 123.
+Brief cautions also excuse a publisher that says that it has too many NAKs, and 18 were left.
+
+**The worst desk's tail has another cause, and we had blamed caution.** Three losses seen together count as an outage. The desk then waits up to 8 ms for others to ask, who have lost nothing.
+Among a thousand desks on busy feeds, chance does that often. So the worst desk differs in each run, and its excess comes from one or two publishers. Lone losses and the wait for a packet to fill already take 1.39 ms.
+
+| Option | Worst desk's p99.9 | NAKs for a shared loss, in the first draw over the test's 13 |
+|---|---|---|
+| Leave it | 1.66 | Passes |
+| A third of the spread | 1.49 | 13.1 |
+| No spread | Not run | 58 |
+| Three losses are always chance | Not run | 20 |
+| Four are, if the last packet came within 0.5 ms | Not run | 48 |
+| **Four are, after 5 ms with no pause of 0.5 ms** | **1.52 to 1.53** | **Passes** |
+
+No other values were tried for those two times. What is left was not traced. It may be the same wait, on feeds that do pause.
+
+**Why 2f667dc5 is not in the product.** It changes every simulated test's draw, and only `strained` has been run with it. Of those 54 tests, two fail, and neither was traced:
+`streams_that_change_lanes_draw_no_rush_of_naks` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link`. The three commits have no tests of their own yet.
+
 ## Thin lanes at the cheapest price
 
 A thin lane with many listeners needs about one repair for each packet, and its share pays for one in eight. Desks that had once turned cautious stayed so for as long as the price held,
