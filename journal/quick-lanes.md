@@ -158,7 +158,7 @@ Among a thousand desks on busy feeds, chance does that often. So the worst desk 
 No other values were tried for those two times. What is left was not traced. It may be the same wait, on feeds that do pause.
 
 **Why 2f667dc5 is not in the product.** It changes every simulated test's draw, and only `strained` has been run with it. Of those 54 tests, two fail, and neither was traced:
-`streams_that_change_lanes_draw_no_rush_of_naks` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link`. The three commits have no tests of their own yet.
+`streams_that_change_lanes_draw_no_rush_of_naks` has 439 NAKs in a second against a limit of 400, and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link` loses 138 messages, with notices. The three commits have no tests of their own yet.
 
 ## Thin lanes at the cheapest price
 
