@@ -27,7 +27,7 @@ Every table of the data plane is indexed by a stream's number, and heartbeats li
 - **A name that came back was called `Behind`** for as long as its stream had been unwanted. The first cure gave the stream a fresh claim, and a rewind to the older topic then passed for live.
 - **Retired keys were called fresh** after a cut, because a heartbeat vouched for the stream before the catalog had been read. State is now no fresher than the catalog, once its publisher has retired anything.
 - **Deletes with no number** are not allowed while a stream is in step, so `OutOfDate` with the cause `Retired` comes first.
-- **Members' topics were matched by counting.** A member that was cut off for over two windows had forgotten some unseen, and stayed one behind. A mend that matches them by when they ended is written, and not yet merged.
+- **Members' topics were matched by counting.** A member that was cut off for over two windows had forgotten some unseen, and stayed one behind. After a gap they are now matched by when they ended.
 
 After the first three, 240 worlds kept every rule, 200 of them on seeds that had not been run before (simulated).
 

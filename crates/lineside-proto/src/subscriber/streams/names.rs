@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::endings::Ending;
-use super::{Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
+use super::{Carrier, Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
 use crate::wire::{Catalog, CatalogEntry, CatalogItem, Gap, Heartbeat, List, Retirement, Stamp, TopicHistory};
 use crate::{Cause, StreamId, TopicId, TopicKind};
 
@@ -46,7 +46,7 @@ impl Streams {
                         break;
                     }
                 }
-                CatalogItem::Retired(retirement) => self.retire(count, retirement, sink),
+                CatalogItem::Retired(retirement) => self.retire(count, retirement, clocks, sink),
                 CatalogItem::Forgotten(run) => {
                     let gone = Vec::from_iter(self.directory.topics_from(run.start).take_while(|it| it.0 < run.end));
                     gone.into_iter().for_each(|topic| self.forget(topic, clocks, sink));
@@ -138,7 +138,18 @@ impl Streams {
                 ended_at.into_iter().for_each(|at| self.streams[id.index()].bounds.part(topic, at, clocks));
             }
         }
+        retired_at.into_iter().for_each(|at| self.tell_merge_of_end(topic, at, clocks, sink));
         Some(())
+    }
+
+    fn tell_merge_of_end(&self, topic: TopicId, at: Duration, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
+        if self.directory.kind(topic) == TopicKind::Plain && self.directory.is_wanted(topic) {
+            sink.merger.note_end(
+                Carrier { slot: self.slot, topic },
+                self.directory.names(topic).0,
+                clocks.contact.time_of(at),
+            );
+        }
     }
 
     fn add_streams_through(&mut self, last: StreamId) {
@@ -156,12 +167,19 @@ impl Streams {
     }
 
     /// `count` is that of the catalog's items up to this one.
-    fn retire(&mut self, count: u32, Retirement { topic, last, at }: Retirement, sink: &mut Sink<'_>) {
+    fn retire(
+        &mut self,
+        count: u32,
+        Retirement { topic, last, at }: Retirement,
+        clocks: Clocks<'_>,
+        sink: &mut Sink<'_>,
+    ) {
         let (topic, kind) = (TopicId(topic), self.directory.kind(TopicId(topic)));
         let is_live = !self.directory.is_retired(topic) && kind != TopicKind::Snapshots;
         let Some(id) = self.directory.stream_of(topic).filter(|_| is_live) else { return };
         topic.with_snapshots(kind).for_each(|it| self.directory.retire(it, at));
         self.turnover.note_retired(count, topic);
+        self.tell_merge_of_end(topic, at, clocks, sink);
         self.wake(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
         self.streams[id.index()].retire(ending, &mut sink.outlet(&self.directory, self.slot));

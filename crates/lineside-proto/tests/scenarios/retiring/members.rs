@@ -1,5 +1,10 @@
 //! A feed's topic ends once, whichever of its members retire it and however late.
 
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::{start_desk, told};
 use crate::harness::{Bus, Node, ms};
 
@@ -140,4 +145,56 @@ fn a_member_that_began_just_after_a_retirement_may_still_bring_copies_of_the_top
     publish(&mut bus, newcomer, "t", &[1, 2], true);
     bus.run(ms(1000));
     assert_eq!(told(&mut bus, desk), ["t 2", "t retired"]);
+}
+
+/// Both follow one source, whose few names keep coming back with their numbers begun anew. One at a time is cut off or hangs.
+#[test]
+fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
+    for seed in 0..20 {
+        let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
+        let (members, desk) =
+            (["feed/a", "feed/b"].map(|name| start_member(&mut bus, name)), start_desk(&mut bus, ">"));
+        bus.run(ms(500));
+        let (mut source, mut numbers, mut read) = (Vec::new(), BTreeMap::<String, u64>::new(), [0; 2]);
+        let (mut expected, mut all, mut hung) = (Vec::new(), Vec::new(), None);
+        for phase in 0..9 {
+            let which = rng.random_range(0..2);
+            bus.net.heal();
+            bus.net.lose_at_random(0.01);
+            hung.take().into_iter().for_each(|it: usize| bus.resume(members[it]));
+            if phase % 2 == 1 && rng.random_bool(0.5) {
+                bus.net.cut(members[which]);
+            } else if phase % 2 == 1 {
+                bus.pause(members[*hung.insert(which)]);
+            }
+            for _ in 0..rng.random_range(30..350) {
+                let (topic, retires) =
+                    (format!("t.{}", rng.random_range(0..[3, 100][seed as usize % 2])), rng.random_bool(0.3));
+                let number = *numbers.entry(topic.clone()).and_modify(|it| *it += 1).or_insert(1);
+                expected.push(format!("{topic} {number}"));
+                if retires {
+                    numbers.remove(&topic);
+                    expected.push(format!("{topic} retired"));
+                }
+                source.push((topic, number, retires));
+                for which in (0..2).filter(|&it| Some(it) != hung) {
+                    for (topic, number, retires) in &source[std::mem::replace(&mut read[which], source.len())..] {
+                        publish(&mut bus, members[which], topic, &[*number], *retires);
+                    }
+                    let (publisher, now) = bus.publisher(members[which]);
+                    publisher.note_alive(now);
+                }
+                bus.run(ms(100));
+                all.extend(told(&mut bus, desk));
+            }
+        }
+        bus.run(ms(1000));
+        all.extend(told(&mut bus, desk));
+        [&mut all, &mut expected]
+            .into_iter()
+            .for_each(|it| it.sort_by_key(|it| it.split(' ').next().map(str::to_owned)));
+        let same = all.iter().zip(&expected).take_while(|(told, done)| told == done).count();
+        let around = |lines: &[String]| Vec::from_iter(lines.iter().skip(same.saturating_sub(3)).take(10).cloned());
+        assert_eq!(around(&all), around(&expected), "seed {seed}");
+    }
 }

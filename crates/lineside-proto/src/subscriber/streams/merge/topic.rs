@@ -13,7 +13,7 @@ use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant, TopicId};
 
 /// A member that has had nothing on a topic for so long after another did is taken to have begun too late for it.
-const SKEW: Duration = ms(100);
+pub const SKEW: Duration = ms(100);
 
 /// A member is level with the feed if its numbers come no later than this, or than the time between two reviews.
 const LEVEL_WITHIN: Duration = ms(15);
@@ -56,6 +56,8 @@ pub struct Topic {
     pub max_age: Option<Duration>,
     /// When the application was told that it is retired. It is kept so that slower members' copies are known for what they are.
     pub retired_at: Option<Instant>,
+    /// When the first member retired it.
+    pub ended_at: Option<Instant>,
     /// The members that have no track, and whose next topic of this name is a later one.
     pub passed_by: Vec<usize>,
     /// An earlier topic of its name, which must end before this begins.
