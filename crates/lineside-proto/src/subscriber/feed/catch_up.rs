@@ -35,8 +35,11 @@ impl Feed {
             self.reckonings += 1;
         }
         self.backlog = self.streams.backlog().messages;
-        self.catch_up.wanted_rate = self.streams.messages_per_second() * self.message_bytes;
-        self.catch_up.whole_rate = self.bytes_per_second();
+        // A stream's rate counts only what follows its first listing. But any debt was published within a window.
+        let debt = if self.catch_up.is_scattered() { self.backlog as f64 * self.message_bytes } else { 0.0 };
+        let least = debt / self.liveness.window().max(STEP).as_secs_f64();
+        self.catch_up.wanted_rate = (self.streams.messages_per_second() * self.message_bytes).max(least);
+        self.catch_up.whole_rate = self.bytes_per_second().max(least);
     }
 
     /// Ends a step for its path, and tells the desk's controller of it. One that cannot be fetched from has no say.

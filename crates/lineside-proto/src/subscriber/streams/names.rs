@@ -181,6 +181,7 @@ impl Streams {
         self.turnover.note_retired(count, topic);
         self.tell_merge_of_end(topic, at, clocks, sink);
         self.wake(id);
+        self.errands.insert(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
         self.streams[id.index()].retire(ending, &mut sink.outlet(&self.directory, self.slot));
     }
