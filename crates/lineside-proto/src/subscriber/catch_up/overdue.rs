@@ -9,6 +9,8 @@ use crate::subscriber::streams::{Stream, Streams};
 use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position, StreamId};
 
+const MANY_STREAMS: usize = 2048;
+
 #[derive(Debug, Default)]
 pub(super) struct Overdue {
     /// For each stream that was awake, how far it was known to go at the last mark, and at the one before.
@@ -53,7 +55,7 @@ impl Overdue {
 
     /// A mark goes through every stream that is awake, and must not fill the core when very many are.
     fn rest(&self) -> Duration {
-        Duration::from_micros(self.latest.len() as u64)
+        Duration::from_micros(self.latest.len().saturating_sub(MANY_STREAMS) as u64)
     }
 
     fn mark(&mut self, now: Instant, streams: &Streams) {

@@ -137,7 +137,7 @@ impl Feed {
                 u64::from(counts && monitor.weigh(lag) && monitor.mark(topic, lag, notices));
         }
         if self.is_long_dead(now) && unnamed.is_none() {
-            self.reckon_debt();
+            self.reckon_debt(now);
             self.survey.pin(now, &self.streams, monitor);
         }
     }
