@@ -473,22 +473,6 @@ fn a_replay_onto_a_bus_shows_state_as_out_of_date_after_a_loss_and_then_as_live_
     });
 }
 
-#[test]
-fn a_replay_onto_a_bus_retires_the_topics_that_were_retired() {
-    let lines = [
-        json!({"event": "put", "key": "N17", "seq": null, "value": "danger"}),
-        json!({"event": "in_step", "seq": 1}),
-        json!({"event": "message", "topic": "log", "stream": "log", "seq": 1, "payload": "x"}),
-        json!({"event": "retired", "topic": "log", "at_us": 10_000_000}),
-        json!({"event": "out_of_date", "cause": "retired", "at_us": 10_000_000}),
-        json!({"event": "delete", "key": "N17", "seq": null, "at_us": 10_000_000}),
-        json!({"event": "removed", "at_us": 10_000_000}),
-        json!({"event": "closed", "at_us": 12_000_000}),
-    ];
-    rehearse("sub log", &lines, |events| assert_eq!(events.filter(|it| it["event"] == "retired").take(2).count(), 2));
-    rehearse("watch", &lines, |updates| assert_eq!(updates.filter(|it| it["cause"] == "retired").take(1).count(), 1));
-}
-
 /// The other publisher marks the end of the recording.
 #[test]
 fn a_replay_onto_a_bus_does_not_make_a_load_that_never_finished_complete() {

@@ -202,11 +202,9 @@ impl Feed {
             return;
         }
         self.tell(desk);
-        if self.streams.take_turn_at_errands(now) {
-            self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
-            self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
-            self.streams.finish_partings(&mut desk.hold);
-        }
+        self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
+        self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
+        self.streams.finish_partings(&mut desk.hold);
         self.locator.reconsider(now, &self.streams);
         if self.streams.have_holes() {
             self.catch_up.wake(now);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::endings::Ending;
 use super::{Carrier, Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
+use crate::growth::push_sparingly;
 use crate::wire::{Catalog, CatalogEntry, CatalogItem, Gap, Heartbeat, List, Retirement, Stamp, TopicHistory};
 use crate::{Cause, StreamId, TopicId, TopicKind};
 
@@ -177,7 +178,6 @@ impl Streams {
         self.turnover.note_retired(count, topic);
         self.tell_merge_of_end(topic, at, clocks, sink);
         self.wake(id);
-        self.errands.insert(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
         self.streams[id.index()].retire(ending, &mut sink.outlet(&self.directory, self.slot));
     }
