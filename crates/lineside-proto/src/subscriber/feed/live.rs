@@ -85,7 +85,6 @@ impl Feed {
     /// Takes note of a time that the publisher has put in a multicast packet.
     #[inline]
     pub(super) fn hear_time(&mut self, arrived_at: Instant, sent_at: Duration, channel: Channel) {
-        self.backoff.hear_after(sent_at.saturating_sub(self.multicast_echo));
         self.multicast_echo = self.multicast_echo.max(sent_at);
         self.catch_up.hear(arrived_at, sent_at, channel);
     }

@@ -129,8 +129,7 @@ impl Feed {
         if std::mem::take(&mut self.lanes.is_unanswered) {
             self.contact.try_way_back(now);
             // Unicast repair may itself be filling a link that gives no other sign for a while.
-            let is_publisher_busy = !self.backoff.for_parity.is_zero();
-            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders && !is_publisher_busy {
+            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders {
                 self.calm.note_trouble(now, &mut desk.rng);
             }
         }
