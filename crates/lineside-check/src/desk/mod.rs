@@ -16,8 +16,8 @@ use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
 
 use self::ledger::Ledger;
 pub use self::maps::{About, MapChecker, Told};
-use self::screen::Screen;
-pub(crate) use self::screen::{LIMIT, LONG_ALARM};
+pub(crate) use self::screen::LONG_ALARM;
+use self::screen::{LIMIT, Screen};
 pub use self::seen::{Delivery, Notice, Progress};
 use self::slot::{Slot, label};
 use self::stopwatch::Stopwatch;

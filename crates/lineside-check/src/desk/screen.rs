@@ -13,7 +13,7 @@ use crate::usage::TICK;
 use crate::violation::Breach;
 
 /// The bus's default `behind_after`.
-pub(crate) const LIMIT: Nanos = 250 * MILLISECOND;
+pub(super) const LIMIT: Nanos = 250 * MILLISECOND;
 
 /// A shorter alarm needs no cause but a few lost heartbeats.
 pub(crate) const LONG_ALARM: Nanos = SECOND;

@@ -10,7 +10,6 @@ use lineside_workload::{
 
 use super::lives::{Life, next_crash};
 use super::world::World;
-use crate::desk::LIMIT;
 use crate::path::Paths;
 use crate::record::{Holding, Hole, PUNCTUAL, SubscriberRecord, Tiding, Visit};
 use crate::violation::{Breach, Violations, stream_name};
@@ -200,15 +199,13 @@ impl<'a> Audit<'a> {
             self.waited[debt.publisher].insert(Span { from: debt.timetable.time_of(named.start), until: hole.at });
             let is_skip = hole.noticed && self.record.skips.contains(&(debt.stream, visit.epoch, hole.first));
             if is_skip && self.takes_a_snapshot_instead(debt) {
-                let owed = Some(common(&debt.owed, &named)).filter(|it| !it.is_empty());
-                self.check_notice(debt, hole, owed.map(|it| debt.timetable.time_of(it.start)), is_skip);
                 continue;
             }
             let known = self.losses.len();
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
             self.losses[known..].iter_mut().for_each(|lost| lost.is_skipped = is_skip);
             if hole.noticed {
-                self.check_notice(debt, hole, lost.map(|it| it.from), is_skip);
+                self.check_notice(debt, hole, lost, is_skip);
             } else if self.record.is_renewal(visit.holding) {
                 self.check_break(debt, visit, hole, lost.is_some());
             }
@@ -249,19 +246,12 @@ impl<'a> Audit<'a> {
         plan.keeps_state(debt.stream) && plan.workload.desks[plan.subscribers[self.record.subscriber].group].conflate
     }
 
-    /// The age from which the desk may give up a message. A map may give up its backlog only once it is behind.
-    fn may_skip_after(&self, debt: &Debt) -> Option<Nanos> {
-        if self.plan().keeps_state(debt.stream) {
-            self.takes_a_snapshot_instead(debt).then_some(LIMIT)
-        } else {
-            self.plan().max_age(self.record.subscriber)
-        }
-    }
-
     /// A desk knows only that a missing message is younger than the one before it, and than the last heartbeat that it had.
     fn may_be_too_old(&self, debt: &Debt, notice: &Hole) -> bool {
         let (plan, first) = (self.plan(), debt.index(notice.first));
-        let Some(max_age) = self.may_skip_after(debt) else { return false };
+        let Some(max_age) = plan.max_age(self.record.subscriber).filter(|_| !plan.keeps_state(debt.stream)) else {
+            return false;
+        };
         let scheduled = debt.timetable.time_of(first);
         let heard_at = self.impaired[debt.publisher].around(scheduled).map_or(scheduled, |span| span.from) - MARGIN;
         let previous = if notice.first > 1 { debt.timetable.time_of(first - 1) } else { heard_at };
@@ -269,8 +259,8 @@ impl<'a> Audit<'a> {
         notice.at + PUNCTUAL + round_trip + self.record.clock_error > previous.max(heard_at) + max_age
     }
 
-    /// `owed` is when the first owed message among those that it names was scheduled.
-    fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Nanos>, is_skip: bool) {
+    /// `owed` is when the owed messages among those that it names were scheduled.
+    fn check_notice(&mut self, debt: &Debt, notice: &Hole, owed: Option<Span>, is_skip: bool) {
         let (error, impaired) = (self.record.clock_error, &self.impaired[debt.publisher]);
         let oldest = debt.timetable.time_of(debt.index(notice.first));
         let newest = notice.last.map(|last| debt.timetable.time_of(debt.index(last)));
@@ -294,7 +284,9 @@ impl<'a> Audit<'a> {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
         } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] && !was_held() {
             (Breach::WrongRange, format!("reaches {:.3} s before the subscription", seconds(debt.held.from - oldest)))
-        } else if let Some(due) = owed.map(|owed| self.deadline(debt.publisher, owed)).filter(|&due| notice.at > due) {
+        } else if let Some(due) =
+            owed.map(|owed| self.deadline(debt.publisher, owed.from)).filter(|&due| notice.at > due)
+        {
             (Breach::Late, format!("was due by {:.3} s", seconds(due)))
         } else {
             return;
