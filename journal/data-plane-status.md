@@ -12,7 +12,7 @@ It is hardly smaller. The decisions are listed in [the index](README.md). Figure
 | Workloads that the designer did not see | [Safer overall, and worse in one of thirty](the-third-judgement.md) |
 | Tests that passed still pass | **Missed.** Eleven are expected failures. See below |
 | Three loops, 4,000 lines, 100 constants | **Missed.** The [ration of requests](way-back.md) is a fourth loop. 6,066 lines and 201 constants at 4b41fbdc (old: 6,800 and 192) |
-| `peak` at full size | **Missed:** [1.58 ms, with freezes of 240 and 56 ms](quick-lanes.md). No run has been as long as a window, and the bad days have not been run at full size |
+| `peak` at full size | **Missed:** [1.6 to 2.1 ms, with freezes of up to 203 and 146 ms](quick-lanes.md). No run has been as long as a window, and the bad days have not been run at full size |
 | Real processes | **Missed,** on [one machine](new-recovery-on-real-processes.md) and on [thirty](many-machines.md) |
 
 These seeds were fresh at 52600f49. Since then `narrow` 810005 and `held` 810205 have been looked into, and no rule was made for either. They are 60 worlds, where the target asks for 1,200.

@@ -534,3 +534,13 @@ of `churn-faults` in 6, `screen-stale` in 7, and `dead-publisher` in 8 and 9. Ba
 | 25 | 78f233c |  | **recording**: current-untold |
 | 26 | 78f233c | selftest-ends, pub-faults, all-pubs-away, restart-in-cut, crash-loops, pubs-past-the-window, close-in-cut, unadmitted, many-restarts | **lives-in-cut**: life-unseen; **twins**: healthy-p99.9; **twin-killed**: healthy-p99.9 |
 | 27 | af4844d | recording, recording, dead-publisher, unadmitted | **bad-port**: healthy-p99.9; **crowd-start**: healthy-late, healthy-p99.9 |
+
+## The new recovery
+
+The first 26 scenes ran four at a time, on six cores each, beside other work. Ten passed, 15 failed and one was starved. Most failed for delay, with the machine's own noise at up to 66 ms, so they need a run on an idle machine.
+`control` had a p99.9 of 619 ms here, and [7 on an idle one](new-recovery-on-real-processes.md). Of 27 probes, 26 passed. These failures are not of timing:
+
+- **`twins` lost 48,411 messages at healthy desks,** then 39,437 in a second run, and 36,153 with a build from before the last changes to the control plane. The examples are of the elder's last half second. It had probably not sent them yet when it crashed.
+- **The probe `memory-is-bounded`:** the publisher grew by 146 MiB, and may grow by 112.
+- **`past-the-window`** lost 60 messages that could have been saved.
+- **`selftest-state`** did not make `healthy-late` fire, in a case that had just been added and never run.

@@ -12,7 +12,7 @@ Each was merged and taken out again, because no whole run of the tests had cover
 |---|---|---|
 | 511b50bb, 1b773d07, d20fab21, ec7d143c | 65,000 topics that begin at once lose nothing, in five real runs | The simulator's tests were not finished, and one new test has never run |
 | a5be0287 | Less is lost [on a path that jitters](bugs/jitter-passes-for-a-queue.md) | See its entry |
-| PEAK | [`peak`'s freezes](quick-lanes.md) | See its entry |
+| 9db83fd2, a1b740eb, 2f667dc5 | [`peak`'s freezes](quick-lanes.md) | Two of the `strained` tests fail, one with a loss |
 | cfd03cba | The checker demands that what a `LiveMap` skips was really old | It fires in 27 of 8,000 worlds with state. The bus seems to skip on an upper bound of its lag, where it should need proof |
 
 ## 1. Wrong answers
@@ -27,6 +27,7 @@ Each was merged and taken out again, because no whole run of the tests had cover
 
 [Its entry](data-plane-status.md) has the targets and a list. Besides:
 
+- **First:** [`twins` loses at healthy desks, and a publisher passes its bound on memory](outside-runs.md#the-new-recovery). The old recovery did neither.
 - [Real `pub-faults`](new-recovery-on-real-processes.md) failed three runs of six, with healthy desks up to 0.9 s late. A paused publisher's backlog and slow ticks are paced too gently.
 - No run at full size has been as long as a window, and the bad days and isolation have not been run at full size.
 - `max_rate` seems to be passed by desks that fetch what has not been sent. Unicast catch-up can overflow the publisher's own queue.
