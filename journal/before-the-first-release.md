@@ -122,7 +122,7 @@ What the changelog said of each change up to f6e956b, newest first. No released 
   - C, Python and Java have it too, each with a live map. The command has `put`, `get` and `watch`, `sub` prints changes as such,
     and `record` and `replay` keep state.
   - `make screen` draws a small railway live in a browser, with buttons that kill its publishers and cut its desk off.
-- **A [guide](docs/guide.md) for application writers,** a [reference of settings](docs/settings.md), and [a page](docs/coming-from.md) for those who know Aeron or NATS.
+- **A [guide](../docs/guide.md) for application writers,** a [reference of settings](../docs/settings.md), and [a page](../docs/coming-from.md) for those who know Aeron or NATS.
 - **Desks can have names.** `desk_name` is shown by `top` and `doctor`. It is carried in reports, and adds nothing to the wire when unset.
 - **One lost heartbeat no longer puts a new routed publisher's topics behind.** In a quiet start it beats every 100 ms, not 150.
 - **Routed publishers that start together begin with few lanes,** and no longer swamp a slow router. They take up to 100 s to have them all.

@@ -16,7 +16,7 @@ path the budget is never short. Every desk is served alone, the path fills, and 
 
 ## On one machine
 
-`crates/lineside-sim/tests/crowds.rs`: one publisher of 15,000 msg/s, 160 desks with 1% loss, 150 of them cut off for
+`lab/lineside-sim/tests/crowds.rs`: one publisher of 15,000 msg/s, 160 desks with 1% loss, 150 of them cut off for
 0.7 s. All figures below are simulated, with 7 s of feed and a window of 3 s, and 4.9 million healthy pairs. Each cell is
 the healthy pairs lost, then the freeze, then the time to catch up. The last two columns are other workloads on
 10 Gbit/s, and give only the time to catch up.
@@ -72,7 +72,7 @@ Now eight fetches are a crowd while the path is jammed (`publisher/jam.rs`), and
 
 We expected the queue's delay to be the better signal, and it changed little. The slow rise earns its place after a cut of 1.5 s, where it halved
 the catch-up traffic on the short queue. At first "many" was half of any audience, and 20 subscribers on a path that reorders then lost messages in 26 draws of 60 of
-`reordered_answers_do_not_slow_a_fetch`, against 1 before. With at least 32 it is 1 again. Both sides are tests in `crates/lineside-sim/tests/crowds.rs`.
+`reordered_answers_do_not_slow_a_fetch`, against 1 before. With at least 32 it is 1 again. Both sides are tests in `lab/lineside-sim/tests/crowds.rs`.
 
 On 200 machines no healthy desk then lost a message in five runs. Catch-up in `peak` was 0.14 million packets, where it had been 5.4 and 1.2.
 We did not run the version without this fix on them, nor this one on the 24.

@@ -70,7 +70,7 @@ Each row is an existing test, judge or workload whose expectation changed. *Chec
 | `a_desk_with_peers_and_the_wrong_key_or_none_is_told_so_too`, `a_site_that_points_its_own_name_at_this_host_…` | Each has one more case | Each was a bug | Stricter: the old cases are all there |
 | `so_does_one_beside_a_paused_subscriber_under_igmp_v2` | It is replaced by `one_beside_a_paused_subscriber_under_igmp_v2_hears_heartbeats_on_the_standby_group`, and by tests on the fake clock | It demanded a report of the control group, which no process without privileges can cause under IGMPv2, and it had fixed waits. The new ones demand what that report was for: nothing lost, no grey screen, and new publishers met | Sound: under IGMPv2 only a host's first member is reported. The real test shows only the join, and delivery is shown on the fake clock. What is left has an expected failure |
 | `the_spare_group_is_heard_while_the_kernel_holds_up_the_way_back` | It uses the standby group, and is named for that | The spare group is gone | As strict: the same stall, and the same demand of a datagram |
-| The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the brief has it, and as they were first written | Stricter. `light-beside` is a new case, and replaces none |
+| The lab's `forgotten`, `switch-restart`, `sparse-*` and `ssm-*` | The window is 10 s and not 30, and the routed cases publish 2,000 messages a second and not 400 | They are as the control centre asked, and as they were first written | Stricter. `light-beside` is a new case, and replaces none |
 | The audit: closes | Feeds linger by default, and a successor starts 500 ms after the call, as before. Desks stay 10 s longer. A close must last until the last message has left the window, and at most 500 ms more. `Closed` is due 1 s after a desk has had all. A lingering life is no twin, has no live keys and may not be called gone | The old rules assumed a linger of 500 ms. They allowed the same 500 ms over it. No load, fault, time or seed changed | As strict: 500 ms over the linger, as before, and four new demands. Each has a tampering |
 | The audit: `Unmixed` | Three things are no breach: an earlier life's `NewEpoch` after a mere notice for `>` of a later one that never answered; a living publisher's messages between its open notice and `Back`, which then owes everything again; and a dropped topic's open notice after the notice for `>` | Each failed a run. None mixes epochs, and the documents allow the first two. `Back` is still due within a second | The first two are sound: no message is mixed in, and all is owed again. The third **was too wide:** any `unsubscribe` excused every stream. Now only one that matches the stream's topics does |
 | The audit: its excuses, and the case `long` | See [the reviews](audit-reviews.md#the-judges-excuses) | Stricter | Stricter: each rule fires wherever it did, and each has a tampering |
@@ -302,7 +302,7 @@ From f6e956b to 2c0b4703, by someone who wrote none of it. The verdicts above st
 
 | Test or judge | Verdict |
 |---|---|
-| `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_…` | Tests of behaviour, so they could not go. Restored in `tunnels.rs`, without the count of probes. **Both fail,** and are expected to. The first one's first half passes, as a test of its own |
+| `a_desk_whose_mtu_is_below_the_base_says_so`, `a_desk_whose_probes_go_unanswered_…` | Tests of behaviour, so they could not go. Restored in `tunnels.rs`, without the count of probes. Both failed until a desk tested its suspicion with size probes, and now pass unchanged. The first one's first half is also a test of its own |
 | `the_smallest_hold_loses_no_large_message`, `the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window` | Their marks would have hidden a broken promise. `the_smallest_hold_breaks_no_promise_…` now would not |
 | `one_desks_tunnel_loses_nothing_…` | Its lag of under 100 ms was tried on its successor, which has 155 ms with a `max_datagram` of 1,472. Not restored, since at the default that tunnel drops nothing |
 | The twins of `a_site_behind_a_short_queue_often_…` and `desks_with_small_holds_…` | Each is cut short. Run for longer, with the cut's start scaled too, neither loses anything (one seed each), so the marks are allowed. The second is 3.9 s late after its allowance |
@@ -331,4 +331,48 @@ What the sections above leave out. By reading, by someone who wrote none of it. 
 | `wire.rs`, `forged_*.rs`, the field fuzzer and the dissector, for retirement | As strict. The fuzzer keeps its old seeds and steps, beside a new run |
 | The harnesses' `TooOld`, `Refused` and `RefusedFrom`, a node's host, `has_backlog` | As strict for older tests, which use none of them |
 
-The stream's model demanded that a stream whose delivery is put off has no hole, which is false if a later message is missing. It now demands that such a hole is a true one, and runs 8,000 cases again. Nobody else has read that change.
+The stream's model demanded that a stream whose delivery is put off has no hole, which is false if a later message is missing. It now demands that such a hole is a true one, and runs 8,000 cases again.
+
+## From 9ff07f55 to 6b633558
+
+By reading, by someone who wrote none of it. Every line that a test lost in these commits was read. The rest are new names.
+
+| Test | Verdict |
+|---|---|
+| The stream's model, while a delivery is put off | **The old assertion was wrong, and the new one is as strict where that was right.** With nothing missing it still demands no hole. A true hole need not show until the wait ends, and then every hole is compared. It has 4,000 cases of each kind again |
+| `alive` in the members' tests, in Rust, C, Python and Java | As strict. Each gains only the sign of life that the documents now ask for. What they had relied on was the bug, and `a_member_that_starts_alone_with_a_backlog_is_not_live_until_it_says_so` demands its opposite |
+| `a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number` | The same: a restarted member gets an empty line before `spare_back` is awaited. It does not check that none came sooner, and never did |
+| `epochs_that_are_over_cost_a_desk_little_time` steps by 100 ms, not 25 | As strict. It takes the least of twelve steps, so one step with no review made it measure nothing. The ratio of 10 and the 880 lives stand. It now looks 1.2 s on, not 0.3, which is still well inside the window. Nothing asserts that a review took place, so a longer rest would blind it again |
+| The mark on `sixty_desks_behind_a_lossy_link_…` | 4539d09d removed it and 8e49b942 put it back. Mark, seed and body are now f6e956b's, so it is no weaker than released. It still stands for a loss at healthy desks |
+
+## From 6b633558 to f6306afb
+
+By someone who wrote none of it. Later commits were not read.
+
+| Test | Verdict |
+|---|---|
+| Six tests of members that used a retired name again, in `retiring/members.rs` and `scenes/retiring.rs` | **Weaker, since the behaviour was withdrawn.** A member now refuses the name, and a new test shows that. But one that starts afresh cannot know it, and the case with no wait was dropped. **Put back, with new members 100 ms after the retirement, it fails:** numbers 1 and 2 get neither a message nor a notice. They are probably taken for late copies, since the test's payloads are the same. The guide forbids such reuse |
+| `wide_desks_are_soon_current_after_a_pause_though_two_others_are_narrow` | Its assertions pass unchanged as `nobody_freezes_once_a_backlog_has_had_its_time_…`. The old name is a new expected failure, with a limit of 100 ms. The world no longer names its seed |
+| `retiring/worlds.rs` takes events by a loan | The same seeds and judge, on the path that the library uses. Taking them directly is no longer tried in random worlds |
+| The two tests of a small MTU in `tunnels.rs` | As strict. Only their marks went |
+| Two tests of floods in `path/width.rs` | They go with their mechanism |
+| `wire.rs`, `imports.rs`, `rights.rs`, `shared_topics.rs`, and the unit tests that left `subscriber/mod.rs` | Names, paths and places changed |
+| `make test` runs the simulator beside the rest | The same tests |
+| `workloads/half-the-machines-fail.toml` | Its crash takes 9 desks where it took 90, and its pause 108 where it took 90. Runs before and after cannot be compared |
+
+## From 10218a1d, read a second time
+
+By reading, by someone who wrote none of it. It agrees with the section above, and adds these. The outside judge's stricter rules were read only in part.
+
+| Test | Verdict |
+|---|---|
+| `record_an_incident` strips `sum` | As strict. It fails if a line has none, and compares every other field |
+| `wide_desks_…` no longer names its seed | The same world: the default is 1, as was the seed named |
+| The checker's rules for a map's skips | Stricter. Such notices went unjudged, and must now be due, in range and on time |
+| The simulator's desk uses `Event::overtakes` | The same list, with `OtherFormat` added |
+| The two tests of floods in `path/width.rs` | Their code was already unreachable. But f6e956b used it to notice a shaper, and the test of that behaviour is an expected failure |
+| `order`: a lingering epoch may resume | Sound. The promises allow it after a window of silence, and the rule demands ten seconds of eleven |
+| `named-only` needs a close in the desk's lifetime | Sound. To a desk that died first, that publisher had not closed |
+| `selftest-state` spoils a later change | As strict: the same 300 ms must fire the same rule, which never applied to a map's first half second |
+| `copies-keep-to-the-budget` demands one copy | Sound, if a copy costs the 0.56 MB a second that was reported. With one place it says less about who keeps theirs |
+| [The argument about C's array](what-a-desk-cannot-know.md#the-arguments) | It holds for a call that fills an array once. That is a limit of the call and not of a desk, as `lineside_next` shows, so it is a known issue |

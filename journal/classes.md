@@ -9,7 +9,7 @@ Requests stay in the upper one, since they go the other way. Both settings defau
 A socket's mark is changed when the class does, which costs a system call only if the two differ. A mark on each datagram would cost every sender a control message.
 
 **Simulated:** 4 publishers, 20,000 messages a second, 8 hosts with two desks each behind 200 Mbit/s ports. One desk of a host is paused for 3 s, and the other is timed
-(`lineside-lab sim crates/lineside-sim/tests/classes.toml`, and the changes named in it).
+(`lineside-lab sim lab/lineside-sim/tests/classes.toml`, and the changes named in it).
 
 | Paused | Queues | The neighbour's p99.9 | Current after |
 |---|---|---|---|

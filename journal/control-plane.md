@@ -33,7 +33,7 @@ Short lists behave as before: 2,000 small seeds gave the same counts of deliveri
 
 **What is left.**
 
-- One message on each of 65,000 new topics within a second, with a stock buffer, still lost 13,205 of 195,000, with notices (real, full cores, one run). The desks' cores were full. It was not traced, but each fetch goes through every stream that has a hole, and names only 160.
+- One message on each of 65,000 new topics within a second, with a stock buffer, still lost 13,205 of 195,000, with notices (real, full cores, one run). It has since been [traced](bugs/many-topics-never-current.md).
 - A desk learns and keeps every name. About half the topics were called `Behind` once in those runs, probably while the first round of the list took its 0.7 s.
 - A watcher still goes through all its topics at each review, the monitor through all that are behind, and each review through every epoch.
 - Topics could not end. [Now they can](retiring-topics.md).

@@ -1,6 +1,6 @@
 # Measurements up to `round-1`
 
-Every run that was reported up to the tag `round-1`, as it was written then: "the code that ships" means that tag. Recovery has [since been replaced](one-recovery.md), and
+Every run that was reported up to 0323831, as it was written then. `round-1` and "the code that ships" mean that commit, and `baseline` means 0757000. Recovery has [since been replaced](one-recovery.md), and
 [docs/performance.md](../docs/performance.md) has the present figures.
 
 ## The control centre at full size, simulated
@@ -135,7 +135,7 @@ At low rates the wire ratio is mostly heartbeats: an idle bus sends a desk 895 p
 
 ### Growth
 
-`make growth`, seed 301 ([plots](../docs/performance/growth.html)). Figures are for the mean publisher.
+`make growth`, seed 301. Figures are for the mean publisher.
 
 | Desks | Worst p99.9, ms | Mbit/s | Packets/s | NAKs/s | Cores |
 |---|---|---|---|---|---|
@@ -149,14 +149,12 @@ From 100 desks to 3,000, output grows 1.12 times in bytes and 1.17 in packets. T
 ## Speed on real sockets, and against other systems
 
 Kernel multicast between network namespaces, wire-sized packets, default settings, on 32-core virtual machines that ran nothing
-else. Medians of three runs, the worst in brackets. [The full tables](../docs/performance/real-sockets.md) are of 1f97adc, and of e1c2e15 on the second machine.
+else. Medians of three runs, the worst in brackets. [The full tables](first-shootout.md) are of 1f97adc, and of e1c2e15 on the second machine.
 
 ```sh
 make bench                                      # everything, as root; about 45 minutes
 make bench SUITES="crowd" AERON_PREFIX=/opt/aeron   # Aeron is included if you supply its C build
 ```
-
-![Lineside against Aeron, PGM, NORM and NATS](../docs/performance/shootout.svg)
 
 | Shootout case | Target | Lineside | Best peer | |
 |---|---|---|---|---|

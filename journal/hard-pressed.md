@@ -34,7 +34,7 @@ The steps, each added to those above it. The second row is the new [pace](pace.m
 
 **They do not reach zero, and cannot.** The first path scatters some 76 KB over the time that a packet may be late, which is more than
 the hold. On the second, a message lost 250 ms before its publisher dies needs a request that may take 360 ms to arrive.
-The three seeds pass, and their workloads are in `crates/lineside-sim/tests/found/`, but with other luck they would not.
+The three seeds pass, and their workloads are in `lab/lineside-sim/tests/found/`, but with other luck they would not.
 
 ## What the cures broke
 

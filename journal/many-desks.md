@@ -35,13 +35,53 @@ The changes were measured only together, and without those to the batch, the net
 
 **With 200 subscribers on the same starved cores it still collapsed,** and lost 71% where it had lost 88%. Its desks then kept to their ration.
 
-**At full size on 32 quiet cores it still collapses:** 46 to 54% was lost in three runs, with 36 reports a second and the longer wait for a first map (see below), where f6e956b lost 72% in one. Those runs had 32 to 467 findings in the row of old screens, and were not profiled.
+**At full size on 32 quiet cores an early form still collapsed:** 46 to 54% was lost in three runs, with 36 reports a second and the longer wait for a first map (see below), where f6e956b lost 72% in one. Those runs had 32 to 467 findings in the row of old screens, and were not profiled.
 
 The probe `dead-epochs` passes: 1.4% of a core, then 1.5 and 1.7 after each 400 crashes (one run, busy cores).
 
+## Traced again, and not cured
+
+| Full size, 32 cores, three runs each | Lost | False alarms | Open notices for living publishers, and other early ones | Seconds that the cores waited for their host |
+|---|---|---|---|---|
+| 10218a1d, with all of the above | 20, 21, 21% | 193, 151, 256 | 5,091, 5,963, 5,426 | 4, 8, 0 |
+| 9d0ea3b7, with patient witnesses and an hour's other changes | 57, 43, 23% | 49, 336, 205 | 4,884, 4,625, 4,441 | 177, 27, 1 |
+
+The two rows were not run in turn, nor in one virtual machine. The two bad runs had cores taken from them, and desks that subscribed late. That they are no regression is likely, and not shown.
+In the first row all cores were full: about 55% in user code, 15% in system calls and 30% in the network's interrupts.
+
+A copy with 216 subscribers on six cores, for 12 s, was counted by kind of packet and sampled with `perf`. It is not quite proportional: a desk has five times the ration, and a publisher a fifth of the desks.
+
+- **Every process is always runnable, so a publisher gets what a desk does:** 22 ms a second, in 5 to 15 turns. A unicast costs it about 35 µs and a multicast 100, by a rough fit. Five answers for each of 1,080 desks then take longer than the window. The losses that were looked at were first messages.
+- **Half of a late publisher's packets were hellos to the other publishers, and answers to theirs.** With eight unanswered it told desks that a living one had ended.
+- **Heartbeats are the largest cost in a desk's own code:** a sixth of all busy time, though only seven a second went out. Each goes through its 50 streams several times, wanted or not. Surveys of topics that are behind take half as much.
+
+| Tried on the copy, one run each | Lost of 1.1 million | |
+|---|---|---|
+| Nothing, in a slower build | 85,517 | 95 hellos a second from each publisher. A release build lost 50,535 in a run of 20 s |
+| One of twelve or more publishers waits eight times its own lateness longer, up to 1 s, before it asks another | 1,904 | 7 hellos a second. **Kept,** for that count. Such a witness can take 9 s longer to tell of an end. It has no test of its own |
+| That, with naps of up to 100 ms at desks that wait for a core, and no probes that are 20 ms late | 34,209 | Desks used as much time as before. One that never empties its socket never naps. Not kept |
+| That, with thin debts paid at once by a late publisher | 62,813 | Many desks had not yet been told where to begin. Not kept |
+
+**The first guess, that the witnesses were the collapse, was wrong.** The good run had made most of its joins before the feeds began, and the other three had not. The start decides more than any of these changes.
+
+### Idle cost
+
+`idle.toml --desk-div 80` at b93d1ad1, on six quiet cores, by the scheduler's account of each process over 10 s after the start. One run, with the test network's interrupts. **The aim of 0.3% is missed.**
+
+| | Of a core: median, and range | Wake-ups a second |
+|---|---|---|
+| A desk that follows 40 publishers | 1.24%, 1.20 to 1.27 | 69 |
+| A publisher | 1.06%, 1.00 to 1.15 | 28 |
+
+### Plain loads
+
+One real run of each at b93d1ad1. Tight loops on a wide and a narrow link lost nothing. So did 100,000 topics, whose longest wait was 140 ms.
+With a stock socket buffer, ticks of 60,000 messages still waited 448 ms. The run at 800,000 messages a second proved nothing: its control was 4.9 s late too.
+
 ## The old screens
 
-That row of the report counts three kinds of finding. All that the scaled runs gave were false *alarms*. None was a topic that was current while it lacked a message, or an age that was too young. The findings of the full-size runs were not kept, so they are not known to be the same.
+That row of the report counts three kinds of finding. All that the scaled runs gave were false *alarms*. None was a topic that was current while it lacked a message, or an age that was too young. So were all 1,190 in the six full-size runs above.
+Those runs also had 0 to 40 notices with a wrong range, and over 10,000 in the two worst. The few that were read reached up to 0.4 s before the subscription.
 
 - A publisher that was starved for 400 ms before the feeds began was called silent. That is true, and the checker has no late message to excuse it by.
 - A `Blackout` was told when a publisher that had started late answered before its elders did. The desk now waits 2.5 s for an elder that it hears. In a collapse that can still be too short.
@@ -62,8 +102,7 @@ That row of the report counts three kinds of finding. All that the scaled runs g
 
 ## What is left
 
-- Profile the full size on quiet cores, and keep its findings by kind. The start is the first suspect.
-- The idle aim of 0.3% of a core is not shown. On the starved cores an idle desk went from 4.9 to 2.8%, and a publisher from about 5 to 1.2 to 1.5%, both with the test network's interrupts.
+- A late publisher answers each repeat of a request. It could read its socket dry, and answer only the last.
+- A heartbeat costs a desk time for streams that it does not want, and that have not moved.
 - A desk still gets about 2,400 packets a second for 420 messages: a third are heartbeats, and over a third probes.
-- Late publishers ask each other whether they live, up to 90 times a second each. That has no ration.
 - A start still takes three or four exchanges for each pair.

@@ -38,6 +38,4 @@ No run had a duplicate, a wrong message or a silent gap. In the last two the fau
 ## For the full run
 
 At a fifth of the rate, a desks' machine with 9 subscribers and 6 cores is half busy, and takes 0.6 to 1.0 Gbit/s. A relay that serves 12 of them with an eighth of the publishers sends 0.8 to 1.5 Gbit/s, which is its limit.
-So 1,080 subscribers need about 80 relays, 10 publishers' machines and 120 desks' machines. A desks' machine leaves 0.3 to 0.7 MB a run.
-
-It was not run. The loss above should be mended first, and so should [the cost of each pair of a desk and a publisher](control-plane.md).
+A publishers' machine sends a copy to each block of relays. So 1,080 subscribers need 120 desks' machines, 20 publishers' machines and 100 relays, in ten stripes, to keep every machine under that limit.

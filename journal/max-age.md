@@ -35,3 +35,16 @@ A recorder on a wide port beside the last lost nothing. A Python desk of 10,000 
 
 Python on real processes and busy cores, at up to 2,000 messages a second, with cuts of 1.5 and 2 s and no random loss. It was tried with topics that retire, names used again, members that are cut off and killed, and a stream of two topics with messages of 100 kB.
 No gap was silent, nothing came twice, and a patient topic beside an impatient one lost nothing. No message was over its `max_age`, but in a slow loop over a list: 0.45 s with a limit of 0.2, since a batch is judged as it is copied.
+
+## A map skips only a backlog that is shown to be stale
+
+A `LiveMap` skipped when its lag passed `behind_after`. That is an upper bound, so it gave up changes that were 7 to 237 ms old. The checker now holds it to `behind_after`, as it does a subscription to `max_age`. All figures are simulated.
+
+| Rule | Worlds with a skip that was too early | Fresh after a cut of 3 s on a thin line |
+|---|---|---|
+| The lag | 27 of 8,000 | 210 ms |
+| A missing change has been known of for `behind_after` | Not run | 310 ms, with a third of the backlog fetched, which failed a test |
+| That, or a change has come from this backlog and is so old | 5 of 2,000 | 230 ms |
+| **The same, and what is held goes with the backlog** | 0 of those, and 0 of 5,000 new ones | Not timed again |
+
+The wrong guess was that the bound was the only cause. A skip also gave a notice for each gap between held changes, and the later gaps were young.

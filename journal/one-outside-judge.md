@@ -68,12 +68,12 @@ Real processes, mostly once each, on six cores of a busy machine. The canaries o
 | `dealt-catch-up`, `dealt-narrow-uplink` | Starved |
 | `dealt-medley-key` | It collapsed twice, with every core full. Among its breaches were `life-untold`, `named-only`, `no-open-notice` and `recording-believed`, which may be the judge's or the bus's |
 
-The other 22 `dealt-*` have not been run, and none has passed yet.
+[Later runs](outside-runs.md) have the other 22 `dealt-*`.
 
 ## Checked by someone else
 
 Both judges were read side by side, the audit as of 3122b6dc. No scene was run, and the probes and the scenes' loads were not compared.
-**`outside/` is not yet as strict as the audit was.** The limits in the table above are right, but several rules apply in fewer cases.
+**`outside/` was not yet as strict as the audit.** The limits in the table above were right, but several rules applied in fewer cases.
 
 These were mended in `judge.py`, and tried only on made-up records:
 
@@ -84,9 +84,9 @@ These were mended in `judge.py`, and tried only on made-up records:
 | SilenceTold, DeafTold, DetourTold | No notice was due for up to 7 s after a desk's pause. In `prompt` scenes it is now 1 s |
 | Heals | A map had up to 8 s after a fault, and 15 after a publisher's pause. In `prompt` scenes it now has the audit's 5. One that is level but still `Stale` has 2 s more |
 
-These are open, the worst first. All but the last three are in `check.c`.
+These were left open, the worst first, and [closed later](#closing-the-ten).
 
-| Rule | What passes now, and did not |
+| Rule | What passed, and had not in the audit |
 |---|---|
 | NoSilentGap | **A skipped message among the last 250 ms before its topic is dropped,** though a later one was delivered. `find_debts` does not count it as owed, so `gap` never sees it |
 | NoSilentGap, Repaired, Undisturbed | **At a desk that is later killed, a tail that never came,** even of an epoch that was closed or replaced long before. `settle` judges tails only if the desk ended cleanly |
@@ -98,3 +98,22 @@ These are open, the worst first. All but the last three are in `check.c`.
 | Undisturbed | Lateness for 1.5 s after a new life at a desk with no multicast (0.5 before), for a second around each `Unicast` at a desk in a tunnel, and for up to 14 s after a publisher's pause (10 before) |
 | A run that proves too little | The audit wanted each rule put to the test, and a start on time. Its medley had to bring expiries, open notices and a conflict, and its state scene a removal and maps out of date. A catch-up needed half the desks in arrears. `unexercised` reads only counters |
 | The judge's own tests | The audit's 21 tests of spoilt records ran with the other tests. The selftests need root, and run only in `make outside` |
+
+## Closing the ten
+
+Each rule was read again in the audit's source, and given its limits there. `outside/test_judge.py` writes what a perfect bus would hand to one desk, and spoils that. It needs no root, and takes 5 s.
+Of its first 56 cases, the judge as it was failed 20, which cover the first eight rows. The ninth is `exercise.py`, and the tenth is that file itself.
+Spoiling real records, as the selftests do, was not chosen: most of these need a kill, a twin or a pause of a window, and so a scene each.
+
+The records of fourteen real runs were kept from before the change. The new judge gave the same verdict on those of plain subscribers.
+
+**An eleventh was found.** A twin's open notice accounted for all that it ever published, so once it was back, a gap passed for a notice, and no delay counted. Its true `Behind` was then called `current-untold`, as in `twins`. It now owes everything again, as in the audit. If it then crashes, delay counts only until that.
+
+**Two rules misfired on real records, and were narrowed. Nobody else has read these changes.**
+
+| Rule | What it wrongly broke | Now |
+|---|---|---|
+| `order`, in `prompt` scenes | A desk with only `peers` was mute for 12.7 s, so had no copies. It got an open notice of a publisher that was lingering, then `Back`, and then the exact notice. The promises say so, and the audit allowed it | A lingering epoch may resume too, after ten seconds of eleven unheard |
+| `named-only` | A desk was killed 7 s before its publisher closed, and the two had never been able to talk | It needs a close in the desk's lifetime. `life-untold` still covers the rest |
+
+Still less than the audit: it counted the cases that each rule had judged, where a scene now lists the notices that it must bring. The rules on state, members and two LANs are spoilt only by the selftests, which need root.

@@ -3,6 +3,53 @@
 Every run of [`outside/`](../outside/README.md) since it joined the project, with `STRICT=1`. All are real processes, on 8 cores of a virtual machine whose other 24 were busy, except where a section says otherwise.
 Each scene ran once in each batch, unless it is named twice, so one pass of a narrow scene proves little.
 
+## The rest of the scenes on the new recovery
+
+The 70 scenes that had never met it ran once, and 31 others again, on six cores, on 10218a1d or 962a1d31. By each one's last run, **52 passed, 45 failed and 4 were starved,** with 254 million deliveries.
+Both builds are older than several mends. The judge [grew stricter](one-outside-judge.md#closing-the-ten) after the first eighteen runs, which include those of two LANs and members. Those all passed.
+No scene had a duplicate message, a wrong message or map, or a silent gap.
+
+| Scene | New recovery | f6e956b, on the same cores | Likely cause |
+|---|---|---|---|
+| `dealt-narrow-hopeless` | **Healthy desks lost 3,086** | Not run | 48 desks start within a second behind a link with 1.3 times the room. In two of its sister scenes their joins drew up to a feed's worth of catch-up |
+| `dealt-narrow-5` | 25,909 lost, and 10.4 s late | None, and 3.4 s | The same. The link dropped 5,414 packets against 220 |
+| `dealt-narrow-1`, `-2`, `-6` | Healthy desks 9.0, 0.7 and 9.9 s late | 6.3, 0.4 and 3.0 s | The same |
+| `twins` | **Healthy desks lost 46,914** | Not run | A backlog is still unsent at the crash. This run is from before 2c159859 |
+| `dealt-unicast` | **Healthy desks lost 825,** which a publisher's fault excuses, and were 1,067 ms late | None, and 210 ms | Desks without multicast fetch too slowly at each new life |
+| `over-budget` | p99.9 of 857 and 863 ms | 127 | The same |
+| `dealt-tight-crowd-key` | **A healthy desk lost 1,** and one was 4.9 s late | Not run | Not traced |
+| `dealt-crowd`, starved | Desks that were cut off lost 3,618 | None, starved too | Catch-up is too slow through random loss: the link dropped nothing |
+| `dealt-state` | Maps 4.7 s stale, 5 s after a publisher's pause | One change took 323 ms | The backlog is sent too slowly |
+| `dealt-old-screens` | `Silent` and `Back` reach a slow application over 3 s after the publisher returned | Not told, but 383 ms late | They wait in turn among the messages |
+| `tight-small-holds`* | Desks that were cut off lost 7,902 and 9,789 | None | f6e956b's link was 1.66 times as wide |
+| `tight-cut-in-turn`*, `rack-1.5x-hopeless`*, `rack-beside-sick-desks`* | p99.9 of 307, 690 and 1,554 ms. In the last, two desks that were cut off lost 9,002 | 95 ms, a pass, and 26 ms. The slow desk lost 33,210 needlessly | Catch-up overfills the link |
+| `fits-narrow`* | A `publish` took 1,089 ms | A pass | Perhaps the wait for its own link, which f6e956b never makes |
+
+\* These size their link by the build's own traffic, so the two builds need not have had the same.
+
+**Both medleys collapsed with every core full,** and healthy desks lost 328,000 and 888,000 messages. They need more cores to prove anything. One example of each breach that is not of time was traced:
+
+- A notice for `>` came twice in one poll, after nine new subscriptions. The promises allow that, and the audit's rule does not.
+- A desk that began 48 ms after a crash got that life's notice for `>`.
+- `>` was `Current` for 57 and 10 ms as a desk came back from ten deaf seconds, with topics still unnamed. The judge, once mended for twins, keeps 10 of that run's 1,105 breaches.
+- `named-only` there, and `order` in `dealt-unicast`, were the judge's faults. One `starts-early` was not traced.
+
+**Six new probes** ran on 10218a1d, on busy cores. Four passed.
+`waits-for-its-link` failed twice: 50 MB were accepted in 8.7 and 5.5 s, where the link needs 11.5, so far more than 4 MiB waited. Nothing was lost.
+`copies-keep-to-the-budget` failed twice, and on f6e956b, since it wrongly took two copies of 0.56 MB a second to fit in 1 MB. It now demands one, and was not run again. Nor were the older probes.
+
+| Build | Verdict | Scenes, with the rules broken and a healthy desk's p99.9 in ms |
+|---|---|---|
+| 10218a1d | Pass, 34 | lan-a-fails-desks, lan-b-fails-desks, lans-need-no-repair, lans-both-fail, lans-state, lans-fail-in-turn, members-fail-in-turn, members-state, members-all-fail, members-on-two-lans, tight-short-queue, fits-busy, selftest-state, successor-as-multicast-fails, successor-elsewhere, born-as-cut-ends, polls-after-a-cut, small-holds-full-ports, lone-life-in-cut, sleepers, sleepers-miss-no-life, late-hellos, first-notices, rack-1.3x-deep-hopeless, rack-1.5x-slow-desk, rack-2x-bad-port, selftest-lans, selftest-members, selftest-members-state, selftest, selftest-clean, selftest-ends, close-in-cut, crash-loops |
+| 10218a1d | Fail, 22 | **tight-multicast-lost**: healthy-late, healthy-p99.9 (392); **tight-cut-in-turn**: healthy-late, healthy-p99.9 (307), slow-recovery; **tight-crash-loop**: healthy-late, healthy-p99.9 (227), join-late; **tight-small-holds**: end-untold, healthy-p99.9 (86), needless-loss, slow-recovery; **fits-narrow**: publisher-waited; **long-pause-busy**: healthy-late, healthy-p99.9 (2034); **dealt-unicast**: healthy-late, healthy-p99.9 (460), order, poll-late, slow-recovery, unrepaired; **dealt-state**: fresh-untold, healthy-late, screen-stale, state-late; **dealt-old-screens**: silent-false; **over-budget**: healthy-late, healthy-p99.9 (857), join-late; **smallest-hold**: healthy-p99.9 (175); **start-beside-a-tunnel**: healthy-p99.9 (50); **cuts-on-copies**: back-late; **dealt-medley**: current-untold, end-untold, ends-late, healthy-late, healthy-lost, healthy-p99.9 (7161), join-late, named-only, needless-loss, note:behind-unnamed-in-fault, poll-late, silent-untold, slow-recovery, stall, starts-early, unexercised, unrepaired; **rack-1.5x-hopeless**: healthy-late, healthy-p99.9 (690); **rack-2x-hopeless**: poll-late; **rack-1.7x-big-crowd**: healthy-p99.9 (56), poll-late, slow-recovery; **rack-beside-sick-desks**: healthy-late, healthy-p99.9 (1554), needless-loss, poll-late, slow-recovery; **dealt-medley-key**: current-untold, deaf-untold, end-untold, ends-late, healthy-late, healthy-lost, healthy-p99.9 (6724), join-late, needless-loss, note:behind-unnamed-in-fault, order, poll-late, publisher-waited, recording-believed, silent-false, silent-untold, slow-recovery, stall, unexercised, unrepaired; **twins**: healthy-late, healthy-lost, healthy-p99.9 (55), slow-recovery; **past-the-window**: healthy-p99.9 (88); **churn-faults**: ends-late, healthy-late, healthy-p99.9 (332), join-late, slow-recovery |
+| 10218a1d | Starved, 4 | **dealt-crowd**: end-untold, healthy-late, healthy-p99.9 (780), join-late, needless-loss, poll-late, slow-recovery, unrepaired; **deaf-rack**: healthy-p99.9 (166), needless-loss, slow-recovery; **dealt-tight-crowd**: age-old, current-untold, end-untold, healthy-late, healthy-p99.9 (1403), join-late, needless-loss, poll-hung, poll-late, publisher-waited, silent-false, slow-recovery, stall, unexercised, unrepaired; **dealt-catch-up**: healthy-late, healthy-p99.9 (178), join-late, slow-recovery |
+| 962a1d31 | Pass, 18 | dealt-narrow-uplink, dealt-narrow-tight, dealt-narrow-roomy, dealt-narrow-stop, control, desk-faults, all-pubs-away, heartbeats-lost, multicast-fails, restart-in-cut, lives-in-cut, shared-hosts, tunnel, log-full, log-blocked, key-rotation, busy-control, narrow-2x-rewind |
+| 962a1d31 | Fail, 25 | **over-budget**: healthy-late, healthy-p99.9 (863), join-late; **tight-small-holds**: end-untold, healthy-p99.9 (95), needless-loss, slow-recovery; **dealt-unicast-key**: healthy-late, healthy-p99.9 (699), needless-loss, slow-recovery, unrepaired; **dealt-old-screens-key**: silent-false; **dealt-narrow-long**: healthy-p99.9 (171); **dealt-narrow-1**: end-untold, healthy-late, healthy-p99.9 (8946), join-late, poll-late, silent-false, slow-recovery; **dealt-narrow-2**: healthy-late, healthy-p99.9 (667), join-late, poll-late, slow-recovery; **dealt-narrow-3**: healthy-late, healthy-p99.9 (501), join-late, slow-recovery; **dealt-narrow-4**: healthy-late, healthy-p99.9 (1154), join-late, slow-recovery; **dealt-narrow-5**: end-untold, join-late, needless-loss, poll-late, slow-recovery; **dealt-narrow-6**: healthy-late, healthy-p99.9 (2443), join-late, poll-late; **dealt-narrow-7**: healthy-p99.9 (97), join-late; **dealt-narrow-hopeless**: healthy-late, healthy-lost, healthy-p99.9 (10072), join-late, poll-late, slow-recovery, stall; **dealt-state-key**: fresh-untold, healthy-late, publisher-waited, screen-stale, state-late; **dealt-crowd-key**: end-untold, healthy-late, healthy-p99.9 (1565), join-late, needless-loss, poll-late, slow-recovery, unrepaired; **dealt-catch-up-key**: end-untold, healthy-late, healthy-p99.9 (146), join-late, silent-false, slow-recovery; **dealt-tight-crowd-key**: healthy-late, healthy-lost, healthy-p99.9 (2136), join-late, needless-loss, slow-recovery, unrepaired; **desk-faults-key**: healthy-p99.9 (52); **churn**: healthy-late, healthy-p99.9 (378), join-late; **crowd-start**: healthy-late, healthy-p99.9 (307), join-late, slow-recovery; **rack-1.3x-one-cut**: healthy-p99.9 (98); **narrow-1.5x-hopeless**: poll-late; **pub-faults**: healthy-p99.9 (205); **bad-port**: healthy-late, healthy-p99.9 (190); **naks-outages**: nak-implosion |
+| f6e956b | Pass, 2 | fits-narrow, rack-1.5x-hopeless |
+| f6e956b | Fail, 11 | **dealt-unicast**: end-untold, healthy-p99.9 (119), slow-recovery, unrepaired; **dealt-state**: healthy-late; **tight-small-holds**: healthy-p99.9 (69); **tight-cut-in-turn**: healthy-p99.9 (95); **rack-beside-sick-desks**: needless-loss; **dealt-narrow-1**: healthy-late, healthy-p99.9 (6313), join-late, slow-recovery; **dealt-narrow-5**: join-late, slow-recovery; **dealt-narrow-6**: healthy-late, healthy-p99.9 (1262), join-late; **dealt-narrow-2**: healthy-late, healthy-p99.9 (379), join-late, slow-recovery; **over-budget**: healthy-p99.9 (127); **dealt-old-screens**: blackout-untold, healthy-late, healthy-p99.9 (237), slow-recovery, unexercised |
+| f6e956b | Starved, 1 | **dealt-crowd**: end-untold, healthy-p99.9 (92), join-late, poll-late, slow-recovery |
+| 486039df | Pass, 1 | born-as-cut-ends |
+
 ## The last check, on 3d5edff0
 
 This has two LANs and feeds with members, on the old recovery. All 88 scenes ran once, two at a time on six cores each: **70 passed, 15 failed and 3 were starved.** No scene tries members.
@@ -132,7 +179,7 @@ None of the three new failures was traced. `first-notices` passed, with the limi
 `twins`, `shared-hosts`, `naks-shared`, `narrow-1.5x-slow-desk`, `narrow-2x-rewind`, `tight-short-queue` and `start-beside-a-tunnel` had failed when they last ran, and passed. `fits-narrow` passed too.
 Healthy desks had lost messages in one run each of that and of `twins`, so one pass does not show that they no longer can.
 
-**Of the 59 promises 25 are broken:** 11 in these runs, and 14 more by the README's [known issues](../README.md#known-issues), which no scene showed. Of the rest 26 held, 6 held in part, and 2 were not checked.
+**Of the 59 promises 25 are broken:** 11 in these runs, and 14 more by the README's [known issues](../docs/known-issues.md), which no scene showed. Of the rest 26 held, 6 held in part, and 2 were not checked.
 
 | Verdict | Promises |
 |---|---|
@@ -544,3 +591,115 @@ The first 26 scenes ran four at a time, on six cores each, beside other work. Te
 - **The probe `memory-is-bounded`:** the publisher grew by 146 MiB, and may grow by 112.
 - **`past-the-window`** lost 60 messages that could have been saved.
 - **`selftest-state`** did not make `healthy-late` fire, in a case that had just been added and never run.
+
+## The final check
+
+Each scene ran once, several at a time, beside other work. Someone who wrote none of the code held the judge's reports against the promises. Time ran out before the last scenes, and most of those had failed [when they last ran](#the-rest-of-the-scenes-on-the-new-recovery).
+
+**The build is not quite the product.** It also had [four mends of catch-up](delay-of-others-making.md#the-options), which were then left out because a simulated test fails with them.
+So the product may do worse, above all in `over-budget`, `pub-faults` and `dealt-unicast`, and no known issue was closed on this run's word.
+
+**101 scenes: 74 passed, 22 failed and 5 were starved,** with 197 million deliveries (build ccd0d85b, judge f6306afb).
+
+Starved: `crash-loops`, `deaf-rack`, `dealt-crowd`, `rack-1.5x-hopeless`, `tight-small-holds`. Not run: `rack-1.7x-big-crowd`, `rack-1.5x-slow-desk`, `rack-2x-bad-port`, `rack-beside-sick-desks`, `dealt-medley-key`, `dealt-crowd-key`, `dealt-tight-crowd-key`, `dealt-catch-up-key`, `dealt-unicast-key`, `dealt-state-key`, `dealt-old-screens-key`, `dealt-narrow-uplink`, `dealt-narrow-tight`, `dealt-narrow-roomy`, `dealt-narrow-stop`, `dealt-narrow-long`, `dealt-narrow-1`, `dealt-narrow-2`, `dealt-narrow-3`, `dealt-narrow-4`, `dealt-narrow-5`, `dealt-narrow-6`, `dealt-narrow-7`, `dealt-narrow-hopeless`.
+
+Probes: 32 passed of 33 run, of 33.
+
+- **`memory-is-bounded`:** 19 and 106 MiB; that is too much
+
+### Promises broken
+
+| Promise | Rules | Failed scenes |
+|---|---|---|
+| P1 | `order` | `dealt-medley` |
+| P3 | `healthy-lost`, `named-only`, `needless-loss`, `note:lost-at-close`, `slow-recovery`, `unrepaired` | 6 |
+| P4 | `stall` | `dealt-medley` |
+| P5 | `publisher-waited` | `dealt-state` |
+| P6 | `healthy-late`, `healthy-lost`, `healthy-p99.9` | 19 |
+| P9 | `nak-implosion` | `naks-outages` |
+| P12 | `healthy-late`, `healthy-p99.9`, `join-late` | 19 |
+| P21 | `ends-late` | `dealt-medley` |
+| P25 | `stall` | `dealt-medley` |
+| P29 | `end-untold` | `cuts-on-copies`, `dealt-medley`, `dealt-unicast` |
+| P32 | `silent-untold` | `dealt-medley` |
+| P33 | `silent-false` | `dealt-catch-up`, `dealt-old-screens`, `dealt-unicast` |
+| P34 | `deaf-untold` | `dealt-medley` |
+| P35 | `age-old` | `dealt-medley` |
+| P36 | `note:behind-unnamed-in-fault` | `dealt-medley` |
+| P37 | `current-untold` | `dealt-medley` |
+| P47 | `fresh-untold`, `state-late` | `dealt-state` |
+| P48 | `screen-stale` | `dealt-state` |
+| P54 | `poll-late` | `crowd-start`, `dealt-medley`, `dealt-tight-crowd` |
+
+**The other promises.** The failed probe breaks P27: its desk may grow by 16 MiB, and its publisher by 112. By the rules that they borrow, `bad-port` also breaks P10 and P11, `cuts-on-copies` P39, and `desk-faults-key` P50.
+P1 is broken only by a repeated notice, and P5 only by a close that took 10.54 s. P1, P4, P21, P25, P32 and P34 to P37 broke only in `dealt-medley`, whose desks' and switch's cores were full.
+[Known issues](../docs/known-issues.md) that no scene here showed also break P2, P22, P65 and P71. P16, P52, P55 and P59 are not checked here, nor are the parts of others that [the list](../outside/promises.md) marks so. The rest held in what ran.
+No message came twice, out of order or changed, no map was wrong, and no gap was silent. No failure was traced.
+
+### Wrong answers, silent gaps and crashes
+
+| Scene | Noise, and peak CPU of publishers/switch/desks | Rules, with the worst case |
+|---|---|---|
+| `dealt-medley` | 204 ms, 51%/100%/100% | `note:behind-unnamed-in-fault` 11 at 1 desks. d6: p5.48 life 20 #1 is 10279 ms old at 43.215, with no Behind<br>`order` 3 at 1 desks. d0: p6 life 1 has its notice for > again at 53.295 |
+
+### Losses, with notices
+
+| Scene | Noise, and peak CPU of publishers/switch/desks | Rules, with the worst case |
+|---|---|---|
+| `cuts-on-copies` | 34 ms, 62%/24%/33% | `needless-loss` 2048 at 1 desks. d1: p0.0 life 1 #2901 of 12.922 is called expired at 22.924 |
+| `deaf-rack` (starved) | 102 ms, 42%/72%/97% | `needless-loss` 67307 at 21 desks. d7: p0.0 life 1 #3478 of 5.367 is called expired at 15.372 |
+| `dealt-medley` | 204 ms, 51%/100%/100% | `healthy-lost` 162779 at 8 desks. d15: p2.7 life 2 #505 of 11.639 is called gone at 12.260<br>`named-only` 2270 at 1 desks. d8: p5.1 life 8 #590 of 16.353 was still in its window, and got a notice at 24.188 and no NewEpoch<br>`needless-loss` 549624 at 15 desks. d0: p0.0 life 1 #6386 of 50.788 is called expired at 60.808<br>`note:lost-at-close` 2270 at 1 desks. d8: p5.1 life 8 #590 of 16.353<br>`unrepaired` 1453017 at 23 desks. d0: p0.0 life 1 #6386 of 50.788 is named at 60.808 |
+| `dealt-tight-crowd` | 60 ms, 38%/60%/90% | `needless-loss` 111 at 1 desks. d4: p0.15 life 1 #458 of 30.067 is called expired at 40.104<br>`unrepaired` 268 at 3 desks. d0: p0.4 life 1 #217 of 21.717 is named at 31.756 |
+| `dealt-unicast` | 24 ms, 29%/73%/79% | `unrepaired` 878 at 1 desks. d3: p0.1 life 1 #834 of 6.542 is named at 16.579 |
+| `tight-small-holds` (starved) | 113 ms, 60%/29%/51% | `needless-loss` 1849 at 4 desks. d0: p2.0 life 1 #8146 of 12.063 is called expired at 22.085 |
+
+### Warnings that were late, missing or needless
+
+| Scene | Noise, and peak CPU of publishers/switch/desks | Rules, with the worst case |
+|---|---|---|
+| `cuts-on-copies` | 34 ms, 62%/24%/33% | `end-untold` 2 at 1 desks. d1: p1 life 1 closed at 18.003, and had neither Closed nor an open notice by 24.143 |
+| `deaf-rack` (starved) | 102 ms, 42%/72%/97% | `end-untold` 18 at 18 desks. d23: p0 life 1 closed at 15.003, and had neither Closed nor an open notice by 16.476 |
+| `dealt-catch-up` | 58 ms, 34%/73%/93% | `silent-false` 2 at 1 desks. d5: p0 life 1 is called Silent at 24.252 |
+| `dealt-crowd` (starved) | 161 ms, 40%/87%/91% | `end-untold` 71 at 71 desks. d69: p0 life 1 closed at 9.452, and had neither Closed nor an open notice by 12.567<br>`silent-false` 2 at 2 desks. d9: p1 life 2 is called Silent at 15.110 |
+| `dealt-medley` | 204 ms, 51%/100%/100% | `age-old` 9 at 2 desks. d2: p2.7 life 4 #198 seems 1068 ms older than it is, at 50.090<br>`current-untold` 70295 at 23 desks. d18: p1.45 is still Behind at 32.350, and has been current for 5.59 s<br>`deaf-untold` 1 at 1 desks. d14: nobody has been heard for 0.55 s at 23.850<br>`end-untold` 96 at 23 desks. d5: p6 life 2 closed at 63.007, and had neither Closed nor an open notice by 68.094<br>`silent-untold` 13 at 8 desks. d9: p4 life 2 has been unheard for 0.5 s at 49.350 |
+| `dealt-old-screens` | 19 ms, 9%/32%/34% | `silent-false` 3 at 3 desks. d6: p1 life 1 is called Silent at 13.182 |
+| `dealt-state` | 15 ms, 22%/52%/100% | `fresh-untold` 836487 at 24 desks. d23: p2.4 lags by 349 ms at 41.273 |
+| `dealt-unicast` | 24 ms, 29%/73%/79% | `end-untold` 1 at 1 desks. d7: p1 life 2 crashed at 4.020, and had neither Closed nor an open notice by 15.382<br>`silent-false` 4 at 1 desks. d12: p3 life 16 is called Silent at 37.258 |
+| `tight-small-holds` (starved) | 113 ms, 60%/29%/51% | `end-untold` 16 at 4 desks. d1: p3 life 1 closed at 20.001, and had neither Closed nor an open notice by 25.641 |
+
+### Delays and cost
+
+| Scene | Noise, and peak CPU of publishers/switch/desks | Rules, with the worst case |
+|---|---|---|
+| `all-pubs-away` | 41 ms, 35%/17%/48% | `healthy-p99.9` 60 ms |
+| `bad-port` | 38 ms, 23%/18%/31% | `healthy-late` 262 ms, `healthy-p99.9` 199 ms |
+| `busy-control` | 7 ms, 33%/9%/86% | `healthy-p99.9` 58 ms |
+| `churn-faults` | 49 ms, 55%/59%/84% | `healthy-late` 267 ms, `healthy-p99.9` 155 ms, `join-late` 1,359 ms |
+| `churn` | 10 ms, 48%/32%/62% | `healthy-late` 434 ms, `healthy-p99.9` 369 ms, `join-late` 1,646 ms |
+| `crash-loops` (starved) | 123 ms, 40%/51%/45% | `healthy-late` 470 ms, `healthy-p99.9` 68 ms, `poll-late` 127 ms |
+| `crowd-start` | 80 ms, 59%/62%/99% | `healthy-late` 499 ms, `healthy-p99.9` 382 ms, `join-late` 3,577 ms, `poll-late` 169 ms, `slow-recovery` 2,575 ms |
+| `cuts-on-copies` | 34 ms, 62%/24%/33% | `slow-recovery` 10,140 ms |
+| `deaf-rack` (starved) | 102 ms, 42%/72%/97% | `healthy-p99.9` 174 ms, `poll-late` 158 ms, `slow-recovery` 10,140 ms |
+| `dealt-catch-up` | 58 ms, 34%/73%/93% | `healthy-late` 362 ms, `healthy-p99.9` 198 ms, `join-late` 2,597 ms, `slow-recovery` 6,875 ms |
+| `dealt-crowd` (starved) | 161 ms, 40%/87%/91% | `healthy-late` 874 ms, `healthy-p99.9` 415 ms, `join-late` 3,248 ms, `poll-late` 114 ms, `slow-recovery` 7,645 ms |
+| `dealt-medley` | 204 ms, 51%/100%/100% | `ends-late` 1020 at 3 desks. d6: p0.7 life 1 #3062 comes at 56.738, after its subscription, `healthy-late` 13,575 ms, `healthy-p99.9` 7,555 ms, `join-late` 13,611 ms, `poll-late` 381 ms, `slow-recovery` 13,635 ms, `stall` 614193 at 22 desks. d1: p6.32 life 1 #2317 held its stream for 13.64 s, until 64.383 |
+| `dealt-state` | 15 ms, 22%/52%/100% | `healthy-late` 848 ms, `publisher-waited` 1. p1 life 1 last published at 24.103, closed at 24.108, and stayed until 34.650, `screen-stale` 5,240 ms, `state-late` 5,251 ms |
+| `dealt-tight-crowd` | 60 ms, 38%/60%/90% | `healthy-late` 2,573 ms, `healthy-p99.9` 458 ms, `join-late` 10,090 ms, `poll-late` 110 ms, `slow-recovery` 10,093 ms |
+| `dealt-unicast` | 24 ms, 29%/73%/79% | `healthy-late` 750 ms, `healthy-p99.9` 332 ms, `slow-recovery` 833 ms |
+| `desk-faults-key` | 85 ms, 55%/24%/59% | `healthy-p99.9` 77 ms |
+| `long-pause-busy` | 7 ms, 31%/18%/100% | `healthy-late` 3,007 ms, `healthy-p99.9` 1,778 ms |
+| `naks-outages` | 5 ms, 22%/7%/68% | `nak-implosion` 1. 25.8 requests a loss from 96 desks |
+| `over-budget` | 4 ms, 80%/18%/54% | `healthy-p99.9` 122 ms |
+| `rack-1.5x-hopeless` (starved) | 110 ms, 48%/61%/87% | `healthy-late` 665 ms, `healthy-p99.9` 616 ms, `poll-late` 111 ms |
+| `rack-2x-hopeless` | 44 ms, 36%/39%/97% | `healthy-late` 331 ms, `healthy-p99.9` 280 ms |
+| `tight-crash-loop` | 38 ms, 58%/29%/53% | `healthy-late` 1,111 ms, `healthy-p99.9` 807 ms, `join-late` 972 ms |
+| `tight-cut-in-turn` | 44 ms, 57%/30%/49% | `healthy-late` 443 ms, `healthy-p99.9` 257 ms |
+| `tight-multicast-lost` | 10 ms, 72%/30%/46% | `healthy-late` 399 ms, `healthy-p99.9` 337 ms |
+| `tight-small-holds` (starved) | 113 ms, 60%/29%/51% | `healthy-p99.9` 86 ms, `slow-recovery` 10,055 ms |
+| `twins` | 17 ms, 43%/57%/52% | `healthy-p99.9` 112 ms |
+
+### Runs that prove too little
+
+None.
+
+All that healthy desks lost (expired/gone), with what a publisher's fault excuses: `dealt-medley` 335012/28436, `dealt-unicast` 238/0, `pubs-past-the-window` 55065/0, `twins` 9/0.

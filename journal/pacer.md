@@ -42,7 +42,7 @@ A cheapest start gains almost nothing over that, and delays every calm bus.
 
 ## What it costs
 
-- At the cheapest price the backlog of a stop is cleared at 1.4 times the feed however much room there is. After a stop of 7 s, `narrow` 700016 takes 17 s on a link that is a third full. The old design took 8.
+- At the cheapest price the backlog of a stop is cleared at 1.4 times the feed however much room there is. After a stop of 7 s, `narrow` 700016 takes 17 s on a link that is a third full. The old design took 8. [That has since changed](backlog-speed.md).
 
 A quicker rise after a stop was tried. Doubling every 0.05 s has roomy desks current 0.26 s after a stop of 2 s, not 0.55, and takes the freeze in `stopped-publishers` from 81 to 115 ms.
 It does nothing for `narrow` 810001 (7.5 s, and 1.6 with old). There the price latches within 0.4 s of the stop's end, and is prolonged until the backlog has gone, on a link that is 0.27 full.

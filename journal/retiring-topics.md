@@ -38,5 +38,4 @@ A desk grew for 20 s to 23 MiB and had 26 at the end. The publisher had 38 and 4
 
 ## Limits that remain
 
-- A member that starts within 10 s after a name was retired, and declares that name anew, is taken to be bringing the old topic's copies, unless its first message is plainly no copy.
-- A feed's topic of state comes back for a moment if a member declares it only after another has retired it.
+- [A feed with members cannot use a name again.](bugs/members-lives-of-a-name-are-mixed.md)

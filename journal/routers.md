@@ -225,3 +225,12 @@ Real processes and emulated routers, on 8 cores of a virtual machine whose other
 | `ssm-staggered` | That case | It passes with the cores to itself |
 | A routed publisher crashes in its quiet start | `a_desk_that_is_out_of_the_control_group_is_told_of_a_routed_publisher_that_crashes_in_its_quiet_start` | [Fixed](bugs/crash-in-a-quiet-start.md) |
 | Two classes, where live data fills the link | `a_crowd_in_the_lower_class_catches_up_on_ports_that_live_data_nearly_fills` | [Open](bugs/lower-class-starves.md) |
+
+## The rules for opening lanes, in full
+
+To spare the routers, a publisher with `ttl` above 1 has no lanes for its first second. Those that start together share forty lanes between them, and ten more each second, unless a lane would carry over 128 kB a second.
+Over twenty therefore begin with one lane each: forty open theirs after 3.4 to 3.7 s, and have all their lanes within 100 s. Until then a desk gets more that it does not want, unless there are so few desks that each mix of them can have a lane. So one whose lanes carry over 16 kB a second, or fill a strained desk's link, doubles them about once a second. Fewer open their lanes in turn, the last of twenty after 13 s. Meanwhile desks fetch
+its messages, which come up to 100 ms later than they would. If copies for all its desks would pass 64 KiB a second, the turns are shorter: 0.1 s for one alone, and 3 to 7.3 s for forty that need several lanes, but never over three quarters of the window.
+Behind slow routers a crowd waits on, up to that limit, until most desks hear its lanes.
+For its first 0.4 s for each publisher on the bus, a publisher opens a shadow only if copies for all its desks would pass 512 KiB.
+If copies for a hundred desks, or for as many more as it has, would pass `unicast_budget`, or those of the whole crowd 4 MiB a second, its messages wait for its turn, and desks are `Behind`. With `sources` there is no rendezvous point to spare, and a busy publisher does not wait.

@@ -91,7 +91,35 @@ A Python `LiveMap` that names nobody, and publishers of different names. Real pr
 A first state was dated from its publisher's birth. But the desk hears the puts that load it, so each key is now dated no earlier than its last change that was heard, or else the topic's first. A feed's changes never reached the arbiter, and now do.
 The search passed 300 new seeds after that. In the last two rows the desk heard no put. But in the first of them it knew that the standby's topic was undeclared or empty as the cut began, which bounds its dates.
 That alone did not do: the dead publisher's values were dated up to the desk's lapse, and now are up to their last change.
-The last row stays, as does a standby that had begun to load before the cut. To give the live one's value could show the older as live. The cure is a date for each key in a snapshot, which was not built.
+The last row stays, as does a standby that had begun to load before the cut. To give the live one's value could show the older as live. The cure is a date for each key in a snapshot.
+
+## An age for each key in a snapshot
+
+A publisher now keeps the time of each key's last put, and a snapshot gives its age. A replica keeps each key's date, since another publisher of the topic may come at any time.
+That replaced all the guessing from puts that were overheard, from catalogs and from empty streams. Only a delete that a snapshot reveals still has a wide span.
+
+| Option | Verdict |
+|---|---|
+| Give the live one's value, as f6e956b did | Shows a hung feed's `clear` as live once the feed that said `danger` dies |
+| One age for a topic, that of its last change | Any other key's change hides the order |
+| **An age for each key** | Chosen. It adds 6 bytes to a key in a snapshot, 8 at its publisher and 16 at a desk |
+
+Whichever snapshot comes first, the later value is live once the other publisher dies (12 seeds, fake clock). The search passed 400 new seeds.
+If the later one dies, the key stays disputed, as it does at a desk that saw both puts. So it does if the puts were within about 3 ms, plus a thousandth of their age, which allows for two clocks' drift.
+
+## The ages, checked by someone else
+
+All on the fake clock, with a desk that is cut off for over a window.
+
+| Case | Result |
+|---|---|
+| A says `danger`, B says `caution`, and in the cut A puts `danger` again. A then dies | **B's earlier value was live for good.** Mended, for a feed with members too |
+| In the cut, a live publisher puts its value again to end a dispute with a dead one | **It stayed disputed.** Mended |
+| A changes the key in the cut, and B changes nothing | **Open.** B is live as soon as the cut ends, and A only with its snapshot. Meanwhile B's earlier value is live. It is then disputed |
+
+The arbiter was told only of keys whose values differed in a snapshot. It is now also told of those with a later date.
+After that, a search with recurring values, deletes, cuts and deaths passed 600 seeds. It looks only once the desk has caught up.
+In 300 more, a new desk met pauses, cuts, jitter or 30% loss as it fetched, and the earlier of two puts was never live after the other's publisher died.
 
 ## Limits
 

@@ -105,6 +105,17 @@ In the same run no poll then used over 12 ms of CPU, and the longest took 58 ms.
 - **The simulator has no such limit,** since it charges a message when the application takes it. The protocol's scenarios have it.
 - **At first a stream that had put off a delivery asked for none of its later holes, and its epoch ended only at the next review.** A process that runs twice a second was then over 5 s late after restarts. Both were changed together.
 
+### What still makes a poll late
+
+`poll-late` fired once in each of two scenes on a busy machine, by 151 ms in `narrow-1.5x-hopeless` and 103 in `key-rotation`. So the outside client was made to note, for each poll that took 12 ms more than its timeout of 20,
+its thread's CPU time and its wait for a core (`/proc/thread-self/schedstat`).
+
+- `narrow-1.5x-hopeless` passed (one real run, 32 desks, six cores in all). It had 29 such polls, of up to 63 ms, in the 0.6 s in which sixteen desks all catch up. None had used over 3 ms of CPU. Most had waited for a core throughout.
+  Three had slept for most of the time, probably on a lock of the standby thread's while that waited for one.
+- `key-rotation` passed three runs of three. Its one such poll took 34 ms, just after a stop of 6.5 s. The 103 ms was not seen again, and is not explained.
+
+Nothing was changed. The guesses had been the kernel's routing lock in the look at the interfaces, and `malloc_trim`. Neither was shown.
+
 ## Expected failures that stay
 
 The first two stop the whole process, which no thread helps. These reasons are arithmetic, and nobody else has checked them.

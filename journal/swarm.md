@@ -6,7 +6,7 @@ from each seed, simulates it, and has the checker judge it. All figures here are
 ## Choices
 
 - **A seed is a workload file.** So a failure can be read, cut down and run by `sim`, and is kept as text in
-  `crates/lineside-sim/tests/found/`. Keeping seeds would not do: each change to the generator changes their meaning.
+  `lab/lineside-sim/tests/found/`. Keeping seeds would not do: each change to the generator changes their meaning.
 - **A few kinds of trouble for each seed**, repeated, rather than a little of all thirteen.
 - **Small and cheap**, some 2,500 deliveries and 6 ms a seed, because the simulator skips idle time. One seed in four has
   a crowd or a busy feed, without which parity and shared catch-up are rarely reached.

@@ -12,7 +12,8 @@ Each was merged and taken out again, because no whole run of the tests had cover
 |---|---|---|
 | 511b50bb, 1b773d07, d20fab21, ec7d143c | 65,000 topics that begin at once lose nothing, in five real runs | The simulator's tests were not finished, and one new test has never run |
 | a5be0287 | Less is lost [on a path that jitters](bugs/jitter-passes-for-a-queue.md) | See its entry |
-| 9db83fd2, a1b740eb, 2f667dc5 | [`peak`'s freezes](quick-lanes.md) | Two of the `strained` tests fail, one with a loss |
+| c9bea551 to 7f4f5f3e | [`peak`'s freezes](quick-lanes.md), and [delay beside bad ports](backlog-speed.md) | `draws` and the swarms have not run on them |
+| 22a3e77d | [A busy host's backlog speeds up](backlog-speed.md) | One of the `strained` tests fails, with a loss |
 | cfd03cba | The checker demands that what a `LiveMap` skips was really old | It fires in 27 of 8,000 worlds with state. The bus seems to skip on an upper bound of its lag, where it should need proof |
 
 ## 1. Wrong answers

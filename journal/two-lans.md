@@ -59,3 +59,26 @@ While a desk had one LAN that worked both ways, nothing was lost or repeated.
 | Bridged LANs give false alarms, and one failure froze a desk for 1.3 s | Each copy comes by both cards. `doctor` fails, but blames a cable | Stated |
 | A warning of forgery, after a restart with another identity on the same port | Requests are sealed for the old identity | Open |
 | `a_switch_that_forgot_the_desks_groups_…` failed 1 run of 8 beside the other tests, and 0 of 60 alone | Reminders stopped once any one group was back | They go on while a LAN that has failed loses anything. Beside the other tests on overloaded cores it failed 3 runs of 4 before, and 0 of 8 after |
+
+## What it costs in each case
+
+Simulated, with 40 publishers and 1,080 desks at 3 million messages a second for 2.5 s, and no message lost or repeated: `lineside-lab sim workloads/two-lans/peak-every-fault.toml`, on [the new recovery](#figures).
+
+| 120 desks whose first LAN | p99.9 |
+|---|---|
+| Has no fault | 8.40 ms |
+| Dies, flaps, lags by 20 ms, or loses either direction, 30% or only multicast | 8.34 to 8.41 ms |
+| Loses 1%, as the second does | 9.16 ms, and 21.8 at the worst desk |
+
+A publisher sends every datagram twice, and a desk reads it twice. These are real processes on six cores of one machine, at a quarter of a full desk's load, one run each: `lineside-lab run workloads/two-lans/desk-clean.toml --net multicast --rate-div 4`, and the files beside it.
+
+| | p99 | p99.9 | The desk's cores |
+|---|---|---|---|
+| One LAN | 1.0 ms | 1.6 ms | 0.23 |
+| Two | 2.0 ms | 4.7 ms | 0.26 |
+| Two, with each fault of the first in turn | 2.4 ms | 8.2 ms | 0.33 |
+| Two, with each fault of the second in turn | 4.0 ms | 30.6 ms | 0.36 |
+| Two, with 1% loss on each | 2.0 ms | 6.7 ms | 0.38 |
+
+**Those six cores carry a full desk's 423,000 messages a second on one LAN, and not on two,** since they also do the publishing and the switching. Messages were then seconds late, and the desk took 0.85 of a core against 0.49.
+On fourteen idle cores nothing was lost, but with each fault of the first LAN in turn **four runs of six were late** ([the runs](new-recovery-on-real-processes.md)).

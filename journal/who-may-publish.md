@@ -50,4 +50,4 @@ a publisher that is let in again; and files that are empty, misspelt, or have CR
 One case was wrong. A publisher was refused, retired two topics, and was let in after it had forgotten them. The one that the desk had followed got no `Retired`, and stayed `Behind` until its name was declared again. The other, which began while it was refused, got no `Loss`.
 If it is let in sooner, both get their notices. With the name declared again meanwhile, one of those also named a message that had been delivered.
 
-A desk now keeps the names of up to 1,024 such topics of an epoch, and gives each an open `Loss` and `Retired` when it is let in. One `Loss` for `>` stands for any more. Members' topics are left as they were, since another member may have told of their end.
+A desk now keeps the names of up to 1,024 such topics of an epoch, and gives each an open `Loss` and `Retired` when it is let in. One `Loss` for `>` stands for any more. A member's go through the merge, which stays silent if another member has told of their end. It keeps an ended topic until a refused member is past it too.

@@ -23,7 +23,7 @@ javac --release 17 -Xlint:all -Werror -cp $(BINDINGS)/lineside.jar -d $(BINDINGS
 endef
 
 .PHONY: wheel jar bench-bindings test-python test-java test-languages
-test: test-languages
+test-others: test-languages
 
 # Zig links against an older C library than this machine's, and maturin refuses a wheel that needs a newer one.
 wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist, for glibc 2.28 (RHEL 8) and later
@@ -40,11 +40,12 @@ bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; 
 
 test-python: tools $(PYTHON_BIN)/.ready
 	$(call install-wheel,--profile dev)
-	$(PYTHON_BIN)/ruff check --no-cache bindings bench outside crates
-	$(PYTHON_BIN)/ruff format --no-cache --check bench outside crates
+	$(PYTHON_BIN)/ruff check --no-cache bindings bench outside crates lab examples
+	$(PYTHON_BIN)/ruff format --no-cache --check bench outside crates lab examples
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
 	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
+	$(PYTHON_BIN)/pytest --quiet -p no:cacheprovider outside
 
 test-java: tools
 	$(call install-jar,-Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug)

@@ -8,7 +8,7 @@ STATIC_NEEDS := -lpthread -ldl -lm
 ALONE := $(AS_ROOT) unshare --net sh -c 'ip link set lo up && exec "$$@"' alone
 
 .PHONY: header test-c
-test: test-c
+test-others: test-c
 
 header: ## Regenerate lineside.h from the code
 	UPDATE_HEADER=1 $(CARGO) test --locked -p lineside-c

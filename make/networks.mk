@@ -1,7 +1,7 @@
 # Other people's switches and routers. They are unpacked into a cache, and run only in namespaces of the lab's own.
 
 .PHONY: test-networks test-switch
-test: test-switch
+test-others: test-switch
 
 EQUIPMENT := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/lineside
 SWITCH := $(EQUIPMENT)/open-vswitch

@@ -1,7 +1,7 @@
 # The operator's tools that are not Rust. The dissector is tested with the command, in crates/lineside-cli/tests/operators.
 
 .PHONY: test-alerts operator-tools
-test: test-alerts
+test-others: test-alerts
 test-rust: operator-tools
 
 operator-tools:

@@ -11,7 +11,7 @@ INSTALLED_C_FLAGS = -Wl,-rpath,$(INSTALLED_LIB) $$(PKG_CONFIG_SYSROOT_DIR=$(INST
 	PKG_CONFIG_LIBDIR=$(INSTALLED_LIB)/pkgconfig pkg-config --cflags --libs lineside)
 
 .PHONY: dist deb doc settings test-deb
-test: test-deb doc
+test-others: test-deb doc
 
 dist: deb wheel jar ## The Debian package, the wheel and the jar
 

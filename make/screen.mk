@@ -1,4 +1,4 @@
-# The example in a browser: crates/lineside-screen.
+# The example in a browser: examples/lineside-screen.
 
 .PHONY: screen screen-tools
 test-rust: screen-tools

@@ -4,21 +4,21 @@ FUZZ_TARGETS := parser envelope decoder publisher subscriber watcher
 FUZZ_SECONDS ?= 3600
 
 .PHONY: fuzz fuzz-build fuzz-corpus test-valgrind
-test: test-valgrind
+test-others: test-valgrind
 
 fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j6 runs them together
 
 fuzz-run-%: fuzz-build
-	nice -n 19 crates/lineside-fuzz/fuzz $* $(FUZZ_SECONDS)
+	nice -n 19 lab/lineside-fuzz/fuzz $* $(FUZZ_SECONDS)
 
 fuzz-corpus: fuzz-build ## Shrink what fuzzing has found into the corpus that the tests replay
-	for target in $(FUZZ_TARGETS); do crates/lineside-fuzz/fuzz $$target || exit; done
+	for target in $(FUZZ_TARGETS); do lab/lineside-fuzz/fuzz $$target || exit; done
 
 # The code under test is safe Rust, so overflow checks and assertions find more than a sanitizer would, on stable.
 fuzz-build: tools
 	$(call need,python3)
 	@$(CARGO) fuzz --version >/dev/null 2>&1 || $(CARGO) install --locked cargo-fuzz
-	$(CARGO) fuzz build --fuzz-dir crates/lineside-fuzz --features libfuzzer --sanitizer none \
+	$(CARGO) fuzz build --fuzz-dir lab/lineside-fuzz --features libfuzzer --sanitizer none \
 		--release --debug-assertions --target-dir target/fuzz
 
 test-valgrind: test-c

@@ -89,7 +89,7 @@ def doctor(world, d, scratch):
     elif world.c["keys"]:
         i = next(i for i in where(PUT, 2) if good[i][SEQ])
         r = good[i]
-        first = where(PUT)[0]
+        first, calm = where(PUT)[0], where(PUT, 8)[0]  # lateness counts only once a map has been in step for a while
         sync = good[where(SYNCED)[0]]
         cases = [
             ("state-order", put(i)),
@@ -117,7 +117,7 @@ def doctor(world, d, scratch):
                     if e[KIND] not in (IS_FRESH, STALE) or e[KIND] == STALE and not e[EPOCH]
                 ],
             ),
-            ("healthy-late", put(i, edit(r, t=r[T] + 300_000_000))),
+            ("healthy-late", put(calm, edit(good[calm], t=good[calm][T] + 300_000_000))),
             ("synced-twins", good, changed(world.lives[0], epoch=7, life=0)),
         ]
     elif (

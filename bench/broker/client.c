@@ -1,5 +1,5 @@
 // A feed or a desk for a NATS cluster, with the stock client's default settings, unless PING_MS is set.
-// docs/performance.md says how it was run.
+// journal/first-measurements.md says how it was run.
 //
 //   client feed URLS INDEX SECONDS RATE
 //   client desk URLS INDEX SECONDS

@@ -4,7 +4,7 @@ Status: fixed
 
 **How it showed.** A desk that was cut off for 0.7 s over a close lost the last messages, and was told only `Silent`. One that was paused for as long never heard of a
 publisher that opened, published and closed meanwhile, as `lineside pub` does. A healthy desk on a 100 Mbit port got 13,112 of a last burst of 50,000 (real).
-The brief excuses only a crash.
+The promises excuse only a crash.
 
 **Cause.** A closed publisher stayed for a fixed `close_linger`, 500 ms by default, whatever its window held.
 

@@ -1,6 +1,6 @@
 # A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come
 
-Status: open
+Status: partly fixed
 
 **How it showed.** On 30 real machines, over the UDP fabric, desks with no fault lost 4,017 of 308 million messages, with notices. The p99 was 2.4 s.
 f6e956b lost none, with a p99 of 71 ms. That was one run each: peak's traffic at `--rate-div 5 --desk-div 10`, 1% loss both ways, and a crash of four publishers at 10 s.
@@ -40,7 +40,7 @@ With the first trial the p99 is under 1 s in all 48 runs. Neither trial is a men
 Even that would not have saved every message from the crash. With a crash at 10 s added to a like world, 8 runs lost 2,145 on f6e956b, 1,230 now, and 1,012 with the first trial.
 Any hole that is a quarter of a second old when its publisher dies counts.
 
-## A partial mend, not in the product
+## A partial mend
 
 While NAKs are rationed, fetches do the lanes' mending. So a fetch could always ask for the 0.12 of a feed that the cheapest lanes may spend on repairs, unless loss is heavy.
 That is the commit "Let fetches have the lanes' repair share while NAKs are rationed". On 24 seeds that it was not chosen on (201 to 224):
@@ -52,8 +52,8 @@ That is the commit "Let fetches have the lanes' repair share while NAKs are rati
 | With it | 0 | 0 |
 
 It stops the loss and not the cause: the p99 is still up to 5.3 s, and a path that loses over 0.12 would outrun it.
-It was left out because only part of the simulator's tests have run on it. `bystanders`, `choices`, `crowds` and 31 of the 33 `draws` passed, and none failed.
-`shared_lines`, where rations matter most, `strained`, `swarm` and the protocol's scenarios are among those that have not.
+With 0.12, `a_few_desks_with_a_backlog_are_not_starved_by_a_delay_that_many_feel` failed. A desk learns what delay is usual only while the shadows go at 0.1 or less.
+So the product has 0.1. On seeds 201 to 212 at both jitters it loses nothing, and the longest freeze is 6.4 s. [More was tried](../delay-of-others-making.md).
 
 | Also tried, on seeds 101 to 124 | Lost at 40 and 60 ms | Worst p99 | Why not |
 |---|---|---|---|

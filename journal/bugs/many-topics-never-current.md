@@ -7,7 +7,7 @@ Status: partly fixed
 **Cause.** Such a publisher's heartbeat has 20 pages, and after each the desk went through all 64,000 streams several times. That alone filled its core.
 
 **Fix.** The later pages of a heartbeat are followed up together, once the datagrams that are waiting have been read. The same map was fresh after 15 s, and complete after 21 s.
-The time still grows faster than the number of topics, since each step and each review looks at every stream. The brief's whole bus has 2,000.
+The time still grows faster than the number of topics, since each step and each review looks at every stream. The control centre's whole bus has 2,000.
 
 **Test.** `a_heartbeat_of_many_pages_is_followed_up_only_twice` counts the passes over the streams. `topics_that_are_quiet_cost_a_desk_no_time` is expected to fail: it counts how many streams a desk at rest looks at.
 
@@ -24,3 +24,14 @@ A fetch names some 160 holes, and a desk whose core is full sends 15 to 30 a sec
 A floor of 16 kB on each fetch's credit lost in all three runs.
 
 **Second fix.** [Streams now rest](../control-plane.md), and `topics_that_are_quiet_cost_a_desk_no_time` passes. A steady load on 100,000 topics loses nothing. A burst on 65,000 still lost 7%, and the watcher has not been measured again.
+
+**The burst, traced.** There were four causes. Each survey hashed the name of every topic that was behind. Each page of names and each fetch went through every stream that was awake.
+The whole list was sent again for each lost page of names. And a feed's rate leaves out first messages, so the desk allowed itself 14 fetches a second (simulated).
+
+**Third fix.** Each of those passes does a bounded share, and a scattered debt sets the least that the feed counts for. With the passes alone one run of three lost 3,041 of 195,000.
+With both, five of five lost nothing, and the longest wait was 1.8 to 5.3 s (real processes, stock buffer, starved cores).
+
+Measured again on the new recovery, with three Python desks on one busy host, a stock buffer, and 200 bytes on each of 65,000 new topics in about a second: 115,026 of 195,000 were lost without the fix (one run), and none with it (two runs).
+
+**Still missed,** with 100,000 topics (real, starved cores, one run each). A desk that wants them all loses nothing on 6 to 10% of a core, but waits up to 273 ms, and 702 ms in the first second.
+One that wants 300 still keeps every name, in 103 MiB. A new watcher is complete after 15 to 17 s, and then uses 27% of a core at rest.

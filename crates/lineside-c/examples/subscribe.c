@@ -33,10 +33,10 @@ int main(void) {
     lineside_status status = lineside_subscriber_open(NULL, &subscriber);
     if (status == LINESIDE_OK) status = lineside_subscribe(subscriber, "signal.*.017", 0, NULL);
     while (status == LINESIDE_OK) {
-        lineside_event events[64];
+        lineside_event event;
         size_t count;
-        status = lineside_poll(subscriber, events, 64, -1, &count);
-        for (size_t index = 0; index < count; index++) show(&events[index]);
+        status = lineside_next(subscriber, &event, -1, &count);
+        if (count) show(&event);
         fflush(stdout);
     }
     fprintf(stderr, "%s\n", lineside_last_error());

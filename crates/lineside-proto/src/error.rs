@@ -19,8 +19,10 @@ pub enum Error {
     TooManyTopics { limit: usize },
     #[error("this publisher has declared and retired all the topics that one epoch can: open it again")]
     OutOfTopicNumbers,
-    #[error("topic number {id} has been retired: declare its name again, and use the new number")]
+    #[error("topic number {id} has been retired: declare a new topic, and use its number")]
     TopicRetired { id: u32 },
+    #[error("{name:?} is retired, and a feed with members never uses a name again: add a date or a serial number")]
+    NameRetired { name: String },
     #[error("a message of {bytes} bytes is over the limit of {limit}: split it")]
     MessageTooLarge { bytes: usize, limit: usize },
     #[error("the window is full at {limit_bytes} bytes: publish more slowly, raise its cap or shorten it")]

@@ -67,6 +67,25 @@ pub enum Event<'a> {
     Retired(Retired<'a>),
 }
 
+impl Event<'_> {
+    /// Whether its kind always comes ahead of the messages that wait.
+    #[doc(hidden)]
+    pub fn overtakes(&self) -> bool {
+        matches!(
+            self,
+            Self::Behind(_)
+                | Self::Current(_)
+                | Self::Deaf(_)
+                | Self::Hearing
+                | Self::Blackout(_)
+                | Self::OtherFormat(_)
+                | Self::PathDown(..)
+                | Self::PathUp(_)
+                | Self::Refused(_)
+        )
+    }
+}
+
 /// A publisher that is refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]

@@ -2,9 +2,12 @@
 //!
 //! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
 
+use std::collections::{HashSet, VecDeque};
+
+use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use crate::{Error, TopicId, topic};
+use crate::{Error, MAX_TOPICS, TopicId, topic};
 
 /// What a number adds to a message.
 pub const NUMBER_BYTES: usize = 8;
@@ -58,8 +61,32 @@ impl Numbering {
         self.next.insert(topic, number + 1);
     }
 
-    /// The topic is retired. Another of its name may begin at any number.
+    /// The topic is retired.
     pub fn forget(&mut self, topic: TopicId) {
         self.next.remove(&topic);
+    }
+}
+
+/// Holds a member to one topic for each name. Only its name tells a desk that two members' topics are the same, and either
+/// member may be any time behind. It remembers as many names as a desk does.
+#[derive(Debug, Default)]
+pub(crate) struct RetiredNames {
+    names: HashSet<CompactString>,
+    oldest_first: VecDeque<CompactString>,
+}
+
+impl RetiredNames {
+    pub fn check(&self, name: &str) -> Result<(), Error> {
+        if self.names.contains(name) { Err(Error::NameRetired { name: name.to_owned() }) } else { Ok(()) }
+    }
+
+    pub fn add(&mut self, name: &str) {
+        if self.oldest_first.len() == MAX_TOPICS
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.names.remove(&oldest);
+        }
+        self.names.insert(name.into());
+        self.oldest_first.push_back(name.into());
     }
 }

@@ -26,9 +26,24 @@ impl StreamSet {
         self.contains(stream).then(|| self.0.remove(stream.index())).is_some()
     }
 
+    pub fn count(&self) -> usize {
+        self.0.count_ones(..)
+    }
+
     pub fn has_any_of(&self, indices: Range<usize>) -> bool {
         let end = indices.end.min(self.0.len());
         indices.start < end && self.0.contains_any_in_range(indices.start..end)
+    }
+
+    /// Ascending, and without those of another set.
+    pub fn without<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = StreamId> {
+        self.iter().filter(|&stream| !other.contains(stream))
+    }
+
+    /// Ascending from this index, and then from the beginning.
+    pub fn iter_round(&self, first: usize) -> impl Iterator<Item = StreamId> {
+        let is_early = move |stream: &StreamId| stream.index() < first;
+        self.iter().skip_while(is_early).chain(self.iter().take_while(is_early))
     }
 
     /// Ascending.

@@ -12,18 +12,18 @@ type Name = Vec<String>;
 type Imports = BTreeMap<Name, Vec<Name>>;
 
 /// This crate, and those that test it.
-const CRATES: [&str; 5] = ["proto", "check", "fuzz", "sim", "workload"];
+const CRATES: [&str; 5] =
+    ["crates/lineside-proto", "lab/lineside-check", "lab/lineside-fuzz", "lab/lineside-sim", "lab/lineside-workload"];
 
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
     for name in CRATES {
         let source = |module: &Name| {
-            let path =
-                Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../lineside-{name}/src")).join(module.join("/"));
+            let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../{name}/src")).join(module.join("/"));
             let files = [path.with_extension("rs"), path.join("mod.rs"), path.join("lib.rs")];
             files.iter().find_map(|file| std::fs::read_to_string(file).ok()).expect("each module has a file")
         };
-        assert_eq!(circles(&source), Vec::<String>::new(), "in lineside-{name}");
+        assert_eq!(circles(&source), Vec::<String>::new(), "in {name}");
     }
 }
 

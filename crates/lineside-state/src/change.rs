@@ -1,5 +1,8 @@
 //! The payload of a message on a topic that keeps state: a byte that is 1 for a put and 0 for a delete, a byte for the
 //! key's length, the key, and any value. A member of a feed puts a byte of 2 and its number before that.
+//! In a snapshot, a byte of 3 and the change's age come first, if the message has room for them.
+
+use std::time::Duration;
 
 use lineside_proto::member::split_number;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Message, TopicKind};
@@ -8,6 +11,10 @@ use lineside_proto::{Error, MAX_MESSAGE_BYTES, Message, TopicKind};
 pub const MAX_KEY_BYTES: usize = 255;
 
 const NUMBERED: u8 = 2;
+const AGED: u8 = 3;
+
+/// An age is in milliseconds, so this holds 34 years.
+const AGE_BYTES: usize = 5;
 
 /// A put or a delete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,7 +29,11 @@ impl<'a> Change<'a> {
     /// What a message says, if its topic keeps state.
     #[inline]
     pub fn of(message: &Message<'a>) -> Option<Self> {
-        Self::parse(message.payload).filter(|_| message.kind != TopicKind::Plain)
+        match message.kind {
+            TopicKind::Plain => None,
+            TopicKind::Snapshots => Self::parse(split_age(message.payload).map_or(message.payload, |it| it.1)),
+            _ => Self::parse(message.payload),
+        }
     }
 
     /// Reads a payload.
@@ -74,6 +85,24 @@ impl<'a> Change<'a> {
 #[inline]
 fn numbered(payload: &[u8]) -> Option<(u64, &[u8])> {
     split_number(payload.strip_prefix(&[NUMBERED])?)
+}
+
+/// Makes a snapshot's message of the payload of a change that is so old.
+pub(crate) fn write_aged(age: Duration, payload: &[u8], message: &mut Vec<u8>) {
+    message.clear();
+    if 1 + AGE_BYTES + payload.len() <= MAX_MESSAGE_BYTES {
+        message.push(AGED);
+        message.extend_from_slice(&age.as_millis().to_le_bytes()[..AGE_BYTES]);
+    }
+    message.extend_from_slice(payload);
+}
+
+/// The age in a snapshot's message, and the rest of it.
+pub(crate) fn split_age(message: &[u8]) -> Option<(Duration, &[u8])> {
+    let (age, payload) = message.strip_prefix(&[AGED])?.split_first_chunk::<AGE_BYTES>()?;
+    let mut millis = [0; 8];
+    millis[..AGE_BYTES].copy_from_slice(age);
+    Some((Duration::from_millis(u64::from_le_bytes(millis)), payload))
 }
 
 /// Reuses the memory of a key's last value, unless most of it would be wasted.

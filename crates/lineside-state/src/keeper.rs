@@ -11,7 +11,7 @@ use indexmap::IndexMap;
 use lineside_proto::{Error, Instant, Publisher, SHORTEST_SNAPSHOT_LIFE, Seq, TopicId};
 use rustc_hash::FxHashMap;
 
-use crate::change::{Change, overwrite};
+use crate::change::{Change, overwrite, write_aged};
 
 /// The cap on a publisher's state, unless another is set.
 pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
@@ -35,8 +35,8 @@ const LAST_DELETE: &str = "";
 
 #[derive(Debug, Default)]
 struct Table {
-    /// The payload of each key's last put.
-    puts: IndexMap<CompactString, Vec<u8>>,
+    /// The payload of each key's last put, and when that was published.
+    puts: IndexMap<CompactString, (Vec<u8>, Instant)>,
     /// What they count against the cap.
     bytes: usize,
     /// When its last snapshot was begun.
@@ -117,20 +117,24 @@ impl Keeper {
         };
         let Change { key, value } = Change::parse(payload).expect("the caller wrote it");
         let (index, cost) = (table.puts.get_index_of(key), |put: &[u8]| put.len() + Self::KEY_OVERHEAD_BYTES);
-        let bytes = self.bytes - index.map_or(0, |index| cost(&table.puts[index])) + value.map_or(0, |_| cost(payload));
+        let bytes =
+            self.bytes - index.map_or(0, |index| cost(&table.puts[index].0)) + value.map_or(0, |_| cost(payload));
         if bytes > self.cap_bytes {
             return Err(Error::StateFull { limit_bytes: self.cap_bytes });
         }
         let seq = publisher.publish_queued(now, published_at, topic, payload)?;
         (table.bytes, self.bytes) = (table.bytes + bytes - self.bytes, bytes);
         match (index, value) {
-            (Some(index), Some(_)) => overwrite(&mut table.puts[index], payload),
-            (None, Some(_)) => _ = table.puts.insert(key.into(), payload.to_vec()),
+            (Some(index), Some(_)) => {
+                overwrite(&mut table.puts[index].0, payload);
+                table.puts[index].1 = published_at;
+            }
+            (None, Some(_)) => _ = table.puts.insert(key.into(), (payload.to_vec(), published_at)),
             (Some(index), None) => _ = table.puts.swap_remove_index(index),
             (None, None) => {}
         }
         match (Change::number_in(payload), value) {
-            (Some(_), None) => _ = table.puts.insert(LAST_DELETE.into(), payload.to_vec()),
+            (Some(_), None) => _ = table.puts.insert(LAST_DELETE.into(), (payload.to_vec(), published_at)),
             (Some(_), Some(_)) => _ = table.puts.swap_remove(LAST_DELETE),
             (None, _) => {}
         }
@@ -196,7 +200,7 @@ impl Keeper {
 
     /// Topics take turns, so that a large one does not keep the small waiting.
     fn write_slice(&mut self, now: Instant, publisher: &mut Publisher) -> usize {
-        let (mut bytes, mut messages) = (0, 0);
+        let (mut bytes, mut messages, mut message) = (0, 0, Vec::new());
         while bytes < SLICE_BYTES
             && let Some(topic) = self.writing.pop_front()
         {
@@ -204,8 +208,10 @@ impl Keeper {
             let mut left = table.written_from.unwrap_or_default().min(table.puts.len());
             while left > 0 && bytes < SLICE_BYTES {
                 left -= 1;
-                publisher.add_to_snapshot(now, topic, &table.puts[left]);
-                (bytes, messages) = (bytes + table.puts[left].len() + Self::KEY_OVERHEAD_BYTES, messages + 1);
+                let (payload, published_at) = &table.puts[left];
+                write_aged(now - *published_at, payload, &mut message);
+                publisher.add_to_snapshot(now, topic, &message);
+                (bytes, messages) = (bytes + payload.len() + Self::KEY_OVERHEAD_BYTES, messages + 1);
             }
             table.written_from = Some(left).filter(|&left| left > 0);
             if left > 0 {

@@ -66,7 +66,7 @@ fn assert_up_to_date(path: &str, made: &str) {
 fn the_reference_is_up_to_date() {
     let mut page = "<!-- Made from crates/lineside/src/config.rs by `make settings`. -->\n\n# Settings\n\n".to_owned();
     page += &introduction().join("\n\n");
-    page += " [operations.md](operations.md#sizing) says how to size them.\n\n";
+    page += " [requirements.md](requirements.md#sizing) says how to size them.\n\n";
     page += "| Setting | Default | Meaning |\n|---|---|---|\n";
     for Setting { key, default, meaning } in settings() {
         let default = default.map(|it| format!("`{it}`")).unwrap_or_default();

@@ -30,6 +30,7 @@ fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
     assert_eq!(finish(recorder).0, 3, "the crash was a possible loss");
     let mut events = parse_lines(&fs::read_to_string(file).unwrap()).split_off(1);
     assert_eq!(events.pop().unwrap()["event"], "end");
+    events.iter_mut().for_each(|event| _ = event.as_object_mut().unwrap().remove("sum").unwrap());
     events
 }
 
@@ -471,6 +472,22 @@ fn a_replay_onto_a_bus_shows_state_as_out_of_date_after_a_loss_and_then_as_live_
         }
         panic!("it ended with {value}, and stale is {is_stale}");
     });
+}
+
+#[test]
+fn a_replay_onto_a_bus_retires_the_topics_that_were_retired() {
+    let lines = [
+        json!({"event": "put", "key": "N17", "seq": null, "value": "danger"}),
+        json!({"event": "in_step", "seq": 1}),
+        json!({"event": "message", "topic": "log", "stream": "log", "seq": 1, "payload": "x"}),
+        json!({"event": "retired", "topic": "log", "at_us": 10_000_000}),
+        json!({"event": "out_of_date", "cause": "retired", "at_us": 10_000_000}),
+        json!({"event": "delete", "key": "N17", "seq": null, "at_us": 10_000_000}),
+        json!({"event": "removed", "at_us": 10_000_000}),
+        json!({"event": "closed", "at_us": 12_000_000}),
+    ];
+    rehearse("sub log", &lines, |events| assert_eq!(events.filter(|it| it["event"] == "retired").take(2).count(), 2));
+    rehearse("watch", &lines, |updates| assert_eq!(updates.filter(|it| it["cause"] == "retired").take(1).count(), 1));
 }
 
 /// The other publisher marks the end of the recording.

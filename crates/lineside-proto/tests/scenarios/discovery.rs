@@ -57,6 +57,43 @@ fn a_subscriber_that_starts_later_is_live_within_250_ms_even_with_loss() {
     }
 }
 
+#[test]
+fn a_publisher_that_pauses_before_its_first_answer_causes_behind_and_no_loss_notice() {
+    for (pause_ms, is_keyed) in [500, 1000, 1800].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = is_keyed;
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(100));
+        bus.net.lose(move |it| it.from == desk);
+        let feed = bus.start_publisher("feed");
+        bus.publish(feed, "a", 3);
+        bus.run(ms(20));
+        bus.pause(feed);
+        bus.net.heal();
+        bus.run(ms(pause_ms));
+        assert!(bus.screen(desk).is_behind(">"), "after {pause_ms} ms");
+        bus.resume(feed);
+        bus.run(ms(250));
+        assert_eq!(bus.story(desk), [NewEpoch(feed), Got(feed, 1..=3)], "after {pause_ms} ms");
+        assert!(!bus.screen(desk).is_behind(">"));
+    }
+}
+
+#[test]
+fn a_publisher_that_crashes_before_its_first_answer_is_not_waited_for_beside_its_successor() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(100));
+    bus.net.lose(move |it| it.from == desk);
+    let first = bus.start_publisher("feed");
+    bus.run(ms(20));
+    bus.crash(first);
+    bus.net.heal();
+    bus.start_publisher("feed");
+    bus.run(ms(600));
+    assert!(bus.story_of(desk, first).len() == 1 && !bus.screen(desk).is_behind(">"), "{:?}", bus.story(desk));
+}
+
 /// A desk joins a running publisher that is starved, and has a socket full of requests. It is owed messages 4 to 203.
 fn joining_one_that_answers_after(delay: Duration) -> (Bus, Node, Node) {
     let mut bus = Bus::new();

@@ -180,3 +180,58 @@ fn a_resting_streams_last_message_is_delivered_after_a_close_and_named_after_a_r
         assert_eq!(bus.account(desk, feed, "t.31234"), [end]);
     }
 }
+
+#[test]
+fn a_message_on_each_of_65_000_new_topics_is_delivered_though_a_third_of_the_burst_is_dropped() {
+    let (mut bus, feed, desk) = bus_of(1, ">");
+    let others = [(); 2].map(|()| bus.start_subscriber(">"));
+    bus.run(ms(500));
+    bus.net.lose_at_random(0.33);
+    for step in 0..100 {
+        (0..650).for_each(|n| bus.publish(feed, &format!("new.{step}.{n}"), 1));
+        bus.run(ms(10));
+    }
+    bus.net.heal();
+    bus.run(ms(8000));
+    for desk in others.into_iter().chain([desk]) {
+        let counters = bus.subscriber(desk).0.counters();
+        assert_eq!((counters.messages_delivered, counters.topics_behind), (65_000, 0));
+        assert!(bus.screen(desk).oldest_unwarned <= ms(250), "{:?}", bus.screen(desk).oldest_unwarned);
+    }
+}
+
+/// Both publishers have every name, and only one of them comes back at first.
+#[test]
+fn each_of_very_many_topics_is_behind_once_and_current_only_when_all_its_publishers_are() {
+    let (mut bus, _, desk) = bus_of(10_000, ">");
+    let other = bus.start_publisher("other");
+    (0..10_000).for_each(|n| bus.declare(other, &format!("t.{n}"), &[&format!("t.{n}")]));
+    bus.run(ms(2000));
+    let told = bus.screen(desk).signs.len();
+    let signs = |bus: &Bus| {
+        let signs = bus.screen(desk).signs[told..].iter();
+        signs.filter(|it| matches!(it, Sign::Behind(topic) | Sign::Current(topic) if topic != ">")).count()
+    };
+    bus.net.cut(desk);
+    bus.run(ms(250));
+    assert_eq!(signs(&bus), 10_000);
+    bus.net.heal();
+    bus.net.cut(other);
+    bus.run(ms(2000));
+    assert_eq!(signs(&bus), 10_000);
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!((signs(&bus), bus.subscriber(desk).0.counters().topics_behind), (20_000, 0));
+}
+
+#[test]
+fn a_thousand_new_topics_a_second_do_not_have_a_long_list_sent_again_and_again() {
+    let (mut bus, feed, desk) = bus_of(20_000, "t.0");
+    bus.net.lose_at_random(0.02);
+    let sent = bus.net.record(move |it| it.to == desk && it.purpose == Purpose::Control);
+    for n in 0..3000 {
+        bus.publish(feed, &format!("new.{n}"), 1);
+        bus.run(ms(1));
+    }
+    assert!(sent.borrow().len() < 3 * 700, "{} packets in 3 s", sent.borrow().len());
+}

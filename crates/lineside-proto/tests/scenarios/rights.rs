@@ -16,7 +16,7 @@ pub fn set_list(bus: &mut Bus, desk: Node, rules: &[(&str, &str)]) {
     set_grants(bus, desk, rules.iter().map(|&(pattern, name)| (pattern, grant(name))));
 }
 
-fn set_grants<'a>(bus: &mut Bus, desk: Node, rules: impl IntoIterator<Item = (&'a str, Grant)>) {
+pub fn set_grants<'a>(bus: &mut Bus, desk: Node, rules: impl IntoIterator<Item = (&'a str, Grant)>) {
     let mut rights = Rights::default();
     rules.into_iter().for_each(|(pattern, grant)| rights.add(pattern, grant).unwrap());
     let (subscriber, now) = bus.subscriber(desk);

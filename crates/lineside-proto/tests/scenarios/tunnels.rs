@@ -157,7 +157,6 @@ fn a_desk_reports_an_mtu_below_1280_while_it_lacks_a_long_message() {
 }
 
 #[test]
-#[should_panic(expected = "its reports are out of date")]
 fn a_desk_reports_an_mtu_below_1280_until_its_path_is_mended() {
     let mut bus = assert_reports_an_mtu_below_1280();
     for is_mended in [false, true] {
@@ -172,7 +171,6 @@ fn a_desk_reports_an_mtu_below_1280_until_its_path_is_mended() {
 }
 
 #[test]
-#[should_panic(expected = "it blames the MTU, with messages of 1300 bytes")]
 fn a_desk_whose_fetches_go_unanswered_for_another_reason_reports_no_small_mtu() {
     let no_unicast: fn(&Datagram) -> bool =
         |it| matches!(it.body(), Body::Welcome(_) | Body::SizeProbe(_) | Body::Fetch(_));

@@ -24,9 +24,9 @@ pub(super) enum Arrival {
     Change,
     /// A put of a key that its publisher did not have, so it moves on from nothing that the others said.
     FirstPut,
-    /// A change that a snapshot of the same epoch shows. It is later than the value before, but of any age since.
+    /// A change that a snapshot of the same epoch shows.
     Missed,
-    /// Part of an epoch's first state, which may be of any age.
+    /// Part of an epoch's first state.
     Snapshot,
 }
 
@@ -72,8 +72,9 @@ impl Arbiter {
         for slot in members.into_iter().filter(|slot| !before.contains(slot)) {
             self.members.push(slot);
             self.dates.insert(slot, Dates::default());
-            let arrival = (Arrival::Snapshot, streams[slot].date());
-            streams[slot].replica.values().keys().for_each(|key| self.note(slot, key, arrival, streams));
+            for (key, value) in streams[slot].replica.values() {
+                self.note(slot, key, (Arrival::Snapshot, value.date.blurred()), streams);
+            }
         }
     }
 

@@ -1,14 +1,12 @@
 //! When each publisher of a shared topic last changed each key, by the desk's clock.
 //!
-//! After a cut, changes arrive in any order. Their ages show which was published first, and a snapshot may show neither.
+//! After a cut, changes arrive in any order. Their ages show which was published first, and a snapshot has each key's.
 
 use std::time::Duration;
 
 use compact_str::CompactString;
-use lineside_proto::{Epoch, Instant};
+use lineside_proto::Instant;
 use rustc_hash::FxHashMap;
-
-use super::replica::Version;
 
 /// Ages err by about this much, so the order of arrival stands for changes that are closer.
 const SLACK: Duration = Duration::from_millis(3);
@@ -16,8 +14,8 @@ const SLACK: Duration = Duration::from_millis(3);
 /// A publisher's deletes are forgotten once they outnumber its keys by this many.
 const MOST_DELETES: usize = 4096;
 
-/// Any further keys of a stream that is out of step get their snapshot's date.
-const MOST_GLIMPSES: usize = 1 << 16;
+/// Two clocks are assumed to drift apart by less than one part in this many.
+const DRIFT: u32 = 2000;
 
 /// The times between which a change was published.
 #[derive(Debug, Clone, Copy, Default)]
@@ -27,6 +25,25 @@ pub(super) struct Span {
 }
 
 impl Span {
+    #[inline]
+    pub fn at(time: Instant) -> Self {
+        Self { from: time, until: time }
+    }
+
+    /// Of a change that was so old, by its publisher's clock, at this time.
+    pub fn aged(age: Duration, at: Instant) -> Self {
+        Self::at(at - age).widened(age / DRIFT)
+    }
+
+    /// For a change that did not arrive by itself, so that the order of arrival says nothing.
+    pub fn blurred(self) -> Self {
+        self.widened(SLACK)
+    }
+
+    fn widened(self, by: Duration) -> Self {
+        Self { from: self.from - by, until: self.until + by }
+    }
+
     /// Whether it is the later, given that it arrived later.
     pub fn follows(self, other: Self) -> bool {
         self.from + SLACK >= other.until
@@ -59,39 +76,5 @@ impl Dates {
             self.0.retain(|key, _| is_needed(key));
             self.0.shrink_to_fit();
         }
-    }
-}
-
-/// The changes that passed while a stream was out of step. Its next snapshot is no older than they are.
-#[derive(Debug, Default)]
-pub(super) struct Glimpses {
-    /// The topic had no change before this time.
-    first: Option<(Epoch, Instant)>,
-    by_key: FxHashMap<CompactString, (Epoch, Instant)>,
-}
-
-impl Glimpses {
-    pub fn note(&mut self, (epoch, seq): Version, key: Option<&str>, published_at: Instant) {
-        if seq == 1 {
-            self.note_empty(epoch, published_at);
-        }
-        if let Some(key) = key.filter(|_| self.by_key.len() < MOST_GLIMPSES) {
-            self.by_key.insert(key.into(), (epoch, published_at));
-        }
-    }
-
-    pub fn note_empty(&mut self, epoch: Epoch, until: Instant) {
-        self.first = Some((epoch, until.max(self.empty_until(epoch))));
-    }
-
-    pub fn empty_until(&self, epoch: Epoch) -> Instant {
-        self.first.filter(|it| it.0 == epoch).map(|it| it.1).unwrap_or_default()
-    }
-
-    /// The date of one key in a snapshot that has this date.
-    pub fn narrow(&self, epoch: Epoch, key: &str, date: Span) -> Span {
-        let seen = self.first.iter().chain(self.by_key.get(key)).filter(|it| it.0 == epoch);
-        let from = seen.map(|it| it.1).fold(date.from, Instant::max);
-        Span { from, until: date.until.max(from) }
     }
 }

@@ -224,14 +224,20 @@ impl Merge {
     /// Goes to a member's picture in one step.
     fn adopt(&mut self, now: Instant, index: usize, to: &mut Shown<'_>) {
         let Member { slot, differs_in, number, .. } = &mut self.members[index];
-        let (slot, keys) = (*slot, std::mem::take(differs_in));
+        let (slot, mut keys) = (*slot, std::mem::take(differs_in));
         let Some(((epoch, _), number)) = self.shown.or(to.streams[slot].replica.version()).zip(*number) else { return };
+        let is_ahead = Some(number) > self.number();
         (self.shown, self.advanced_at) = (Some((epoch, number)), now);
-        let feed = &mut to.streams[to.slot];
+        let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
+        if is_ahead && feed.arrivals.is_some() {
+            let (puts, shown) = (member.replica.values().iter(), feed.replica.values());
+            let repeats = puts.filter(|&(key, put)| shown.get(key).is_some_and(|it| put.repeats(it)));
+            keys.extend(repeats.map(|(key, _)| key.clone()));
+        }
         feed.has_skipped |= !keys.is_empty() || feed.replica.version().is_some_and(|it| it.0 != epoch);
         for key in keys {
             let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
-            let date = Span { from: member.born_at, until: member.changed_by.max(member.born_at) };
+            let date = member.replica.values().get(&key).map_or(member.date_of_deletes(), |it| it.date.blurred());
             feed.mirror(
                 (epoch, number),
                 (Change { key: &key, value: member.value(&key) }, date),

@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::Epoch;
 
+use super::dates::Span;
 use crate::Keeper;
 use crate::change::{Change, overwrite};
 
@@ -22,6 +23,34 @@ pub(super) fn cost(key: &str, value: Option<&[u8]>) -> usize {
     key.len() + value.map_or(0, <[u8]>::len) + Keeper::KEY_OVERHEAD_BYTES
 }
 
+#[derive(Debug)]
+pub(super) struct Value {
+    pub bytes: Vec<u8>,
+    /// When it was put.
+    pub date: Span,
+}
+
+impl Value {
+    fn new(bytes: &[u8], date: Span) -> Self {
+        Self { bytes: bytes.to_vec(), date }
+    }
+
+    #[inline]
+    fn set(&mut self, bytes: &[u8], date: Span) {
+        overwrite(&mut self.bytes, bytes);
+        self.date = date;
+    }
+
+    /// Whether it is a later put of the same bytes.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        earlier.date.precedes(self.date) && earlier.bytes == self.bytes
+    }
+
+    pub fn as_slice(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// Puts a snapshot together with the changes that come meanwhile.
 ///
 /// It has every change after some number, and the snapshot was begun no earlier. So a key that has changed is right by
@@ -33,7 +62,7 @@ pub(super) struct Join {
     /// Known once the snapshot has all come. It may show changes up to this one, so those must come too.
     pub through: Option<u64>,
     /// `None` keeps the snapshot from bringing back a deleted key.
-    values: IndexMap<CompactString, Option<Vec<u8>>>,
+    values: IndexMap<CompactString, Option<Value>>,
     /// Of a feed's member, the highest number in it.
     pub number: u64,
     deletes: usize,
@@ -51,22 +80,23 @@ impl Join {
     }
 
     /// Takes in the next change, and says whether there was room.
-    pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
+    pub fn change(&mut self, Change { key, value }: Change<'_>, date: Span) -> bool {
         self.version.1 += 1;
         self.deletes += usize::from(value.is_none());
         let stored = self.values.get_mut(key);
-        self.bytes = self.bytes + cost(key, value) - stored.as_ref().map_or(0, |stored| cost(key, stored.as_deref()));
+        self.bytes = self.bytes + cost(key, value)
+            - stored.as_ref().map_or(0, |stored| cost(key, stored.as_ref().map(Value::as_slice)));
         match (stored, value) {
-            (Some(Some(stored)), Some(value)) => overwrite(stored, value),
-            _ => _ = self.values.insert(key.into(), value.map(<[u8]>::to_vec)),
+            (Some(Some(stored)), Some(value)) => stored.set(value, date),
+            _ => _ = self.values.insert(key.into(), value.map(|it| Value::new(it, date))),
         }
         self.deletes < MOST_DELETES
     }
 
-    pub fn fill(&mut self, Change { key, value }: Change<'_>) {
+    pub fn fill(&mut self, Change { key, value }: Change<'_>, date: Span) {
         self.values.entry(key.into()).or_insert_with(|| {
             self.bytes += cost(key, value);
-            value.map(<[u8]>::to_vec)
+            value.map(|it| Value::new(it, date))
         });
     }
 
@@ -76,20 +106,20 @@ impl Join {
 
     /// Without the keys that were deleted.
     pub fn bytes_to_keep(&self) -> usize {
-        self.values.iter().filter_map(|(key, value)| Some(cost(key, Some(value.as_ref()?)))).sum()
+        self.values.iter().filter_map(|(key, value)| Some(cost(key, Some(&value.as_ref()?.bytes)))).sum()
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Replica {
-    values: IndexMap<CompactString, Vec<u8>>,
+    values: IndexMap<CompactString, Value>,
     version: Option<Version>,
     number: u64,
     bytes: usize,
 }
 
 impl Replica {
-    pub fn values(&self) -> &IndexMap<CompactString, Vec<u8>> {
+    pub fn values(&self) -> &IndexMap<CompactString, Value> {
         &self.values
     }
 
@@ -118,17 +148,17 @@ impl Replica {
     /// Whether the change would add no more than this.
     #[inline]
     pub fn has_room_for(&self, Change { key, value }: Change<'_>, room_bytes: usize) -> bool {
-        let freed = || self.values.get(key).map_or(0, |stored| cost(key, Some(stored)));
+        let freed = || self.values.get(key).map_or(0, |stored| cost(key, Some(&stored.bytes)));
         value.is_none() || cost(key, value) <= room_bytes || cost(key, value) <= room_bytes + freed()
     }
 
     /// Applies the next change, and says whether the key had a value.
     #[inline]
-    pub fn change(&mut self, Change { key, value }: Change<'_>) -> bool {
+    pub fn change(&mut self, Change { key, value }: Change<'_>, date: Span) -> bool {
         self.version = self.version.map(|(epoch, seq)| (epoch, seq + 1));
         let Some(value) = value else {
             let Some(stored) = self.values.swap_remove(key) else { return false };
-            self.bytes -= cost(key, Some(&stored));
+            self.bytes -= cost(key, Some(&stored.bytes));
             if self.values.capacity() > 4 * self.values.len() + 8 {
                 self.values.shrink_to(2 * self.values.len());
             }
@@ -137,11 +167,11 @@ impl Replica {
         self.bytes += cost(key, Some(value));
         match self.values.get_mut(key) {
             Some(stored) => {
-                self.bytes -= cost(key, Some(stored));
-                overwrite(stored, value);
+                self.bytes -= cost(key, Some(&stored.bytes));
+                stored.set(value, date);
                 true
             }
-            None => self.values.insert(key.into(), value.to_vec()).is_some(),
+            None => self.values.insert(key.into(), Value::new(value, date)).is_some(),
         }
     }
 
@@ -151,13 +181,23 @@ impl Replica {
         join.through.is_some_and(|through| through <= seq) && self.version.is_none_or(|it| it.0 != epoch || it.1 <= seq)
     }
 
+    /// The keys to which the join gives the value that they have, by a later put, and when that was.
+    pub fn put_again_in<'a>(&'a self, join: &'a Join) -> impl Iterator<Item = (&'a CompactString, Span)> {
+        join.values.iter().filter_map(|(key, new)| {
+            let (old, new) = (self.values.get(key)?, new.as_ref()?);
+            new.repeats(old).then_some((key, new.date))
+        })
+    }
+
     /// Takes the join's state. `differs` is given each key that this changes, whether it had a value, and whether it has one.
     pub fn adopt(&mut self, join: Join, mut differs: impl FnMut(&str, bool, bool)) {
         self.bytes = join.bytes_to_keep();
         let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
         let before = std::mem::replace(&mut self.values, values);
         (self.version, self.number) = (Some(join.version), join.number);
-        for (key, _) in before.iter().filter(|&(key, value)| self.values.get(key) != Some(value)) {
+        for (key, _) in
+            before.iter().filter(|&(key, value)| self.values.get(key).map(Value::as_slice) != Some(&value.bytes))
+        {
             differs(key, true, self.values.contains_key(key));
         }
         self.values.keys().filter(|&key| !before.contains_key(key)).for_each(|key| differs(key, false, true));

@@ -5,7 +5,7 @@ use indexmap::IndexMap;
 use lineside_proto::Seq;
 
 use super::outbox::{News, Outbox, Queued};
-use super::replica::{Replica, Version};
+use super::replica::{Replica, Value, Version};
 use super::update::{Lapse, WatchId};
 use crate::change::Change;
 
@@ -106,7 +106,7 @@ impl View {
             self.begins_at = outbox.stop_at_barrier();
         }
         let mut tell_key = |key: &str| {
-            outbox.push_change(to, Change { key, value: replica.values().get(key).map(Vec::as_slice) }, None);
+            outbox.push_change(to, Change { key, value: replica.values().get(key).map(Value::as_slice) }, None);
         };
         match told {
             None => replica.values().keys().for_each(|key| tell_key(key)),

@@ -489,6 +489,41 @@ fn a_standby_does_not_take_over_with_what_it_loaded_before_the_primarys_last_cha
     }
 }
 
+fn start_member(bus: &mut Bus) -> usize {
+    let (member, now) = (bus.start_feed("box/a"), bus.now());
+    bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+    bus.feed(member).publisher.note_alive(now);
+    member
+}
+
+fn change_as_member(bus: &mut Bus, member: usize, number: u64, aspect: Option<&str>) {
+    let (now, feed) = (bus.now(), bus.feed(member));
+    let id = feed.keeper.declare(now, &mut feed.publisher, TOPIC).unwrap();
+    let mut payload = Vec::from_iter(Change::numbering(number));
+    Change { key: "N17", value: aspect.map(str::as_bytes) }.write(&mut payload);
+    feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
+    bus.complete(member);
+}
+
+#[test]
+fn a_value_that_a_feeds_member_puts_again_within_a_cut_keeps_an_earlier_one_from_being_live() {
+    for cut_ms in [500, 5000] {
+        let mut bus = Bus::new(1);
+        bus.is_checked = false;
+        let (desk, member) = (bus.start_desk(Pace::Every), start_member(&mut bus));
+        bus.watch(desk, "signal.>", &[]);
+        change_as_member(&mut bus, member, 1, Some("danger"));
+        bus.run(1000);
+        start_feed(&mut bus, "plain", "clear");
+        bus.run(1000);
+        change_as_member(&mut bus, member, 2, Some("danger"));
+        let shown = looks_through_a_cut(&mut bus, desk, cut_ms).pop().unwrap();
+        bus.kill(member);
+        let seen = looks(&mut bus, desk, 2000);
+        assert!(shown.ends_with("disputed") && seen == [shown.as_str()], "{cut_ms} ms: {shown}, then {seen:?}");
+    }
+}
+
 #[test]
 fn a_feed_with_members_takes_a_topic_over_from_a_plain_publisher_and_gives_it_back() {
     let mut bus = Bus::new(1);
@@ -499,17 +534,9 @@ fn a_feed_with_members_takes_a_topic_over_from_a_plain_publisher_and_gives_it_ba
     bus.run(1000);
     bus.kill(plain);
     bus.run(100);
-    let member = bus.start_feed("box/a");
-    bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
-    let now = bus.now();
-    bus.feed(member).publisher.note_alive(now);
+    let member = start_member(&mut bus);
     for (number, aspect) in (1..).zip([Some("caution"), Some("danger"), None, Some("caution")]) {
-        let (now, feed) = (bus.now(), bus.feed(member));
-        let id = feed.keeper.declare(now, &mut feed.publisher, TOPIC).unwrap();
-        let mut payload = Vec::from_iter(Change::numbering(number));
-        Change { key: "N17", value: aspect.map(str::as_bytes) }.write(&mut payload);
-        feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
-        bus.complete(member);
+        change_as_member(&mut bus, member, number, aspect);
         bus.run(1000);
         assert_eq!(look(&bus, desk), aspect.map_or("none".into(), |it| format!("{it} live")));
     }
@@ -542,4 +569,134 @@ fn an_open_standby_takes_over_while_the_desk_is_cut_off_for_over_a_window() {
         let seen = looks_through_a_cut(&mut bus, desk, 5000);
         assert_eq!(seen.last().unwrap(), "danger live", "{is_declared} {is_complete}");
     }
+}
+
+/// The first says `clear`, and a second later the other says `danger`. Both go on with another key, and a desk then begins.
+fn differing_before_the_desk(seed: u64) -> (Bus, [usize; 2], usize) {
+    let mut bus = Bus::new(seed);
+    let mut feeds = NAMES[seed as usize % 2].map(|name| {
+        let phase = bus.dice.u64(..50);
+        bus.run(phase);
+        bus.start_feed(name)
+    });
+    feeds.rotate_left(seed as usize / 2 % 2);
+    for (feed, aspect) in feeds.into_iter().zip(["clear", "danger"]) {
+        bus.put(feed, TOPIC, "N17", aspect);
+        bus.complete(feed);
+        bus.run(1000);
+    }
+    feeds.into_iter().for_each(|feed| bus.put(feed, TOPIC, "N19", "clear"));
+    let phase = bus.dice.u64(..5000);
+    bus.run(phase);
+    let desk = bus.start_desk(Pace::Every);
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    assert!(look(&bus, desk).ends_with("disputed"));
+    (bus, feeds, desk)
+}
+
+#[test]
+fn of_two_that_differed_before_the_desk_began_the_later_value_is_live_once_the_other_dies() {
+    for seed in 0..12 {
+        let (mut bus, [earlier, _], desk) = differing_before_the_desk(seed);
+        bus.kill(earlier);
+        assert_eq!(looks(&mut bus, desk, 1000).last().unwrap(), "danger live", "seed {seed}");
+    }
+}
+
+#[test]
+fn of_two_that_differed_before_the_desk_began_the_earlier_value_is_not_live_until_it_is_put_again() {
+    for seed in 0..12 {
+        let (mut bus, [earlier, later], desk) = differing_before_the_desk(seed);
+        let shown = look(&bus, desk);
+        bus.kill(later);
+        assert_eq!(looks(&mut bus, desk, 1000), [shown], "seed {seed}");
+        bus.put(earlier, TOPIC, "N17", "clear");
+        assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), "clear live", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_value_that_leaves_no_room_for_its_age_comes_whole_in_a_snapshot() {
+    let longest = lineside_proto::MAX_MESSAGE_BYTES - 2 - "N17".len();
+    for bytes in [longest - 6, longest - 5, longest] {
+        let (mut bus, value) = (Bus::new(1), "x".repeat(bytes));
+        start_feed(&mut bus, "feed", &value);
+        bus.run(1000);
+        let desk = bus.start_desk(Pace::Every);
+        bus.watch(desk, "signal.>", &[]);
+        bus.run(2000);
+        assert!(bus.get(desk, TOPIC, "N17") == Some((value, true)), "{bytes} bytes");
+    }
+}
+
+#[test]
+fn a_value_that_is_put_again_within_a_cut_keeps_an_earlier_one_from_being_live() {
+    for (names, cut_ms) in NAMES.into_iter().flat_map(|names| [(names, 500), (names, 5000)]) {
+        let (mut bus, [later, earlier], desk) = pair(1, names);
+        for (feed, aspect) in [(later, "danger"), (earlier, "caution")] {
+            bus.put(feed, TOPIC, "N17", aspect);
+            bus.run(500);
+        }
+        bus.nodes[desk].is_cut = true;
+        bus.put(later, TOPIC, "N17", "danger");
+        // The key may pass to the other while this one's snapshot is fetched.
+        let shown = looks_through_a_cut(&mut bus, desk, cut_ms).pop().unwrap();
+        bus.kill(later);
+        let seen = looks(&mut bus, desk, 2000);
+        assert!(shown.ends_with("disputed") && seen == [shown.as_str()], "{cut_ms} ms: {shown}, then {seen:?}");
+    }
+}
+
+#[test]
+fn a_value_that_is_put_again_within_a_cut_ends_a_dispute_with_a_dead_publisher() {
+    for (names, cut_ms) in NAMES.into_iter().flat_map(|names| [(names, 500), (names, 5000)]) {
+        let (mut bus, [dead, live], desk) = pair(1, names);
+        bus.put(dead, TOPIC, "N17", "danger");
+        bus.run(500);
+        bus.kill(dead);
+        bus.run(1000);
+        assert_eq!(looks_through_a_cut(&mut bus, desk, cut_ms).last().unwrap(), "danger disputed");
+        bus.put(live, TOPIC, "N17", "clear");
+        assert_eq!(looks_through_a_cut(&mut bus, desk, cut_ms).last().unwrap(), "clear live", "{cut_ms} ms");
+    }
+}
+
+/// Feeds put one of two values or delete the key, often while the desk is cut off. They die only once it has caught up.
+fn follow_values_that_recur(seed: u64) {
+    let (mut bus, names) = (Bus::new(seed), &["feed-b", "feed-a", "feed-c"][..2 + seed as usize % 2]);
+    let mut feeds = Vec::from_iter(names.iter().map(|name| Some(start_feed(&mut bus, name, "clear"))));
+    let (desk, mut story) = (bus.start_desk(Pace::Every), Vec::new());
+    let mut last_puts = vec![Some((0, "clear")); names.len()];
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    for _ in 0..8 {
+        let is_cut = bus.dice.bool();
+        bus.nodes[desk].is_cut = is_cut;
+        for _ in 0..bus.dice.u8(1..4) {
+            let which = bus.dice.usize(..names.len());
+            let Some(feed) = feeds[which] else { continue };
+            let aspect = ["clear", "danger", "clear", "danger"].get(bus.dice.usize(..5)).copied();
+            bus.try_change(feed, TOPIC, "N17", aspect.map(str::as_bytes)).unwrap();
+            last_puts[which] = aspect.map(|it| (bus.ms, it));
+            story.push(format!("{which} {aspect:?}"));
+            bus.run(100);
+        }
+        bus.run(if is_cut { 3000 } else { 0 });
+        bus.heal(desk);
+        bus.run(1000);
+        let victim = bus.dice.usize(..8);
+        feeds.get_mut(victim).and_then(Option::take).into_iter().for_each(|feed| bus.kill(feed));
+        bus.run(1000);
+        story.push(format!("cut {is_cut}, kill {victim}: {}", look(&bus, desk)));
+        if let Some((shown, true)) = bus.get(desk, TOPIC, "N17") {
+            let latest = last_puts.iter().flatten().max().map(|it| it.1);
+            assert_eq!(Some(shown.as_str()), latest, "seed {seed}: {story:?}");
+        }
+    }
+}
+
+#[test]
+fn only_the_value_of_the_latest_put_is_live_though_values_recur_within_cuts() {
+    crate::members::for_seeds(0..30, follow_values_that_recur);
 }

@@ -27,13 +27,20 @@ impl Headroom {
         Self { allowed_bytes: ALWAYS_ALLOWED_BYTES, reached: None }
     }
 
-    /// The limit that forbids a window of this size to grow, if any.
-    pub(super) fn limit_reached(&mut self, now: Instant, window_bytes: usize) -> Option<&'static str> {
+    /// The limit that forbids a window of this size to grow, if any. Lanes keep copies of what they send, so what is
+    /// unsent will need as much memory again.
+    pub(super) fn limit_reached(
+        &mut self,
+        now: Instant,
+        window_bytes: usize,
+        unsent_bytes: usize,
+    ) -> Option<&'static str> {
         if window_bytes < self.allowed_bytes {
             return None;
         }
         if self.reached.is_none_or(|(_, at)| now - at >= LOOK_INTERVAL_WHEN_FULL) {
             let (spare, limit) = spare_memory();
+            let spare = spare.saturating_sub(unsent_bytes.min(MARGIN_BYTES.1));
             // What the window frees may stay with the allocator, so it can always have again what it has had.
             self.allowed_bytes = if spare > 0 { window_bytes + spare / 4 } else { self.allowed_bytes };
             self.reached = (spare == 0).then_some((limit, now));

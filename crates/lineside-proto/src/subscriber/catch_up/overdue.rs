@@ -9,6 +9,8 @@ use crate::subscriber::streams::{Stream, Streams};
 use crate::tuning::LANES_FIRST;
 use crate::{Instant, Position, StreamId};
 
+const MANY_STREAMS: usize = 2048;
+
 #[derive(Debug, Default)]
 pub(super) struct Overdue {
     /// For each stream that was awake, how far it was known to go at the last mark, and at the one before.
@@ -22,7 +24,7 @@ pub(super) struct Overdue {
 impl Overdue {
     /// When more may become overdue.
     pub fn deadline(&self) -> Instant {
-        self.marked_at + self.patience
+        self.marked_at + self.patience.max(self.rest())
     }
 
     /// Lanes get `patience` to fill a hole, and for some up to twice as long.
@@ -36,7 +38,7 @@ impl Overdue {
 
     /// Makes every hole overdue, and says whether it did. A desk whose lanes keep giving up still waits.
     pub fn give_up_on_lanes(&mut self, now: Instant, streams: &Streams) -> bool {
-        let is_allowed = now >= self.gave_up_at + LANES_FIRST;
+        let is_allowed = now >= self.gave_up_at + LANES_FIRST.max(self.rest());
         if is_allowed {
             self.gave_up_at = now;
             self.mark(now, streams);
@@ -49,6 +51,11 @@ impl Overdue {
     pub fn until(&self, id: StreamId, stream: &Stream) -> Position {
         let place = self.earlier.binary_search_by_key(&id, |mark| mark.0);
         place.map_or(stream.dropped_until(), |place| self.earlier[place].1.max(stream.dropped_until()))
+    }
+
+    /// A mark goes through every stream that is awake, and must not fill the core when very many are.
+    fn rest(&self) -> Duration {
+        Duration::from_micros(self.latest.len().saturating_sub(MANY_STREAMS) as u64)
     }
 
     fn mark(&mut self, now: Instant, streams: &Streams) {

@@ -26,7 +26,7 @@ const NO_COPIES_AFTER: Duration = ms(250);
 
 impl Feed {
     /// Works out what it is owed, and how busy it is.
-    pub(super) fn reckon_debt(&mut self) {
+    pub(super) fn reckon_debt(&mut self, now: Instant) {
         if self.is_over() || self.survey.is_pinned() {
             return;
         }
@@ -35,13 +35,15 @@ impl Feed {
             self.reckonings += 1;
         }
         self.backlog = self.streams.backlog().messages;
-        self.catch_up.wanted_rate = self.streams.messages_per_second() * self.message_bytes;
-        self.catch_up.whole_rate = self.bytes_per_second();
+        let rate = self.streams.messages_per_second() * self.message_bytes;
+        let least = self.catch_up.least_rate(now, self.backlog as f64 * self.message_bytes, rate);
+        self.catch_up.wanted_rate = rate.max(least);
+        self.catch_up.whole_rate = self.bytes_per_second().max(least);
     }
 
     /// Ends a step for its path, and tells the desk's controller of it. One that cannot be fetched from has no say.
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
-        self.reckon_debt();
+        self.reckon_debt(now);
         if desk.controller.has_just_stopped() && !desk.controller.runs_in_fits() {
             self.calm.forget_depth();
         }
@@ -169,7 +171,7 @@ impl Feed {
         let round_trip = self.contact.last_trip;
         let is_new = !was_fetching || self.catch_up.fetching_for(now) + STEP * 4 < round_trip;
         if is_new && !lacking.is_empty() && !self.is_cheapest {
-            self.reckon_debt();
+            self.reckon_debt(now);
             let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
             if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) + in_transit > AT_THE_EDGE {
                 desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
@@ -177,7 +179,7 @@ impl Feed {
         }
         // A long round trip slows a backlog's start, and may have been measured in the queue that caused it.
         if !was_fetching && !lacking.is_empty() && self.contact.round_trip() > STEP * 4 {
-            self.reckon_debt();
+            self.reckon_debt(now);
             if !self.catch_up.is_small(self.backlog as f64 * self.message_bytes) {
                 self.contact.measure_afresh(now);
             }

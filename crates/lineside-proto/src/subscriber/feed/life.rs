@@ -6,12 +6,15 @@ use super::parts::{CLOCK_HELLOS, Feed};
 use crate::Instant;
 use crate::subscriber::catch_up::CatchUp;
 use crate::subscriber::desk::Desk;
-use crate::subscriber::presence::{END_COUNTED_WITHIN, Standing, Voice};
+use crate::subscriber::presence::{END_COUNTED_WITHIN, SILENT_AFTER, Standing, Voice};
 use crate::subscriber::streams::{GRACE, Remains, Subscriptions};
 use crate::time::ms;
 
 /// One that has missed its turn gets this long to name its topics and list their ends. Then its notices are open.
 const LISTED_WITHIN: Duration = ms(250);
+
+/// One that has yet to answer may have any topic, so every screen is behind for as long as it is waited for.
+const LONGEST_FIRST_PAUSE: Duration = ms(2000);
 
 impl Feed {
     /// A desk that missed an epoch's birth may have missed the one before, which still lingers and should go first.
@@ -22,6 +25,13 @@ impl Feed {
     /// Whether it has answered, and has neither been replaced nor said that it would be gone by now.
     pub fn should_be_heard(&self, now: Instant) -> bool {
         self.contact.token().is_some() && self.standing != Standing::Superseded && !self.liveness.has_left(now)
+    }
+
+    /// For one that has not answered: whether a pause would explain that. It does not if its heartbeats went on meanwhile.
+    pub fn may_have_paused_unasked(&self) -> bool {
+        self.liveness.beat_came_at - self.found_at < SILENT_AFTER
+            && self.liveness.unheard < LONGEST_FIRST_PAUSE.min(self.liveness.window())
+            && !self.liveness.has_closed()
     }
 
     /// Whether it can tell of no more ends. If it has left or been replaced, the other witnesses get a moment to.

@@ -56,10 +56,13 @@ impl Feed {
         let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);
         let symptoms = Symptoms {
             is_cheapest: self.is_cheapest,
+            is_making_up: self.is_making_up,
             is_congested: self.calm.is_congested(now),
             is_starved: is_starved || is_policed,
             loss: controller.loss.recent(),
-            has_backlog: self.catch_up.has_large_debt || is_policed,
+            has_backlog: self.catch_up.has_large_debt
+                || is_policed
+                || (self.is_making_up && self.catch_up.is_fetching()),
             is_lossy: controller.loss.is_heavy_by_nature(),
             is_hopeless: controller.loss.is_hopeless(now),
         };

@@ -98,6 +98,8 @@ pub(in crate::subscriber) struct Feed {
     pub(super) came_late: bool,
     /// Its lanes are at their cheapest price.
     pub(super) is_cheapest: bool,
+    /// The publisher is sending the backlog of a stop.
+    pub(super) is_making_up: bool,
     pub(super) vote: Vote,
     /// What this publisher was last told.
     pub(super) width: Width,
@@ -188,6 +190,7 @@ impl Feed {
             is_merged: false,
             came_late: false,
             is_cheapest: false,
+            is_making_up: false,
             vote: Vote::default(),
             width: Width::default(),
             has_other_groups: beat.groups != desk.groups.limit(),

@@ -11,6 +11,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
 use crate::subscriber::streams::Clocks;
 use crate::time::ms;
+use crate::tuning::GENTLE_WAIT;
 use crate::wire::{Catalog, Digest, Heartbeat, Record, Welcome};
 
 /// The lanes that are wanted are worked out afresh this often, since a stream can cease to be wanted at any time.
@@ -79,6 +80,7 @@ impl Feed {
         if !self.is_over() {
             self.lanes.linger = beat.linger.min(ms(100));
             (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);
+            self.is_making_up = beat.unsent_for > GENTLE_WAIT;
             self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
                 self.catch_up.hear_heartbeat(now, beat);
@@ -141,6 +143,7 @@ impl Feed {
                 self.contact.measure_again(now);
             }
             self.path.hear_service(welcome.service);
+            self.path.size_check.note_welcome(self.may_get_only_short_packets());
             self.backoff.round_trip = self.contact.round_trip();
             self.catch_up.spacing = self.contact.way_back.spacing();
             self.judge_if_moved(now, desk);
@@ -202,9 +205,11 @@ impl Feed {
             return;
         }
         self.tell(desk);
-        self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
-        self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
-        self.streams.finish_partings(&mut desk.hold);
+        if self.streams.take_turn_at_errands(now) {
+            self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
+            self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
+            self.streams.finish_partings(&mut desk.hold);
+        }
         self.locator.reconsider(now, &self.streams);
         if self.streams.have_holes() {
             self.catch_up.wake(now);

@@ -9,14 +9,11 @@ use crate::subscriber::live::Workbench;
 use crate::subscriber::presence::{Standing, Urgency};
 use crate::time::ms;
 use crate::tuning::STEP;
-use crate::wire::{Body, Rare, Recall, Report, Verdict};
+use crate::wire::{Body, Rare, Recall, Report, SizeProbe, Verdict};
 use crate::{Instant, Purpose, Transmit, peers};
 
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
 const SIGHTED_FOR: Duration = ms(2000);
-
-/// Longer than any wait for a turn among other desks.
-const UNANSWERED_FOR: Duration = Duration::from_secs(2);
 
 impl Feed {
     pub(super) fn report_needs(&mut self, now: Instant) {
@@ -155,6 +152,9 @@ impl Feed {
         if let Some(len) = self.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
             return Some((len, Purpose::Control));
         }
+        if self.path.size_check.poll_probe(|| desk.ration.try_spend(now, Urgency::Optional)) {
+            return Some((Body::SizeProbe(SizeProbe { token }).start(epoch, buffer).finish(), Purpose::Control));
+        }
         if std::mem::take(&mut self.is_fetch_ahead_due) {
             return Some((self.write_fetch_ahead(now, token, desk, buffer), Purpose::Fetch));
         }
@@ -199,6 +199,7 @@ impl Feed {
             desk.behind_by.is_none() && desk.counters.unheard_hosts == 0 && !desk.controller.loss.is_heavy();
         is_desk_calm
             && !self.must_keep_reporting(desk)
+            && !self.path.size_check.is_under_way()
             && self.vote.get() == Verdict::Content
             && self.silent_lanes.count() == 0
             && self.catch_up.delay.delay < STEP
@@ -223,7 +224,7 @@ impl Feed {
             unheard_hosts: desk.counters.unheard_hosts as u16,
             has_other_groups: self.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
-            gets_only_short: self.gets_only_short_packets(),
+            gets_only_short: self.path.size_check.has_failed(),
             is_rationed: self.contact.way_back.is_full(),
             pause: self.contact.plan_pause(self.is_calm(desk), self.must_keep_reporting(desk)),
             name: Rare(desk.name),
@@ -238,8 +239,8 @@ impl Feed {
     }
 
     /// Whether its hellos are answered and its fetches are not, with nothing else to explain that.
-    fn gets_only_short_packets(&self) -> bool {
-        let is_answered = |since| self.contact.has_answered_since(since + UNANSWERED_FOR);
+    pub(super) fn may_get_only_short_packets(&self) -> bool {
+        let is_answered = |since| self.contact.has_answered_since(self.path.size_check.suspects_from(since));
         self.catch_up.unanswered_since().is_some_and(is_answered) && !(self.has_queue() || self.liveness.is_silent())
     }
 }

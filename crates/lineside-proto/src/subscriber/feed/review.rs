@@ -135,16 +135,17 @@ impl Feed {
             return self.survey.pinned_lag(now).into_iter().for_each(|lag| _ = monitor.weigh(lag));
         }
         self.survey.update(now, self.is_over(), &mut self.streams);
+        self.survey.review_laggards(now, self.is_over(), &mut self.streams, monitor);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
-        desk.counters.behind_notices += self.survey.report(now, &self.streams, unnamed, (monitor, notices));
+        desk.counters.behind_notices += self.survey.report(now, &mut self.streams, unnamed, (monitor, notices));
         for (topic, lag) in self.survey.lags_of_ended(now, &self.streams) {
             let counts = !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some();
             desk.counters.behind_notices +=
                 u64::from(counts && monitor.weigh(lag) && monitor.mark(topic, lag, notices));
         }
         if self.is_long_dead(now) && unnamed.is_none() {
-            self.reckon_debt();
+            self.reckon_debt(now);
             self.survey.pin(now, &self.streams, monitor);
         }
     }

@@ -15,6 +15,8 @@ const IMPROVED: f64 = 0.75;
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Symptoms {
     pub is_cheapest: bool,
+    /// The publisher is sending a backlog, ever faster while nobody complains.
+    pub is_making_up: bool,
     /// The lanes fill the path by themselves.
     pub is_congested: bool,
     /// They leave too little of it to catch up in time.
@@ -30,6 +32,8 @@ pub struct Symptoms {
 #[derive(Debug, Default)]
 pub struct Vote {
     verdict: Verdict,
+    /// What it has said of the backlog that the publisher is sending.
+    of_backlog: Verdict,
     needs_room: bool,
     /// When lanes were last quick, or the path not hopeless.
     had_hope_at: Instant,
@@ -49,7 +53,7 @@ impl Vote {
 
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless } = symptoms;
+        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, .. } = symptoms;
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }
@@ -69,7 +73,10 @@ impl Vote {
             false => Verdict::Content,
         };
         let is_news = std::mem::replace(&mut self.verdict, verdict) != verdict;
+        let of_backlog = if symptoms.is_making_up { verdict } else { Verdict::Content };
+        let steers_backlog = std::mem::replace(&mut self.of_backlog, of_backlog) != of_backlog;
         match verdict {
+            _ if steers_backlog && symptoms.is_making_up && is_cheapest => true,
             Verdict::Content => false,
             Verdict::Uncured => is_news && is_cheapest,
             _ if is_news && (!is_cheapest || now >= self.told_until) => {

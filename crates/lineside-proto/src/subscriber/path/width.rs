@@ -2,7 +2,7 @@
 //!
 //! No packet follows another sooner than that link can carry it, and on a busy link some follow at once, whoever shares
 //! it (Keshav's packet pair). Jitter or a shaper makes a link seem quicker, so a desk that has had a queue wants surer
-//! proof, and a flood overrules what is less than sure.
+//! proof.
 
 use std::time::Duration;
 
@@ -37,27 +37,18 @@ const QUICKEST_MEASURED: f64 = 10_000_000.0;
 const IDLE: f64 = 10_000.0;
 const STEPS_OF_PROOF: u8 = 3;
 
-/// A queue, or too little of what merged lanes carry, is no chance after so many steps, and is remembered so long.
+/// A queue is no chance after so many steps, and is remembered so long.
 const STEPS_OF_QUEUE: u8 = 2;
-const STEPS_OF_FLOOD: u8 = 10;
 const REMEMBERED_FOR: Duration = ms(60_000);
-
-/// Each time that loss of merged lanes is forgotten, it may have to be learnt again.
-const LOSS_REMEMBERED_FOR: Duration = ms(600_000);
-const OVERFLOW_SHOWS_FOR: Duration = ms(2000);
 
 /// What a step showed. Like all speeds here, these are in bytes a second.
 #[derive(Debug, Clone, Copy)]
 pub struct Traffic {
     /// The messages of every publisher, wanted or not.
     pub bus: f64,
-    /// Those on the desk's lanes, if some are merged and its path is full.
-    pub offered: Option<f64>,
     pub is_queued: bool,
     /// Some lanes are merged, and heartbeats reach the socket late. Even a desk that polls seldom can tell that.
     pub is_late: bool,
-    /// Some lanes are merged, and much of them is lost. A policer does that with no queue.
-    pub is_losing: bool,
     /// Otherwise any delay or loss may be the desk's own.
     pub is_all_read: bool,
 }
@@ -71,19 +62,13 @@ pub struct WidthMeter {
     earlier: [f64; QUICKEST],
     wide_steps: u8,
     queued_steps: u8,
-    /// It has had a queue or lost merged lanes, so only a speed that is certain and would explain one will do.
+    /// It has had a queue, so only a speed that is certain and would explain one will do.
     wary_until: Instant,
     /// That queue was mostly of what others get.
     is_shared: bool,
-    has_overflowed: bool,
-    overflow_shows_until: Instant,
     step_bytes: usize,
     /// The mean of a few steps.
     arriving: f64,
-    /// While too little comes of merged lanes: for how many steps, and the most in any.
-    shortfall: Option<(u8, f64)>,
-    /// What came in the last flood, and until when that stands.
-    limit: Option<(f64, Instant)>,
     width: Width,
 }
 
@@ -115,52 +100,33 @@ impl WidthMeter {
         }
     }
 
-    /// What its own socket drops says nothing of the path.
-    pub fn note_overflow(&mut self) {
-        self.has_overflowed = true;
-    }
-
     /// Ends a step.
     pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
-        let Traffic { bus, offered, is_queued, is_late, is_losing, is_all_read } = traffic;
+        let Traffic { bus, is_queued, is_late, is_all_read } = traffic;
         let windows = [self.quickest, self.earlier];
         let speed = self.quickest[0].max(self.earlier[0]);
         let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
         self.arriving += (arrived - self.arriving) / 3.0;
         self.queued_steps = self.queued_steps.saturating_add(1) * u8::from((is_queued && is_all_read) || is_late);
         if self.queued_steps >= STEPS_OF_QUEUE {
-            self.wary_until = self.wary_until.max(now + REMEMBERED_FOR);
+            self.wary_until = now + REMEMBERED_FOR;
             // Once lanes have merged, it gets all that the others do.
             self.is_shared =
                 (self.is_shared && self.width == Width::Enough) || arrived.max(self.arriving) < speed * FILLING;
         }
-        if std::mem::take(&mut self.has_overflowed) {
-            self.overflow_shows_until = now + OVERFLOW_SHOWS_FOR;
-        }
-        if is_losing && now >= self.overflow_shows_until {
-            self.wary_until = now + LOSS_REMEMBERED_FOR;
-        }
         let wide = if self.is_shared && now < self.wary_until { WIDE_IF_SHARED } else { WIDE };
         let needed = bus * if self.width == Width::Enough { (wide + BARE) / 2.0 } else { wide };
         let is_certain = windows.into_iter().any(|it| least_speed(it) > needed && it[0] < bus * AMPLE);
-        self.watch_for_flood(now, arrived, offered.filter(|_| is_all_read && !is_certain));
         let is_wide = bus > IDLE && (is_certain || (now >= self.wary_until && speed > needed));
         self.wide_steps = self.wide_steps.saturating_add(1) * u8::from(is_wide);
         let filling = speed * if self.width == Width::Filled { FILLING / 1.5 } else { FILLING };
-        self.width = match self.limit {
-            Some((limit, until)) if now < until && limit < needed => Width::Flooded,
-            _ if self.wide_steps >= STEPS_OF_PROOF => Width::Enough,
-            _ if !is_wide && (1.0..QUICKEST_MEASURED).contains(&speed) && self.arriving > filling => Width::Filled,
-            _ => Width::Unproven,
+        self.width = if self.wide_steps >= STEPS_OF_PROOF {
+            Width::Enough
+        } else if !is_wide && (1.0..QUICKEST_MEASURED).contains(&speed) && self.arriving > filling {
+            Width::Filled
+        } else {
+            Width::Unproven
         };
-    }
-
-    fn watch_for_flood(&mut self, now: Instant, arrived: f64, offered: Option<f64>) {
-        let (steps, most) = self.shortfall.map_or((1, arrived), |(steps, most)| (steps + 1, arrived.max(most)));
-        self.shortfall = offered.is_some_and(|it| most < it * BARE).then_some((steps, most));
-        if self.shortfall.take_if(|_| steps >= STEPS_OF_FLOOD).is_some() {
-            self.limit = Some((most, now + REMEMBERED_FOR));
-        }
     }
 }
 
@@ -174,8 +140,7 @@ mod tests {
     use super::*;
     use crate::tuning::STEP;
 
-    const CALM: Traffic =
-        Traffic { bus: 1e6, offered: None, is_queued: false, is_late: false, is_losing: false, is_all_read: true };
+    const CALM: Traffic = Traffic { bus: 1e6, is_queued: false, is_late: false, is_all_read: true };
 
     /// For a second, each step brings twelve packets of 1,000 bytes this far apart.
     fn width_after(meter: &mut WidthMeter, gap: Duration, traffic: Traffic) -> Width {
@@ -192,25 +157,5 @@ mod tests {
         let meter = &mut WidthMeter::default();
         let widths = [2000, 500, 2000].map(|gap| width_after(meter, us(gap), CALM));
         assert_eq!(widths, [Width::Filled, Width::Enough, Width::Filled]);
-    }
-
-    /// A token bucket passes packets back to back until it is empty.
-    #[test]
-    fn heavy_loss_of_merged_lanes_overrules_them_even_if_the_desk_polls_seldom() {
-        let (meter, seldom) = (&mut WidthMeter::default(), Traffic { is_all_read: false, ..CALM });
-        meter.note_overflow();
-        assert_eq!(width_after(meter, us(5), Traffic { is_losing: true, ..seldom }), Width::Enough);
-        assert_eq!(width_after(meter, us(5), seldom), Width::Enough);
-        assert_eq!(width_after(meter, us(5), Traffic { is_losing: true, ..seldom }), Width::Unproven);
-        assert_eq!(width_after(meter, us(5), seldom), Width::Unproven);
-    }
-
-    #[test]
-    fn a_flood_overrules_them_unless_they_explain_it_or_the_desk_is_slow_itself() {
-        let (meter, flood) = (&mut WidthMeter::default(), Traffic { offered: Some(1e6), ..CALM });
-        assert_eq!(width_after(meter, us(500), flood), Width::Enough);
-        assert_eq!(width_after(meter, us(5), Traffic { is_all_read: false, ..flood }), Width::Enough);
-        assert_eq!(width_after(meter, us(5), flood), Width::Flooded);
-        assert_eq!(width_after(meter, us(5), CALM), Width::Flooded);
     }
 }

@@ -1,4 +1,4 @@
-//! Asks one publisher for the names that it has declared and we lack. Any lookup also has it list all its streams once.
+//! Asks one publisher for the names that it has declared and we lack. A lookup of many names, or of none, has it list all its streams once.
 
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ impl NameLookup {
             self.list_due_at = Instant::NEVER;
             self.next_list_at = now + LIST_AGAIN_AFTER.max(contact.way_back.spacing());
             if now < self.request.due_at() {
-                return Lookup { token, first_topic: self.declared };
+                return Lookup { token, first_topic: u32::MAX };
             }
             self.request.sent_in_haste(now, contact.answer_time());
             self.request.put_off(now + contact.way_back.spacing());

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::endings::Ending;
-use super::{Carrier, Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
+use super::{Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
 use crate::growth::push_sparingly;
 use crate::wire::{Catalog, CatalogEntry, CatalogItem, Gap, Heartbeat, List, Retirement, Stamp, TopicHistory};
 use crate::{Cause, StreamId, TopicId, TopicKind};
@@ -47,7 +47,7 @@ impl Streams {
                         break;
                     }
                 }
-                CatalogItem::Retired(retirement) => self.retire(count, retirement, clocks, sink),
+                CatalogItem::Retired(retirement) => self.retire(count, retirement, sink),
                 CatalogItem::Forgotten(run) => {
                     let gone = Vec::from_iter(self.directory.topics_from(run.start).take_while(|it| it.0 < run.end));
                     gone.into_iter().for_each(|topic| self.forget(topic, clocks, sink));
@@ -139,18 +139,7 @@ impl Streams {
                 ended_at.into_iter().for_each(|at| self.streams[id.index()].bounds.part(topic, at, clocks));
             }
         }
-        retired_at.into_iter().for_each(|at| self.tell_merge_of_end(topic, at, clocks, sink));
         Some(())
-    }
-
-    fn tell_merge_of_end(&self, topic: TopicId, at: Duration, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
-        if self.directory.kind(topic) == TopicKind::Plain && self.directory.is_wanted(topic) {
-            sink.merger.note_end(
-                Carrier { slot: self.slot, topic },
-                self.directory.names(topic).0,
-                clocks.contact.time_of(at),
-            );
-        }
     }
 
     fn add_streams_through(&mut self, last: StreamId) {
@@ -164,20 +153,14 @@ impl Streams {
     }
 
     /// `count` is that of the catalog's items up to this one.
-    fn retire(
-        &mut self,
-        count: u32,
-        Retirement { topic, last, at }: Retirement,
-        clocks: Clocks<'_>,
-        sink: &mut Sink<'_>,
-    ) {
+    fn retire(&mut self, count: u32, Retirement { topic, last, at }: Retirement, sink: &mut Sink<'_>) {
         let (topic, kind) = (TopicId(topic), self.directory.kind(TopicId(topic)));
         let is_live = !self.directory.is_retired(topic) && kind != TopicKind::Snapshots;
         let Some(id) = self.directory.stream_of(topic).filter(|_| is_live) else { return };
         topic.with_snapshots(kind).for_each(|it| self.directory.retire(it, at));
         self.turnover.note_retired(count, topic);
-        self.tell_merge_of_end(topic, at, clocks, sink);
         self.wake(id);
+        self.errands.insert(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
         self.streams[id.index()].retire(ending, &mut sink.outlet(&self.directory, self.slot));
     }
@@ -193,9 +176,7 @@ impl Streams {
         let Some(id) = self.directory.stream_of(topic) else { return };
         let retired_by =
             self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.window));
-        // Another member of a feed may have told of the topic's end.
         let is_kept = self.refusals.contain(topic)
-            && !sink.merger.has(self.slot)
             && !self.streams[id.index()].has_told_end_of(topic)
             && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
         if self.directory.is_wanted(topic) {
@@ -209,10 +190,10 @@ impl Streams {
             }
             self.let_go(topic, sink.hold);
         }
-        sink.outlet(&self.directory, self.slot).forget(topic);
         self.streams[id.index()].forget_ending(topic);
         self.directory.forget(topic);
         if !is_kept {
+            sink.outlet(&self.directory, self.slot).forget(topic);
             self.turnover.note_forgotten(sink.inbox.end(), topic);
         }
     }

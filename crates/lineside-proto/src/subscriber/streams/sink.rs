@@ -105,6 +105,18 @@ impl Outlet<'_> {
         }
     }
 
+    /// Tells of a topic that was refused from message `first` on, and has since been retired and forgotten.
+    pub fn ended_while_refused(&mut self, topic: TopicId, first: u64, stamp: Stamp) {
+        let (carrier, last, cause) = (Carrier { slot: self.slot, topic }, None, Cause::Refused);
+        if let Some((merger, directory, mut out)) = self.merge_of(topic) {
+            merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
+        } else {
+            self.counters.count_loss(cause, 0);
+            self.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: true, first, last, cause });
+        }
+        self.retired(topic, stamp);
+    }
+
     /// No later event may mention this topic.
     pub fn forget(&mut self, topic: TopicId) {
         let carrier = Carrier { slot: self.slot, topic };

@@ -52,10 +52,13 @@ impl Streams {
         }
     }
 
-    /// Gives up all that a topic's stream lacks.
+    /// Gives up all that a topic's stream lacks, in one notice. What it holds beyond a gap is of no use without the rest.
     pub fn skip_backlog(&mut self, topic: TopicId, sink: &mut Sink<'_>) {
         if let Some(id) = self.directory.stream_of(topic) {
-            self.with_stream(id, sink, |it, outlet| it.settle_before(it.unheard_of(), Cause::TooOld, outlet));
+            self.with_stream(id, sink, |it, outlet| {
+                it.drop_held(outlet.hold);
+                it.settle_before(it.unheard_of(), Cause::TooOld, outlet);
+            });
         }
     }
 }

@@ -188,6 +188,16 @@ impl Stream {
             && self.endings.as_ref().is_none_or(|it| !it.needs_review)
     }
 
+    /// Whether it has, or will have, a start to find or a topic to let go of.
+    pub fn has_errand(&self) -> bool {
+        self.question().is_some()
+            || self.bounds.parting_count() > 0
+            || self
+                .endings
+                .as_ref()
+                .is_some_and(|it| self.interest != Interest::None && (it.needs_review || it.next().is_some()))
+    }
+
     /// The application has had all that was published before this uptime, which ends with this message.
     #[cold]
     pub fn end_rest(&mut self, (until, newest): (Duration, u64)) {

@@ -54,11 +54,9 @@ impl Streams {
             let Some((first, stamp)) = self.refusals.forgotten.remove(&topic) else { return false };
             let join = subscriptions.join_point(self.directory.names(topic).0);
             if is_delivering && join.is_some_and(|join| self.reaches(join, stamp.uptime(), clocks.contact)) {
-                let cause = Cause::Refused;
-                sink.counters.count_loss(cause, 0);
-                sink.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: true, first, last: None, cause });
-                sink.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
+                sink.outlet(&self.directory, self.slot).ended_while_refused(topic, first, stamp);
             }
+            sink.outlet(&self.directory, self.slot).forget(topic);
             self.refusals.topics.remove(&topic);
             self.turnover.note_forgotten(sink.inbox.end(), topic);
             true

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use lineside_proto::{Error, Grant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{start_desk, told};
 use crate::harness::{Bus, Node, ms};
+use crate::rights::{set_grants, set_list};
 
 fn start_member(bus: &mut Bus, name: &str) -> Node {
     let member = bus.start_publisher(name);
@@ -58,14 +60,27 @@ fn the_first_member_to_retire_a_topic_ends_it_and_a_late_ones_copies_are_dropped
 }
 
 #[test]
-fn a_feeds_name_that_is_declared_again_may_begin_its_numbers_anew() {
+fn a_member_refuses_to_declare_a_name_that_it_has_retired() {
+    let (mut bus, [a, _], _) = feed();
+    publish(&mut bus, a, "t", &[2], true);
     for wait in [0, 15_000, 40_000] {
+        bus.run(ms(wait));
+        let ((publisher, now), refusal) = (bus.publisher(a), Some(Error::NameRetired { name: "t".into() }));
+        assert_eq!(publisher.declare(now, "t").err(), refusal);
+        assert_eq!(publisher.declare_stream(now, "t", &["t"]).err(), refusal);
+        assert_eq!(publisher.declare_state(now, "t").err(), refusal);
+    }
+}
+
+#[test]
+fn a_name_that_new_members_declare_again_may_begin_its_numbers_anew() {
+    for wait in [15_000, 40_000] {
         let (mut bus, members, desk) = feed();
         members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], true));
-        bus.run(ms(wait.min(100)));
+        bus.run(ms(100));
         let mut all = told(&mut bus, desk);
         bus.run(ms(wait));
-        for member in members {
+        for member in ["feed/c", "feed/d"].map(|name| start_member(&mut bus, name)) {
             publish(&mut bus, member, "t", &[1, 2], false);
             bus.run(ms(300));
         }
@@ -122,11 +137,11 @@ fn a_member_that_began_just_after_a_retirement_neither_repeats_nor_drops_the_nex
         let (mut bus, [a, b], desk) = feed();
         [a, b].into_iter().for_each(|member| publish(&mut bus, member, "t", &[], true));
         bus.run(ms(500));
-        let newcomer = start_member(&mut bus, "feed/c");
+        let newcomers = ["feed/c", "feed/d"].map(|name| start_member(&mut bus, name));
         bus.run(ms(1000));
         assert_eq!(told(&mut bus, desk), ["t retired"]);
         for number in first..first + 3 {
-            for &member in &[a, newcomer][usize::from(is_alone)..] {
+            for &member in &newcomers[usize::from(is_alone)..] {
                 let (publisher, now) = bus.publisher(member);
                 let id = publisher.declare(now, "t").unwrap();
                 publisher.publish(now, id, &[&number.to_le_bytes()[..], b"next train"].concat()).unwrap();
@@ -149,7 +164,7 @@ fn a_member_that_began_just_after_a_retirement_may_still_bring_copies_of_the_top
     assert_eq!(told(&mut bus, desk), ["t 2", "t retired"]);
 }
 
-/// Both follow one source, whose few names keep coming back with their numbers begun anew. One at a time is cut off or hangs.
+/// Both follow one source, whose topics come and go. One at a time is cut off or hangs.
 #[test]
 fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
     for seed in 0..20 {
@@ -159,6 +174,7 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
         bus.run(ms(500));
         let (mut source, mut numbers, mut read) = (Vec::new(), BTreeMap::<String, u64>::new(), [0; 2]);
         let (mut expected, mut all, mut hung) = (Vec::new(), Vec::new(), None);
+        let mut serials = [0; 100];
         for phase in 0..9 {
             let which = rng.random_range(0..2);
             bus.net.heal();
@@ -170,8 +186,9 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
                 bus.pause(members[*hung.insert(which)]);
             }
             for _ in 0..rng.random_range(30..350) {
-                let (topic, retires) =
-                    (format!("t.{}", rng.random_range(0..[3, 100][seed as usize % 2])), rng.random_bool(0.3));
+                let (name, retires) = (rng.random_range(0..[3, 100][seed as usize % 2]), rng.random_bool(0.3));
+                let topic = format!("t.{name}.{}", serials[name as usize]);
+                serials[name as usize] += u32::from(retires);
                 let number = *numbers.entry(topic.clone()).and_modify(|it| *it += 1).or_insert(1);
                 expected.push(format!("{topic} {number}"));
                 if retires {
@@ -199,4 +216,39 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
         let around = |lines: &[String]| Vec::from_iter(lines.iter().skip(same.saturating_sub(3)).take(10).cloned());
         assert_eq!(around(&all), around(&expected), "seed {seed}");
     }
+}
+
+/// While the desk's list has only `allowed`, both members end "t", and begin and end "u". They forget both before the list
+/// lets them in again. Gives what the desk was told before that, and after it.
+fn retire_while_refused(allowed: &str) -> [Vec<String>; 2] {
+    let (mut bus, members, desk) = feed();
+    set_list(&mut bus, desk, &[(">", allowed)]);
+    for (topic, number) in [("t", 2), ("u", 1)] {
+        members.into_iter().for_each(|member| publish(&mut bus, member, topic, &[number], true));
+        bus.run(ms(500));
+    }
+    let before = told(&mut bus, desk);
+    bus.run(ms(40_000));
+    assert_eq!(told(&mut bus, desk), [""; 0]);
+    set_grants(&mut bus, desk, [(">", Grant { names: Some(vec!["feed/a".into(), "feed/b".into()]), addresses: None })]);
+    bus.run(ms(500));
+    let after = told(&mut bus, desk);
+    bus.run(ms(500));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.freshness(now, ">").is_none_or(|it| !it.is_behind));
+    [before, after]
+}
+
+#[test]
+fn topics_that_ended_while_every_member_was_refused_are_told_of_once_when_they_are_let_in() {
+    let [before, after] = retire_while_refused("other");
+    assert_eq!(before, ["t 2.. Refused"]);
+    assert_eq!(after, ["t 2.. Refused", "t retired", "u 1.. Refused", "u retired"]);
+}
+
+#[test]
+fn topics_that_another_member_ended_are_not_told_of_again_when_a_refused_one_is_let_in() {
+    let [before, after] = retire_while_refused("feed/b");
+    assert_eq!(before, ["t 2", "t retired", "u 1", "u retired"]);
+    assert_eq!(after, [""; 0]);
 }

@@ -6,13 +6,13 @@ use std::panic::catch_unwind;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use lineside_proto::{Event, SubscriptionId, TopicId};
+use lineside_proto::{Event, Loan, SubscriptionId, TopicId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::judge::{Account, Ledger, Subscription, Topic, WINDOW, payload};
-use super::{start_desk, take_events};
+use super::start_desk;
 use crate::harness::{Bus, Fate, Node, ms};
 
 const STEP: Duration = ms(10);
@@ -25,9 +25,22 @@ fn show(now: Duration, node: Node, line: std::fmt::Arguments<'_>) {
     }
 }
 
+/// As the library takes them.
+fn borrow_events(bus: &mut Bus, desk: Node, loan: &mut Loan, mut take: impl FnMut(Event<'_>)) {
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.check_freshness(now);
+    subscriber.lend(now, usize::MAX, loan);
+    let mut lent = loan.events();
+    std::iter::from_fn(|| subscriber.take_notice(&mut lent)).for_each(&mut take);
+    let count = std::iter::from_fn(|| lent.next_at(now)).map(take).count();
+    subscriber.consume_lent(count);
+    subscriber.end_loan(now, loan, 0);
+}
+
 struct Desk {
     node: Node,
     account: Account,
+    loan: Loan,
     /// Those that may be ended, each with its place in the account.
     passing: Vec<(SubscriptionId, usize)>,
 }
@@ -52,7 +65,7 @@ impl World {
         let (node, mut account) = (start_desk(&mut self.bus, pattern), Account::default());
         account.is_steady = is_steady;
         account.subscriptions.push(Subscription { pattern, owed: self.bus.now()..=Duration::MAX });
-        self.desks.push(Desk { node, account, passing: Vec::new() });
+        self.desks.push(Desk { node, account, loan: Loan::default(), passing: Vec::new() });
     }
 
     fn declare(&mut self) {
@@ -89,7 +102,7 @@ impl World {
 
     fn change_a_subscription(&mut self) {
         let (at, index) = (self.bus.now(), self.rng.random_range(0..self.desks.len()));
-        let Desk { node, account, passing } = &mut self.desks[index];
+        let Desk { node, account, passing, .. } = &mut self.desks[index];
         if account.is_steady || self.idle.contains(node) {
         } else if let Some((id, place)) = passing.pop_if(|_| self.rng.random_bool(0.6)) {
             show(at, *node, format_args!("UNSUBSCRIBES {}", account.subscriptions[place].pattern));
@@ -119,7 +132,7 @@ impl World {
             self.bus.run(STEP);
             let now = self.bus.now();
             for desk in self.desks.iter_mut().filter(|it| !self.idle.contains(&it.node)) {
-                take_events(&mut self.bus, desk.node, |event| {
+                borrow_events(&mut self.bus, desk.node, &mut desk.loan, |event| {
                     match event {
                         Event::Message(it) => {
                             show(now, desk.node, format_args!("{} {:?} {}", it.topic, it.topic_id, it.seq))

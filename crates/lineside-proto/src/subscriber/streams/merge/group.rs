@@ -48,7 +48,7 @@ pub struct Group {
     epochs: u64,
     pub(super) topics: TopicMap<Topic>,
     topics_begun: u32,
-    /// Oldest first. A name has several only if it has been retired and declared again.
+    /// Oldest first. A name has several only if a member that never retired it has declared it again.
     pub(super) by_name: FxHashMap<CompactString, Vec<TopicId>>,
     /// Those that are not retired.
     pub(super) live: BTreeSet<TopicId>,
@@ -70,18 +70,13 @@ impl Group {
     #[inline]
     pub fn find(&mut self, carrier: Carrier, names: &Directory, members: &mut Members) -> Option<TopicId> {
         let known = members[carrier.slot].topics.get(&carrier.topic).filter(|&&id| self.topics.get(id).is_some());
-        known.copied().or_else(|| self.find_by_name((carrier, None), names.names(carrier.topic).0, members))
+        known.copied().or_else(|| self.find_by_name(carrier, names.names(carrier.topic).0, members))
     }
 
     #[cold]
-    pub(super) fn find_by_name(
-        &mut self,
-        (carrier, ended_at): (Carrier, Option<Instant>),
-        name: &str,
-        members: &mut Members,
-    ) -> Option<TopicId> {
-        let same = self.namesake_of((carrier, ended_at), name, &members[carrier.slot]);
+    pub(super) fn find_by_name(&mut self, carrier: Carrier, name: &str, members: &mut Members) -> Option<TopicId> {
         let namesakes = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
+        let same = namesakes.iter().copied().find(|&id| !self.topic(id).is_before(carrier, &members[carrier.slot]));
         let (id, follows) = (same.unwrap_or(TopicId(self.topics_begun)), namesakes.last().copied());
         if same.is_none() {
             self.topics_begun = self.topics_begun.checked_add(1).filter(|_| self.live.len() < MAX_TOPICS)?;

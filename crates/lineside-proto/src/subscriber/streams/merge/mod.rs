@@ -102,14 +102,6 @@ impl Merger {
         }
     }
 
-    /// The catalog says when a wanted topic was retired. Does nothing unless its epoch is a member.
-    pub fn note_end(&mut self, carrier: Carrier, name: &str, at: Instant) {
-        let Some(member) = self.members.get(carrier.slot) else { return };
-        let (group, known) = (&mut self.groups[member.group], member.topics.get(&carrier.topic).copied());
-        let id = known.or_else(|| group.find_by_name((carrier, Some(at)), name, &mut self.members));
-        id.and_then(|id| group.topics.get_mut(id)).into_iter().for_each(|topic| _ = topic.ended_at.get_or_insert(at));
-    }
-
     /// The member has forgotten the topic, and no later event may mention it.
     pub fn forget(&mut self, carrier: Carrier, out: &mut Output<'_>) {
         if let Some(topic) = self.members[carrier.slot].topics.remove(&carrier.topic) {

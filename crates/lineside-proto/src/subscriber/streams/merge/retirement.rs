@@ -7,34 +7,14 @@ use std::time::Duration;
 use super::group::{Group, Output};
 use super::member::{Member, Members};
 use super::sequence::{Carrier, Outcome};
-use super::topic::{COPIES_COME_WITHIN, SKEW};
+use super::topic::COPIES_COME_WITHIN;
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::wire::Stamp;
-use crate::{Cause, Instant, MAX_TOPICS, TopicId};
+use crate::{Cause, MAX_TOPICS, TopicId};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Group {
-    /// The feed's topic that a member's is a copy of, which is the oldest of its name that the member has not had. But if
-    /// the member's copy of that may have come and gone unseen, it is the one that ended nearest to the member's own.
-    pub(super) fn namesake_of(
-        &mut self,
-        (carrier, ended_at): (Carrier, Option<Instant>),
-        name: &str,
-        member: &Member,
-    ) -> Option<TopicId> {
-        let mut ids = self.by_name.get(name)?.clone();
-        ids.retain(|&id| !self.topic(id).is_before(carrier, member));
-        let end_of = |place: usize| ids.get(place).and_then(|&id| self.topic(id).ended_at).unwrap_or(Instant::NEVER);
-        let may_be_unseen = |&place: &usize| member.unseen.as_ref().is_some_and(|it| end_of(place) <= it.end + SKEW);
-        let most = (0..).take_while(may_be_unseen).count();
-        let nearest =
-            ended_at.and_then(|at| (0..=most).min_by_key(|&place| (end_of(place) - at).max(at - end_of(place))));
-        let place = nearest.filter(|&place| ended_at <= Some(end_of(place) + SKEW)).unwrap_or(most);
-        ids[..place].iter().for_each(|&id| self.topic_mut(id).passed_by.push(carrier.slot));
-        ids.get(place).copied()
-    }
-
     pub fn retire(&mut self, (id, carrier): (TopicId, Carrier), stamp: Stamp, members: &Members, out: &mut Output<'_>) {
         self.topic_mut(id).track(carrier).retired_at = Some(stamp);
         if self.topic(id).may_retire(members) {
@@ -75,7 +55,7 @@ impl Group {
             topic.tracks.retain(|it| it.carrier != carrier);
             topic.passed_by.push(carrier.slot);
             let name = topic.name.clone();
-            id = self.find_by_name((carrier, None), &name, members)?;
+            id = self.find_by_name(carrier, &name, members)?;
         }
         Some(id)
     }

@@ -56,8 +56,6 @@ pub struct Topic {
     pub max_age: Option<Duration>,
     /// When the application was told that it is retired. It is kept so that slower members' copies are known for what they are.
     pub retired_at: Option<Instant>,
-    /// When the first member retired it.
-    pub ended_at: Option<Instant>,
     /// The members that have no track, and whose next topic of this name is a later one.
     pub passed_by: Vec<usize>,
     /// An earlier topic of its name, which must end before this begins.

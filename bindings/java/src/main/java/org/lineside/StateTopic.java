@@ -129,7 +129,8 @@ public final class StateTopic {
 
     /**
      * Ends the topic. Watchers delete its keys, and after two windows it takes no more
-     * memory. Any further call is refused. Its name may be declared again, as a new topic.
+     * memory. Any further call is refused. Its name may be declared again, as a new topic,
+     * but not by a member of a feed.
      */
     public void retire() {
         publisher.retire(id);

@@ -121,7 +121,8 @@ public final class Topic {
 
     /**
      * Ends the topic. Desks get {@link Event.Retired} after its last message, and after two windows it takes no more
-     * memory. Any further call is refused. Its name may be declared again, as a new topic.
+     * memory. Any further call is refused. Its name may be declared again, as a new topic,
+     * but not by a member of a feed.
      */
     public void retire() {
         publisher.retire(id);

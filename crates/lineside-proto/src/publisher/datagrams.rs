@@ -1,0 +1,236 @@
+//! Takes in subscribers' requests and other publishers' heartbeats.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::parts::Publisher;
+use super::presence::Reply;
+use super::{mapping, presence};
+use crate::settings::{EARLY_TOPICS, HEARTBEAT_INTERVAL, MANY_PUBLISHERS, NEWCOMER, SHORT_LIST};
+use crate::time::ms;
+use crate::wire::{self, Body, Heartbeat, Knock, Packet, Rare, Tag, Welcome};
+use crate::{Epoch, Instant, Membership};
+
+/// A neighbour that disagrees about `groups` is counted until this long after its last heartbeat.
+const DISAGREEMENT_LASTS: Duration = ms(1000);
+
+/// Among many publishers, the others' heartbeats are read about so many at a time.
+const HEARTBEATS_IN_A_BATCH: u32 = 48;
+
+impl Publisher {
+    /// Takes in a datagram from the control group or from a subscriber.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        self.counters.packets_received += 1;
+        match Packet::parse(bytes) {
+            Err(reason) => {
+                self.counters.count_malformed(reason);
+                self.other_formats.hear(now, from, bytes, |it| it == self.epoch || self.witness.has_answered(it));
+                if let Some(knock) = Knock::of_any_format(bytes) {
+                    self.handle_request(now, from, Body::Knock(knock));
+                }
+            }
+            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, from, epoch, &beat),
+            Ok(Packet { epoch, body: Body::Greeting(beat) }) if beat.bus.0 == self.settings.bus_tag() => {
+                // Desks knock at their `sources` anyway, and any other host is meant to be shut out.
+                if !self.settings.is_source_specific {
+                    self.witness.hear(now, from, epoch, &beat);
+                    self.meet_peer(now, epoch, &beat);
+                }
+            }
+            Ok(Packet { epoch, body: Body::Welcome(welcome) }) => self.witness.hear_welcome(now, epoch, &welcome),
+            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_), .. }) => {}
+            Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, from, knock),
+            Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
+            Ok(_) => self.counters.dropped_unknown_epoch += 1,
+        }
+    }
+
+    /// How long datagrams to [the publishers' group](crate::Settings::publishers_group) may wait to be read. Unless that is zero,
+    /// they need not wake the driver.
+    pub fn heartbeats_may_wait(&self) -> Duration {
+        let publishers = self.map.group_range.publishers();
+        let is_settled = self.closed_at.is_none() && self.quiet_start.is_none() && self.map.is_ready();
+        match is_settled && publishers >= MANY_PUBLISHERS {
+            true => HEARTBEAT_INTERVAL * HEARTBEATS_IN_A_BATCH / publishers as u32,
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Whether it hears a publisher whose `ttl` is above 1, which does not listen to the control group.
+    pub fn hears_a_routed_publisher(&self, now: Instant) -> bool {
+        self.roll_call.hears_a_routed_host(now)
+    }
+
+    /// The next reminder for the switches of [the publishers' group](crate::Settings::publishers_group), which the driver has joined.
+    pub fn poll_membership(&mut self) -> Option<Membership> {
+        self.reminders.pop()
+    }
+
+    /// It must be no longer than a knock, so where two long names would not fit, a foreigner is called by its epoch.
+    pub(super) fn greeting(&self, now: Instant) -> Reply {
+        let (beat, mut buffer) = (self.heartbeat(now), [0; wire::BASE_DATAGRAM]);
+        let mut len = Body::Greeting(beat.clone()).start(self.epoch, &mut buffer).finish();
+        if let Some(foreigner) = beat.foreigner.0.filter(|_| len > Knock::PADDING.len()) {
+            let name = &Epoch(foreigner.epoch.0).to_string();
+            let shorter = Heartbeat { foreigner: Rare(Some(wire::Foreigner { name, ..foreigner })), ..beat };
+            len = Body::Greeting(shorter).start(self.epoch, &mut buffer).finish();
+        }
+        Reply::Written(buffer[..len].to_vec())
+    }
+
+    /// An observer without multicast has no heartbeats to tell it whom we hear.
+    fn name_a_neighbour(&mut self, now: Instant, observer: SocketAddrV4) {
+        self.naming_turn = self.naming_turn.wrapping_add(1);
+        if let Some((host, uptime)) = self.roll_call.name(now, self.naming_turn) {
+            let naming = Heartbeat { neighbour: Some(host), neighbour_uptime: Some(uptime), ..self.heartbeat(now) };
+            let mut buffer = [0; wire::BASE_DATAGRAM];
+            let len = Body::Greeting(naming).start(self.epoch, &mut buffer).finish();
+            self.replies.push(observer, Reply::Written(buffer[..len].to_vec()));
+        }
+    }
+
+    /// Passes a request to the part that answers it.
+    fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
+        let token = self.audience.token_for(from);
+        if !self.rate_limiter.admits(now, token, &request) {
+            return self.counters.dropped_too_frequent += 1;
+        }
+        let had_room = match request {
+            Body::Hello(hello) => {
+                if hello.token != token {
+                    self.audience.count_newcomer(now, from);
+                }
+                if hello.token == token {
+                    self.audience.take_report(now, from, &hello);
+                    if self.lanes.count_vote(now, self.audience.voter(from), hello.report.verdict) {
+                        self.heartbeat_timer.hurry();
+                    }
+                    self.roster.take_report(now, from, &hello);
+                    self.review_roster(now);
+                    hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
+                }
+                let (uptime, service) = (now - self.born_at, self.roster.service(from, hello.needs));
+                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service };
+                self.replies.push(from, Reply::Welcome(welcome))
+            }
+            Body::Knock(knock) if knock.bus.0 != self.settings.bus_tag() => return self.counters.dropped_foreign += 1,
+            Body::Knock(knock) if knock.padding.0.len() >= Knock::PADDING.len() => {
+                self.replies.push(from, self.greeting(now))
+            }
+            Body::SizeProbe(probe) if probe.token == token => {
+                [true, false].into_iter().all(|is_full| self.replies.push(from, Reply::Filler { is_full }))
+            }
+            Body::Lookup(lookup) if lookup.token == token => {
+                // A desk that has only lost a page of new names has heard their streams listed, or will say so.
+                let lacked = self.catalog.topic_count().saturating_sub(lookup.first_topic) as usize;
+                if !(1..=SHORT_LIST).contains(&lacked) {
+                    self.heartbeat_timer.list_all();
+                }
+                self.replies.push_names(from, lookup.first_topic)
+            }
+            Body::Recall(recall) if recall.token == token => self
+                .replies
+                .push(from, self.witness.recall(&recall, self.settings.max_datagram.min(wire::BASE_DATAGRAM))),
+            Body::Locate(locate) if locate.token == token => {
+                self.replies.push(from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
+            }
+            // Its source may be forged, so it buys few searches, and an answer no longer than itself.
+            Body::Locate(locate)
+                if locate.token == Tag::default() && locate.streams.clone().nth(EARLY_TOPICS as usize).is_none() =>
+            {
+                self.announcer.repeat_names(now, &self.catalog);
+                let reply = Reply::located(now, self.born_at, &locate, &self.catalog, &self.window);
+                self.replies.push(from, reply.within(locate.streams.as_bytes().len()))
+            }
+            Body::SnapshotRequest(request) if request.token == token => {
+                let snapshots = self.snapshots.offer((now, now - self.born_at), &request);
+                snapshots.is_empty() || self.replies.push(from, Reply::Snapshots(snapshots))
+            }
+            Body::Nak(nak) if nak.token == token => {
+                self.counters.naks_received += 1;
+                // Unicast is the ruin of a shared link, but the cure for a desk's own port.
+                let is_clear = nak.is_clear || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
+                let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from));
+                self.lanes.handle_nak(now, from, &nak, asker, &mut self.counters);
+                true
+            }
+            Body::Fetch(fetch) if fetch.token == token => {
+                self.counters.fetches_received += 1;
+                let withdrawals = self.snapshots.note_fetch(now, fetch.wants.clone());
+                if !withdrawals.is_empty() {
+                    self.replies.push(from, Reply::Snapshots(withdrawals));
+                }
+                let (mut fetch, most) = self.roster.restrict(now, from, fetch);
+                fetch.can_share &= self.quiet_start.is_none();
+                if self.settings.is_routed() {
+                    let price = mapping::tree_bytes(now - self.born_at, self.map.group_range.publishers());
+                    let (bytes, listeners) = (self.mean_message_bytes(), self.audience.size());
+                    fetch.can_share &= mapping::is_worth_a_tree(fetch.wants.clone(), bytes, listeners, price);
+                }
+                self.catch_up.handle_fetch(now, (from, most), &fetch, &self.window, &mut self.lanes)
+            }
+            Body::Inquiry(inquiry) if inquiry.token == token => {
+                self.heartbeat_timer.list_all();
+                let figures = presence::figures(now - self.born_at, &self.counters, &self.settings).into();
+                let listeners = self.status.issue(now, &self.audience, |it| self.lanes.is_cheapest_for(now, it));
+                if listeners.is_some() {
+                    self.name_a_neighbour(now, from);
+                }
+                let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
+                status.is_some_and(|status| self.replies.push(from, status))
+            }
+            Body::Lookup(_)
+            | Body::Recall(_)
+            | Body::Locate(_)
+            | Body::Nak(_)
+            | Body::Fetch(_)
+            | Body::Inquiry(_)
+            | Body::SnapshotRequest(_)
+            | Body::SizeProbe(_) => {
+                return self.counters.dropped_bad_token += 1;
+            }
+            _ => return self.counters.dropped_malformed += 1,
+        };
+        self.counters.dropped_table_full += u64::from(!had_room);
+    }
+
+    fn overhear(&mut self, now: Instant, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) {
+        if beat.bus.0 != self.settings.bus_tag() {
+            return self.counters.dropped_foreign += 1;
+        }
+        self.witness.hear(now, from, epoch, beat);
+        if beat.name != self.name {
+            self.newcomers.hear(now, epoch, beat.uptime);
+        }
+        // A successor's subscribers wait a moment to hear of a life that lingers.
+        if beat.uptime < NEWCOMER && (beat.name != self.name || (self.closed_at.is_some() && epoch != self.epoch)) {
+            if beat.name == self.name || !self.newcomers.are_a_crowd(now) {
+                self.heartbeat_timer.hurry();
+            }
+            self.heartbeat_timer.list_all();
+        }
+        if beat.name != self.name {
+            let routes = beat.streams.clone().map(|state| state.next_route.unwrap_or(state.route));
+            if !self.map.group_range.overhear_repeat(now, beat) {
+                self.map.group_range.overhear(now, (beat.name, beat.live_topics()), beat.first_stream.0 == 0, routes);
+            }
+            self.roll_call.hear(now, *from.ip(), beat);
+            // It has missed our first heartbeat, and would take itself to be alone until the next.
+            if self.meet_peer(now, epoch, beat) && beat.uptime < NEWCOMER {
+                self.replies.push(from, self.greeting(now));
+            }
+            if beat.groups != self.settings.groups {
+                self.disagrees_until = now + DISAGREEMENT_LASTS;
+            }
+        } else if epoch != self.epoch && !beat.has_closed() {
+            // Just after a restart, it could be a straggler from our own last life.
+            self.has_twin |= self.closed_at.is_none() && now - self.born_at > ms(250);
+        }
+    }
+
+    /// Says whether it is news that the other has started together with this one.
+    fn meet_peer(&mut self, now: Instant, epoch: Epoch, beat: &Heartbeat<'_>) -> bool {
+        let start = self.quiet_start.as_mut().filter(|_| beat.name != self.name);
+        start.is_some_and(|start| start.overhear(now, epoch, beat.uptime, self.witness.has_answered(epoch)))
+    }
+}

@@ -1,0 +1,233 @@
+//! Heartbeats, and the upkeep that is done before each.
+
+use std::time::Duration;
+
+use super::catch_up::ShadowRoom;
+use super::parts::{Life, Publisher};
+use super::snapshots::SHORTEST_SNAPSHOT_LIFE;
+use super::watchdog::Watchdog;
+use super::window;
+use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
+use crate::time::ms;
+use crate::tuning::{LEAST_FEED, SMALL_BUS};
+use crate::wire::{self, Body, Heartbeat, List, Rare, StreamState, Tag};
+use crate::{Group, Instant, Purpose, StreamId, Transmit};
+
+/// By default a publisher lingers until it has listed each stream's end so many times.
+const CLOSING_ROUNDS: u32 = 4;
+
+/// Births may never cease, and a publisher must have lanes.
+const LONGEST_WAIT_FOR_CROWD: Duration = ms(600);
+
+impl Publisher {
+    /// Tells the control group of new topics, and then the state of every stream.
+    pub(super) fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if self.digest.is_due() {
+            let (uptimes, playhead) = ((now - self.born_at, self.sent_until(now)), &self.lanes.playhead);
+            let len = self.digest.write_page(
+                (self.epoch, self.catalog.forgotten()),
+                uptimes,
+                &self.window,
+                playhead,
+                wire::base_of(buffer),
+            );
+            return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
+        }
+        if now < self.heartbeat_timer.deadline() {
+            return None;
+        }
+        self.announcer.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
+            if self.heartbeat_timer.is_between_beats() {
+                self.tidy(now);
+                self.watchdog.iter_mut().for_each(Watchdog::note_announced);
+            }
+            Some(Transmit::multicast(
+                Group::CONTROL,
+                self.write_heartbeat(now, wire::base_of(buffer)),
+                Purpose::Control,
+            ))
+        })
+    }
+
+    fn tidy(&mut self, now: Instant) {
+        // To a watcher, the whole state is published when it becomes complete.
+        let state_needed_until = self.snapshots.completed_at(now).map_or(now, |at| at + self.settings.window);
+        if self.life == Life::Draining && self.lanes.is_drained() {
+            // It waits on the clock alone, and never on a subscriber.
+            let least = LEAST_CLOSE_LINGER.max(self.heartbeat_timer.round() * CLOSING_ROUNDS);
+            let by_default = (self.window.needed_until().max(state_needed_until) - now).max(least);
+            self.life = Life::Lingering { until: now + self.settings.close_linger.unwrap_or(by_default) };
+            self.heartbeat_timer.hurry();
+        }
+        self.note_unsent(now);
+        self.window.expire(now);
+        let remembered_from = self.window.edge(now) - self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);
+        self.catalog.forget_before(remembered_from, |stream| self.window.newest(stream));
+        self.window.free_snapshots_before(self.snapshots.needed_from(now - window::GRACE));
+        self.lanes.forget_old_packets(now);
+        self.audience.take_census(now);
+        self.roster.begin_beat(now - self.born_at, &self.window);
+        self.published.observe(now - self.born_at, self.counters.messages_published);
+        let load = [self.published.per_second(), self.window.snapshot_bytes() as f64];
+        let is_maps_turn = self.quiet_start.is_some() || self.map.take_turn(now, load);
+        let room = is_maps_turn.then(|| self.tend_map(now));
+        // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
+        self.lanes.take_census(&self.audience);
+        self.lanes.playhead.pacer.publishers = self.map.group_range.publishers();
+        let have_shadows_moved =
+            room.is_some_and(|room| self.catch_up.map_shadows(now, self.map.branches(), room, &self.window));
+        if have_shadows_moved || !self.map.is_settled() || self.life != Life::Open {
+            self.heartbeat_timer.list_all();
+        }
+        self.catch_up.tend(now, &self.window, &mut self.lanes);
+        if self.reminders.is_empty() {
+            self.reminders = self.roll_call.reminders(now, self.settings.publishers_group());
+        }
+        self.other_formats.review(HEARTBEAT_INTERVAL);
+        if let Some(neighbour) = self.witness.review(now) {
+            self.replies.push(neighbour, self.greeting(now));
+        }
+        self.counters.other_groups = u64::from(now < self.disagrees_until);
+        self.counters.window_bytes = self.window.bytes() as u64;
+        self.counters.subscribers = self.audience.size() as u64;
+        self.counters.cheapest = self.lanes.is_cheapest().into();
+        self.counters.shadow_speed_percent = (self.catch_up.speed.get() * 100.0) as u64;
+        self.counters.replayed = self.catch_up.replayed.into();
+        self.counters.lanes = self.lanes.count_heard() as u64;
+    }
+
+    /// Whether to put off the first map until more of the other publishers are known.
+    #[inline]
+    pub(super) fn awaits_neighbours(&self, now: Instant) -> bool {
+        !self.map.is_ready()
+            && match self.newcomers.are_a_crowd(now) {
+                true => {
+                    // As long again as the births have taken so far.
+                    let births_took = self.map.group_range.met_at - self.born_at;
+                    self.counters.messages_published == 0
+                        && now - self.born_at < (births_took * 2).min(LONGEST_WAIT_FOR_CROWD)
+                }
+                false => self.map.is_meeting_neighbours(now, now - self.born_at),
+            }
+    }
+
+    /// Goes through every stream. Returns the room that their lanes leave for shadows.
+    fn tend_map(&mut self, now: Instant) -> ShadowRoom {
+        if !self.map.is_settled() {
+            self.heartbeat_timer.list_all();
+        }
+        self.map.extra_notice = self.heartbeat_timer.round().saturating_sub(HEARTBEAT_INTERVAL);
+        let live_topics = self.catalog.live().count() as u32 - self.snapshots.count();
+        let rate = self.map.messages_per_second() * f64::from(self.mean_message_bytes());
+        let is_small = rate * self.map.group_range.publishers() as f64 <= SMALL_BUS;
+        let could_gain = self.map.is_merged || !self.map.is_thin_among_many() || rate >= LEAST_FEED;
+        self.map.set_merging(now, is_small && could_gain && self.lanes.is_cheapest());
+        let published_bytes = self.published.per_second() * f64::from(self.mean_message_bytes());
+        if let Some(pace) = &mut self.tree_pace {
+            if let Some(start) = &self.quiet_start {
+                pace.wait(now, start.crowd(), start.last_turn());
+                self.map.is_in_crowd = start.crowd() > 1;
+            } else if self.map.is_settled() {
+                pace.hurry(now, published_bytes, || self.map.floods_anyone(&self.audience));
+            }
+            self.map.paced_lanes = pace.review(now, published_bytes, self.map.is_ready());
+        }
+        if let Some(start) = &mut self.quiet_start {
+            start.review_peers(now, |peer| self.witness.has_answered(peer));
+            start.set_lanes(self.map.paced_lanes);
+            if start.may_probe(now)
+                && self.map.prepare(now, live_topics, start.is_busy, &self.audience, &mut self.lanes)
+            {
+                start.note_probed(now);
+            }
+            start.awaits_trees = self.map.do_most_await_trees(now, &self.audience);
+            self.map.observe_rates(now - self.born_at, &self.lanes);
+        } else if self.awaits_neighbours(now) {
+            if !self.newcomers.are_a_crowd(now) {
+                self.heartbeat_timer.hurry();
+            }
+        } else {
+            if self.map.tend(now, now - self.born_at, live_topics, &self.audience, &mut self.lanes) {
+                self.heartbeat_timer.hurry();
+            }
+            if self.map.is_ready() {
+                self.lanes.playhead.release(now);
+            }
+        }
+        ShadowRoom { entries: self.map.entries(), merges_thin: is_small }
+    }
+
+    pub(super) fn mean_message_bytes(&self) -> u32 {
+        (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32
+    }
+
+    /// Every message published before this uptime has been handed to the lanes.
+    fn sent_until(&self, now: Instant) -> Duration {
+        let until = self.stalled_at.unwrap_or(now).min(self.collected_until);
+        self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(until).min(now) - self.born_at
+    }
+
+    /// Without its list.
+    pub(super) fn heartbeat(&self, now: Instant) -> Heartbeat<'_> {
+        Heartbeat {
+            bus: Tag(self.settings.bus_tag()),
+            name: &self.name,
+            uptime: now - self.born_at,
+            unsent_for: now - self.born_at - self.sent_until(now),
+            window: self.settings.window,
+            leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
+            closed_at: Rare(self.closed_at.map(|at| at - self.born_at)),
+            topics: self.catalog.topic_count(),
+            state: Rare(self.snapshots.summary()),
+            message_bytes: self.mean_message_bytes(),
+            typical_loss_ppm: self.audience.typical_loss_ppm(),
+            linger: self.lanes.longest_linger(),
+            askers: self.catch_up.askers,
+            replayed: self.catch_up.sharers,
+            audience: self.audience.size_with_newcomers(),
+            shadow_speed: self.catch_up.speed,
+            is_cheapest: self.lanes.is_cheapest(),
+            is_merged: self.map.is_merged,
+            sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
+            foreigner: Rare(self.other_formats.first()),
+            born_on: Rare(self.settings.is_keyed.then(|| self.settings.wall_time(self.born_at).as_secs())),
+            stopped_for: Rare(None),
+            is_hurried: self.lanes.is_hurried(),
+            groups: self.settings.groups,
+            ttl: self.settings.ttl.into(),
+            pledge: Rare(self.watchdog.as_ref().map(|it| it.pledge(self.born_at))),
+            neighbour: None,
+            neighbour_uptime: None,
+            sighting: None,
+            turnover: Rare(self.catalog.turnover(self.snapshots.count())),
+            last_end: None,
+            first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
+            streams: List::default(),
+        }
+    }
+
+    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
+        let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
+        let stopped_for = Rare(self.heartbeat_timer.stopped_for(now));
+        let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, ..self.heartbeat(now) };
+        let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
+        let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));
+        let listed = streams.take_while(|&stream| {
+            let newest = self.lanes.playhead.newest(stream);
+            let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
+            let (route, next_route) = self.map.routes(stream);
+            let shadow = self.catch_up.shadow_of(stream);
+            writer.try_put(&StreamState { newest, repairable, route, next_route, shadow })
+        });
+        self.heartbeat_timer.page_sent(now, listed.count(), self.window.stream_count());
+        if self.heartbeat_timer.is_between_beats() {
+            self.announcer.end_beat();
+            self.replies.note_heartbeat(now, self.catalog.topic_count());
+            if self.heartbeat_timer.needs_digest() {
+                self.digest.begin();
+            }
+        }
+        writer.finish()
+    }
+}

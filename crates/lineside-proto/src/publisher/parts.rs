@@ -1,0 +1,166 @@
+//! The publisher's state.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::audience::Audience;
+use super::catch_up::CatchUp;
+use super::live::Lanes;
+use super::mapping::{Map, TreePace};
+use super::max_rate::MaxRate;
+use super::presence::{
+    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
+};
+use super::quiet_start::QuietStart;
+use super::scheduler::Scheduler;
+use super::snapshots::Snapshots;
+use super::unicast::{Copies, Roster};
+use super::watchdog::Watchdog;
+use super::window::Window;
+use crate::other_formats::OtherFormats;
+use crate::rate::Rate;
+use crate::roll_call::RollCall;
+use crate::time::ms;
+use crate::{Epoch, Error, Instant, Membership, PublisherCounters, Settings, topic};
+
+/// A publisher of another wire format is named until it has been unheard for so long. Desks then wait a window.
+const FOREIGNER_LASTS: Duration = ms(1000);
+
+/// The sending side of the protocol, for one epoch of one publisher.
+#[derive(Debug)]
+pub struct Publisher {
+    pub(super) settings: Settings,
+    pub(super) name: String,
+    pub(super) epoch: Epoch,
+    pub(super) born_at: Instant,
+    /// Whatever was published before this has been added to the window.
+    pub(super) collected_until: Instant,
+    /// In a replay: nothing seems to have been published since.
+    pub(super) stalled_at: Option<Instant>,
+    pub(super) watchdog: Option<Watchdog>,
+    pub(super) life: Life,
+    /// The latest time that it was told while it was open.
+    pub(super) open_until: Instant,
+    /// Present from the application's call to close, which the driver may act on later.
+    pub(super) closed_at: Option<Instant>,
+    pub(super) quiet_start: Option<QuietStart>,
+    pub(super) tree_pace: Option<TreePace>,
+    pub(super) catalog: Catalog,
+    pub(super) announcer: Announcer,
+    pub(super) window: Window,
+    pub(super) snapshots: Snapshots,
+    pub(super) map: Map,
+    pub(super) lanes: Lanes,
+    /// Of messages. The streams' rates are those at which they are sent.
+    pub(super) published: Rate,
+    pub(super) heartbeat_timer: HeartbeatTimer,
+    pub(super) digest: Digest,
+    pub(super) audience: Audience,
+    pub(super) status: StatusCache,
+    pub(super) rate_limiter: RateLimiter,
+    pub(super) replies: Replies,
+    pub(super) catch_up: CatchUp,
+    pub(super) roster: Roster,
+    pub(super) copies: Copies,
+    pub(super) scheduler: Scheduler,
+    pub(super) max_rate: MaxRate,
+    pub(super) roll_call: RollCall,
+    /// Which host the next Inquiry is told of. Publishers begin at different ones.
+    pub(super) naming_turn: u64,
+    pub(super) witness: Witness,
+    pub(super) newcomers: Newcomers,
+    pub(super) other_formats: OtherFormats,
+    pub(super) reminders: Vec<Membership>,
+    pub(super) disagrees_until: Instant,
+    pub(super) has_twin: bool,
+    pub(super) counters: PublisherCounters,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Life {
+    Open,
+    /// Closed, with messages still to send.
+    Draining,
+    /// Everything is sent, and it stays only to repair.
+    Lingering {
+        until: Instant,
+    },
+}
+
+impl Publisher {
+    /// Begins a new epoch. The seed must differ from that of every other life of every process.
+    pub fn new(settings: Settings, name: &str, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
+        settings.validate()?;
+        topic::check_name(name)?;
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let epoch = Epoch(rng.random());
+        let (quiet_start, mut lanes) = (QuietStart::begin(now, epoch, &settings), Lanes::new(now, epoch, &settings));
+        if quiet_start.is_some() {
+            // Heartbeats count only the messages that have been offered to the lanes.
+            lanes.open_at(now);
+        }
+        Ok(Self {
+            name: name.to_owned(),
+            epoch,
+            born_at: now,
+            collected_until: Instant::NEVER,
+            stalled_at: None,
+            watchdog: None,
+            life: Life::Open,
+            open_until: now,
+            closed_at: None,
+            catalog: Catalog::new(now),
+            announcer: Announcer::new(now, epoch),
+            window: Window::new(now, &settings),
+            snapshots: Snapshots::default(),
+            map: Map::new(now, name, &settings),
+            lanes,
+            published: Rate::default(),
+            heartbeat_timer: HeartbeatTimer::new(now, quiet_start.is_some(), &mut rng),
+            tree_pace: quiet_start.is_some().then(|| TreePace::new(now, epoch)),
+            quiet_start,
+            digest: Digest::default(),
+            audience: Audience::new(rng.random()),
+            status: StatusCache::new(),
+            rate_limiter: RateLimiter::new(),
+            replies: Replies::new(),
+            catch_up: CatchUp::new(now, epoch, &settings),
+            roster: Roster::new(&settings),
+            copies: Copies::new(settings.unicast_budget),
+            scheduler: Scheduler::default(),
+            max_rate: MaxRate::new(settings.max_rate),
+            roll_call: RollCall::default(),
+            witness: Witness::new(now, epoch, rng.random()),
+            newcomers: Newcomers::default(),
+            other_formats: OtherFormats::new(&settings, FOREIGNER_LASTS),
+            reminders: Vec::new(),
+            disagrees_until: now,
+            naming_turn: epoch.0,
+            has_twin: false,
+            counters: PublisherCounters::default(),
+            settings,
+        })
+    }
+
+    /// This life's epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Whether another live process has been heard using this publisher's name.
+    pub fn has_twin(&self) -> bool {
+        self.has_twin
+    }
+
+    /// What it has done so far. Gauges are as of the last heartbeat.
+    pub fn counters(&self) -> &PublisherCounters {
+        &self.counters
+    }
+
+    /// The memory that messages occupy.
+    pub fn memory_bytes(&self) -> usize {
+        self.window.bytes() + self.window.snapshot_bytes()
+    }
+}

@@ -1,0 +1,148 @@
+//! The application's messages and signs of life, and its close.
+
+use std::time::Duration;
+
+use super::parts::{Life, Publisher};
+use super::presence::LiveTopic;
+use super::watchdog::Watchdog;
+use super::window::Window;
+use crate::{Error, Instant, MAX_MESSAGE_BYTES, Seq, TopicId};
+
+impl Publisher {
+    /// Adds a message to the window. Nothing that any subscriber does affects this call.
+    pub fn publish(&mut self, now: Instant, topic: TopicId, payload: &[u8]) -> Result<Seq, Error> {
+        self.publish_queued(now, now, topic, payload)
+    }
+
+    /// Like [`publish`](Self::publish), for a message that has waited in the driver since `published_at`, which is no
+    /// earlier than that of the message before.
+    #[inline]
+    pub fn publish_queued(
+        &mut self,
+        now: Instant,
+        published_at: Instant,
+        topic: TopicId,
+        payload: &[u8],
+    ) -> Result<Seq, Error> {
+        if self.life != Life::Open {
+            return Err(Error::Closed);
+        }
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
+        }
+        let LiveTopic { stream, base, .. } = self.catalog.open(topic)?;
+        let published_at = self.stalled_at.map_or(published_at, |at| at.max(published_at - self.settings.window / 2));
+        if !self.window.fits(payload.len()) {
+            self.note_unsent(now);
+        }
+        let seq =
+            self.window.append(published_at, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
+        self.open_until = now;
+        // A member that publishes may be working through a backlog.
+        if !self.is_member() {
+            self.note_alive(published_at);
+        }
+        if self.awaits_neighbours(now) {
+            self.heartbeat_timer.hurry();
+        }
+        self.counters.messages_published += 1;
+        self.counters.bytes_published += payload.len() as u64;
+        self.notice_stop(now);
+        self.digest.note_message(stream);
+        self.lanes.enqueue(now, stream, payload.len(), &self.window);
+        Ok(Seq(seq - base))
+    }
+
+    /// For a replay: makes subscribers lose so many messages of a topic's stream, and any earlier ones that they still
+    /// lack. Returns the last number lost, or `None`, with nothing done, while messages are waiting to be sent.
+    pub fn skip(&mut self, now: Instant, topic: TopicId, count: u32) -> Result<Option<Seq>, Error> {
+        let LiveTopic { stream, base, .. } = self.catalog.open(topic)?;
+        Ok(self.lanes.playhead.is_drained().then(|| {
+            self.window.skip(now, stream, count);
+            self.lanes.playhead.skip(stream, &self.window);
+            self.digest.note_message(stream);
+            self.heartbeat_timer.list_all();
+            self.heartbeat_timer.hurry();
+            Seq(self.window.newest(stream) - base)
+        }))
+    }
+
+    /// For a replay: makes its topics fall behind. Heartbeats vouch for no later time, and messages bear that time too, or
+    /// are half a window old if it is longer ago.
+    pub fn stall(&mut self, now: Instant, is_stalled: bool) {
+        self.stalled_at = is_stalled.then(|| self.stalled_at.unwrap_or(now));
+    }
+
+    /// Promises that the application will publish, or [say that it is alive](Self::note_alive), at least so often. A
+    /// member must say so, has a [name](crate::member::name) of its feed's, and numbers its payloads. Call it first.
+    pub fn pledge(&mut self, within: Duration, is_member: bool) -> Result<(), Error> {
+        self.watchdog = Some(Watchdog::new(self.born_at, within, is_member)?);
+        Ok(())
+    }
+
+    /// Whether it is one of several that publish the same feed.
+    pub fn is_member(&self) -> bool {
+        self.watchdog.as_ref().is_some_and(|it| it.is_member)
+    }
+
+    /// The application was running at this time, and had published all that its source had given it.
+    #[inline]
+    pub fn note_alive(&mut self, at: Instant) {
+        if self.watchdog.as_mut().is_some_and(|it| it.note_life(at)) {
+            self.heartbeat_timer.hurry();
+        }
+    }
+
+    /// Its topics are stale until the application's next sign of life.
+    pub fn note_source_gone(&mut self, now: Instant) -> Result<(), Error> {
+        let unpledged = Error::BadSetting { setting: "alive_within", limit: "set, to say that a source has gone" };
+        self.watchdog.as_mut().ok_or(unpledged)?.note_source_gone(now);
+        self.heartbeat_timer.hurry();
+        Ok(())
+    }
+
+    /// For a driver that queues messages: it holds none that was published before this. Heartbeats vouch for no more.
+    pub fn note_collected(&mut self, until: Instant) {
+        self.collected_until = until;
+    }
+
+    /// Stops what has been published so far from waiting for a fuller packet. If the publisher is sending very many
+    /// packets already, it only shortens the wait.
+    pub fn flush(&mut self) {
+        self.lanes.flush();
+    }
+
+    /// For a driver that cannot [close](Self::close) it at once: the application asked for that at this time, and has
+    /// published nothing since. Heartbeats say so from now on, so that a life born later is no twin.
+    pub fn note_closing(&mut self, at: Instant) {
+        self.closed_at.get_or_insert(at);
+    }
+
+    /// Ends every stream exactly. Keep driving the publisher until it [is finished](Self::is_finished).
+    pub fn close(&mut self) {
+        if self.life == Life::Open {
+            self.life = Life::Draining;
+            self.note_closing(self.open_until);
+            self.lanes.flush_all();
+            self.heartbeat_timer.hurry();
+        }
+    }
+
+    /// Whether a closed publisher has sent everything and lingered for as long as it said it would.
+    pub fn is_finished(&self, now: Instant) -> bool {
+        matches!(self.life, Life::Lingering { until } if now >= until) && self.lanes.is_drained()
+    }
+
+    /// Gets memory ready for the window to grow to this size, or to its cap.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.window.reserve(bytes);
+    }
+
+    /// What each message counts against [`sure_room`](Self::sure_room), besides its payload.
+    pub const MESSAGE_OVERHEAD_BYTES: usize = Window::MESSAGE_OVERHEAD_BYTES;
+
+    /// Messages that add up to no more than this are sure to fit in the window, whatever their sizes.
+    pub fn sure_room(&self) -> usize {
+        self.window.sure_room()
+    }
+}

@@ -1,0 +1,147 @@
+//! Which datagram goes next, and when.
+
+use std::time::Duration;
+
+use super::parts::{Life, Publisher};
+use super::scheduler::Answer;
+use crate::time::ms;
+use crate::{Destination, Instant, Transmit};
+
+/// A heartbeat this late means that the process was not running.
+const STOPPED: Duration = ms(100);
+
+impl Publisher {
+    /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        let buffer = &mut buffer[..self.settings.max_datagram];
+        if self.life == Life::Open {
+            self.open_until = now;
+        }
+        self.notice_stop(now);
+        if let Some((fit, stop)) = self.catch_up.lateness.note_poll(now) {
+            self.lanes.playhead.pacer.note_fit(now, fit, stop);
+        }
+        self.review_quiet_start(now);
+        self.review_roster(now);
+        let Some(transmit) = self.announce(now, buffer).or_else(|| self.schedule(now, buffer)) else {
+            self.catch_up.lateness.note_idle(self.next_deadline().max(now));
+            return None;
+        };
+        self.pass_on(now, transmit, buffer);
+        self.counters.count_sent(&transmit);
+        Some(transmit)
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
+    pub fn next_deadline(&self) -> Instant {
+        let announce_at = if self.digest.is_due() { self.born_at } else { self.heartbeat_timer.deadline() };
+        let replies_at = if self.witness.is_due() { self.born_at } else { self.replies.deadline() };
+        let answers_at = replies_at.min(self.catch_up.deadline());
+        let lanes_at = self.lanes.deadline().max(self.max_rate.ready_at());
+        announce_at.min(lanes_at).min(self.roster.deadline()).min(answers_at).min(self.copies.deadline())
+    }
+
+    /// Whether, after the driver's last poll at `now`, messages are left that wait only for the driver, for `max_rate`
+    /// or for the lanes to open. A driver may then hold its application back, and in doing so waits for no subscriber.
+    pub fn is_overrun(&self, now: Instant) -> bool {
+        self.lanes.is_overrun(now)
+    }
+
+    /// The driver has had to wait for room on its link, and so was not late for want of a core.
+    pub fn note_full_link(&mut self, now: Instant) {
+        self.lanes.playhead.pacer.note_full_link(now);
+    }
+
+    /// Whether, since the last call, a message has left the window while a subscriber waited for it to be sent again.
+    pub fn take_missed_request(&mut self) -> bool {
+        std::mem::take(&mut self.catch_up.has_missed)
+    }
+
+    /// Whether any subscriber is still fetching.
+    pub fn has_open_requests(&self, now: Instant) -> bool {
+        self.catch_up.is_asked(now)
+    }
+
+    /// The size of the messages that have yet to be sent for the first time.
+    pub fn unsent_bytes(&self) -> usize {
+        self.lanes.playhead.first_waiting().map_or(0, |(stream, seq)| self.window.bytes_from(stream, seq))
+    }
+
+    /// Whether it is routed and new, and as yet multicasts only on the control group.
+    pub fn is_starting_quietly(&self) -> bool {
+        self.quiet_start.is_some()
+    }
+
+    /// After a stop, the application may run before the driver does.
+    #[inline]
+    pub(super) fn notice_stop(&mut self, now: Instant) {
+        let stopped_at = self.heartbeat_timer.deadline();
+        if now - stopped_at > STOPPED {
+            self.lanes.playhead.pacer.note_stop(now, now - stopped_at);
+        }
+    }
+
+    /// Live data or an answer.
+    #[inline]
+    fn schedule(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        (self.scheduler.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
+            .or_else(|| self.max_rate.admit(now, || self.lanes.poll_transmit(now, &self.window, buffer)))
+            .or_else(|| self.scheduler.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
+    }
+
+    #[inline]
+    fn answer(&mut self, now: Instant, kind: Answer, buffer: &mut [u8]) -> Option<Transmit> {
+        match kind {
+            Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
+            Answer::Reply => (self.witness.poll_transmit(now, buffer)).or_else(|| {
+                self.replies.poll_transmit(now, self.heartbeat_timer.deadline(), self.epoch, &self.catalog, buffer)
+            }),
+            Answer::Copy => self.copies.poll_transmit(&self.roster, buffer),
+            Answer::CatchUp => self.catch_up.poll_transmit(
+                now,
+                self.scheduler.admits_backlogs(),
+                &self.window,
+                &mut self.lanes,
+                buffer,
+            ),
+        }
+    }
+
+    /// Has a finished datagram copied for those who need that.
+    #[inline]
+    fn pass_on(&mut self, now: Instant, transmit: Transmit, buffer: &[u8]) {
+        let datagram = &buffer[..transmit.len];
+        if let Destination::Group(group) = transmit.to {
+            self.roster.count(group, transmit.len, transmit.purpose);
+            let takers = self.roster.takers(group).len();
+            self.counters.copies_dropped += u64::from(takers > 0 && !self.copies.push(now, group, datagram, takers));
+        }
+    }
+
+    #[inline]
+    fn review_quiet_start(&mut self, now: Instant) {
+        let Some(start) = &mut self.quiet_start else { return };
+        if start.weigh(now, self.counters.bytes_published, self.audience.size()) {
+            self.lanes.playhead.hold(now);
+        }
+        if self.life != Life::Open || start.is_over(now) {
+            self.quiet_start = None;
+            self.heartbeat_timer.end_slow_beats(now);
+        }
+    }
+
+    /// A greeting makes a desk say hello, and so learn how it is served now.
+    #[inline]
+    pub(super) fn review_roster(&mut self, now: Instant) {
+        if now >= self.roster.deadline() {
+            for desk in self.roster.review(now, &mut self.counters) {
+                self.replies.push(desk, self.greeting(now));
+            }
+        }
+    }
+
+    /// No message's window begins until it has been sent.
+    pub(super) fn note_unsent(&mut self, now: Instant) {
+        self.window.note_unsent(now, self.lanes.unsent_from(&self.window).unwrap_or(now).min(self.collected_until));
+    }
+}

@@ -1,0 +1,255 @@
+//! Takes in datagrams, and hands each to its feed.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
+use super::presence::{Freeze, Standing};
+use super::{freshness, members, unseen_freeze};
+use crate::Instant;
+use crate::other_formats::OtherFormat;
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::wire::{self, Body, Packet};
+
+impl Subscriber {
+    /// For how long it has been running and has read all that came.
+    pub fn listened(&self) -> Duration {
+        self.listened
+    }
+
+    /// The publishers of another wire format that it has heard, or heard of, in the last window of listening.
+    pub fn other_formats(&self) -> impl Iterator<Item = &OtherFormat> {
+        self.other_formats.all()
+    }
+
+    /// A time before which nothing that came is left unread.
+    pub fn read_until(&self) -> Instant {
+        self.reading.until()
+    }
+
+    /// Takes in a datagram from any group or peer.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        self.handle_waiting_datagram(now, Duration::ZERO, from, bytes);
+    }
+
+    /// The same, from a driver that knows how long it has waited in its socket. That may err long by a millisecond at most.
+    pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
+        self.desk.counters.packets_received += 1;
+        (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
+        self.desk.width.note_datagram(self.desk.came_at, bytes.len());
+        let Packet { epoch, body } = match Packet::parse(bytes) {
+            Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
+                if !self.desk.groups.hears_beacons || self.slots.contains_key(&epoch) {
+                    return;
+                }
+                Packet { epoch, body: Body::Greeting(beat) }
+            }
+            Ok(packet) => packet,
+            Err(reason) => {
+                let news = self.other_formats.hear(now, from, bytes, |epoch| self.slots.contains_key(&epoch));
+                news.into_iter().for_each(|_| self.peers.note_other_format(from));
+                news.cloned().into_iter().for_each(|it| self.tell_of_other_format(it));
+                return self.desk.counters.count_malformed(reason);
+            }
+        };
+        if matches!(body, Body::Heartbeat(_))
+            && now - std::mem::replace(&mut self.beat_heard_at, now) > HEARTBEAT_INTERVAL * 3
+            && self.feeds.iter().flatten().any(|feed| feed.should_be_heard(now))
+        {
+            self.desk.hears_again_at = Some(now);
+        }
+        let slot = match (self.slots.get(&epoch), &body) {
+            (Some(&slot), _) => Some(slot),
+            (None, Body::Heartbeat(beat) | Body::Greeting(beat)) => {
+                self.blackouts.meet(self.desk.came_at, beat.uptime);
+                self.discover(now, from, epoch, beat)
+            }
+            (None, _) => return self.desk.counters.dropped_unknown_epoch += 1,
+        };
+        if slot.is_some_and(|slot| self.is_pinned(slot)) {
+            self.unpin();
+        }
+        // A watch can be complete before the first heartbeat, so an unproven greeting counts too.
+        if let (Some(_), Body::Heartbeat(beat) | Body::Greeting(beat)) = (slot, &body)
+            && let Some(foreigner) = beat.foreigner.0
+        {
+            let news = self.other_formats.hear_of(now, foreigner, |epoch| self.slots.contains_key(&epoch));
+            news.cloned().into_iter().for_each(|it| self.tell_of_other_format(it));
+        }
+        match (slot, &body) {
+            (Some(slot), Body::Heartbeat(beat)) => self.hear_of_others(now, slot, beat, wire::is_copy(bytes)),
+            (Some(slot), Body::Ends(ends)) => self.tell_of_ends(slot, ends),
+            _ => {}
+        }
+        let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
+        let is_unproven = feed.contact.token().is_none();
+        let may_be_admitted = feed.standing == Standing::Pending && matches!(body, Body::Welcome(_));
+        if matches!(body, Body::Catalog(_)) || feed.liveness.is_silent() {
+            self.monitor.note_news();
+        }
+        if matches!(body, Body::Data(_) | Body::Replay(_)) {
+            self.desk.ration.note_datagram(bytes.len());
+            (self.data_heard_at, self.data_packets) = (now, self.data_packets + 1);
+        }
+        self.dormancy.wake(slot);
+        feed.path.size_check.note_datagram(now, &body, bytes.len());
+        feed.path.note_arrival(&body, wire::is_copy(bytes), self.desk.idle_wait);
+        if let (Body::Heartbeat(beat), Some(_)) = (&body, feed.contact.token()) {
+            if !wire::is_copy(bytes) {
+                self.roll_call.hear(now, *from.ip(), beat);
+                self.roll_call.hear_of(now, beat);
+                self.peers.hear_multicast(*from.ip());
+                self.standby.hear(now, slot, beat);
+            }
+            if let Some(host) = beat.neighbour.filter(|_| self.blind_since.is_some())
+                && (wire::is_copy(bytes) || self.roll_call.unheard(now).any(|unheard| unheard == host))
+            {
+                self.peers.hear_of(host);
+            }
+        }
+        if let Body::Heartbeat(beat) | Body::Greeting(beat) = &body {
+            members::hear(now, (slot, feed), beat, &self.monitor, &mut self.desk);
+            let sent_at = self.desk.came_at.min(now - feed.contact.uptime_at(now).saturating_sub(beat.uptime));
+            // While a publisher was stopped, its silence was no sign of a cut.
+            let unheard = beat.uptime.saturating_sub(feed.liveness.beat_uptime);
+            self.hush
+                .hear(feed.voice(sent_at - unheard.saturating_sub(beat.stopped_for.0.unwrap_or_default())), sent_at);
+        }
+        feed.handle(now, from, body, &mut self.desk);
+        self.timers.set(slot, feed.deadline());
+        let ends_rest = !self.desk.rest.is_zero()
+            && (self.data_packets > MOST_PACKETS_IN_REST || feed.rests_until(now, &self.desk).is_none());
+        if is_unproven && feed.contact.token().is_some() {
+            self.dates.note_answer(feed.apparent_age);
+        }
+        if let Some(freeze) = feed.contact.freeze.take() {
+            self.share_freeze(now, freeze);
+        } else if may_be_admitted && feed.contact.token().is_some() {
+            if is_unproven && !self.hearsay.is_sought(epoch) {
+                unseen_freeze::suspect(slot, &mut self.feeds, &self.desk);
+            }
+            self.settle_names(now);
+        }
+        if ends_rest {
+            self.end_rest(now);
+        }
+    }
+
+    /// Every datagram that arrived before `at` has been taken in. Say so after each read that empties the sockets:
+    /// until then no publisher is called silent, since its heartbeats may be waiting there.
+    pub fn note_drained(&mut self, at: Instant) {
+        self.reading.note_drained(at);
+    }
+
+    /// So many more datagrams were dropped because a socket was full. Heartbeats may have been among them.
+    pub fn note_overflow(&mut self, datagrams: u64) {
+        self.reading.note_overflow(datagrams);
+    }
+
+    /// A datagram was dropped because it is not under our key.
+    pub fn note_other_key(&mut self) {
+        self.hearing.note_other_key();
+    }
+
+    fn tell_of_other_format(&mut self, OtherFormat { name, epoch, .. }: OtherFormat) {
+        self.desk.inbox.notices.push_back(freshness::Notice::OtherFormat { publisher: name.into(), epoch });
+        self.monitor.note_news();
+    }
+
+    /// Only the publishers that were known before a freeze show it, and each shows the same one.
+    fn share_freeze(&mut self, now: Instant, freeze: Freeze) {
+        if self.desk.freeze.is_none_or(|last| freeze.after >= last.before) {
+            let length = freeze.length.saturating_add(self.desk.freeze.map_or(Duration::ZERO, |last| last.length));
+            let freeze = *self.desk.freeze.insert(Freeze { length, ..freeze });
+            self.each_feed(|feed, desk| feed.allow_for_freeze(now, freeze, desk));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Publisher;
+    use crate::Settings;
+    use crate::subscriber::feed::Feed;
+    use crate::time::ms;
+
+    /// For each millisecond of a desk's first two seconds: the pages of heartbeats, the follow-ups, and the
+    /// streams that were awake for those to go through.
+    fn meet_a_publisher_of(topics: usize) -> (Subscriber, Vec<(usize, usize, usize)>) {
+        let (start, buffer) = (Instant::default(), &mut [0; 1472]);
+        let address = SocketAddrV4::new([192, 0, 2, 1].into(), 1000);
+        let mut publisher = Publisher::new(Settings::default(), "feed", [1; 32], start).unwrap();
+        let mut subscriber = Subscriber::new(Settings::default(), [2; 32], start).unwrap();
+        (0..topics).for_each(|n| _ = publisher.declare(start, &format!("topic.{n}")).unwrap());
+        subscriber.subscribe(start, ">", Duration::ZERO).unwrap();
+        let follow_ups = |it: &Subscriber| it.feeds.iter().flatten().map(|feed| feed.follow_ups).sum::<usize>();
+        let mut steps = Vec::new();
+        for now in (0..2000).map(|millis| start + ms(millis)) {
+            let (before, mut pages) = (follow_ups(&subscriber), 0);
+            while let Some(sent) = publisher.poll_transmit(now, buffer) {
+                let bytes = &buffer[..sent.len];
+                pages += usize::from(matches!(Packet::parse(bytes).unwrap().body, Body::Heartbeat(_)));
+                subscriber.handle_datagram(now, address, bytes);
+            }
+            let awake = subscriber.feeds.iter().flatten().map(|feed| feed.streams().awake().count()).sum();
+            subscriber.note_drained(now);
+            while let Some(sent) = subscriber.poll_transmit(now, buffer) {
+                publisher.handle_datagram(now, address, &buffer[..sent.len]);
+            }
+            steps.push((pages, follow_ups(&subscriber) - before, awake));
+        }
+        (subscriber, steps)
+    }
+
+    #[test]
+    fn a_heartbeat_of_many_pages_is_followed_up_only_twice() {
+        let (pages, follow_ups, _) = meet_a_publisher_of(40_000).1.into_iter().rfind(|step| step.0 > 5).unwrap();
+        assert!(pages > 5 && follow_ups == 2, "{follow_ups} follow-ups for {pages} pages");
+    }
+
+    #[test]
+    fn topics_that_are_quiet_cost_a_desk_no_time() {
+        let looks: usize = meet_a_publisher_of(16_000).1[1000..].iter().map(|step| step.2).sum();
+        assert_eq!(looks, 0, "streams were awake in a quiet second");
+    }
+
+    #[test]
+    fn a_long_dead_publishers_streams_are_not_surveyed() {
+        let mut subscriber = meet_a_publisher_of(50).0;
+        let mut seen_by = |millis: std::ops::Range<u64>| {
+            for now in millis.map(|millis| Instant::default() + ms(millis)) {
+                subscriber.note_drained(now);
+                while subscriber.poll_transmit(now, &mut [0; 1472]).is_some() {}
+                subscriber.consume_events(usize::MAX);
+            }
+            subscriber.feeds.iter().flatten().map(|feed| feed.survey.streams_seen).sum::<usize>()
+        };
+        let before = seen_by(2000..60_000);
+        let seen = seen_by(60_000..61_000) - before;
+        assert!(seen <= 50, "in a second it looked at {seen} streams of a publisher that is long dead");
+    }
+
+    #[test]
+    fn a_long_dead_publishers_debt_is_not_reckoned_at_every_step() {
+        assert_the_dead_are_left_alone(|feed| feed.reckonings);
+    }
+
+    #[test]
+    fn a_long_dead_publishers_streams_are_not_reviewed() {
+        assert_the_dead_are_left_alone(|feed| feed.reviews);
+    }
+
+    fn assert_the_dead_are_left_alone(count: fn(&Feed) -> usize) {
+        let mut subscriber = meet_a_publisher_of(50).0;
+        let [before, after] = [2000..60_000, 60_000..61_000].map(|millis| {
+            for now in millis.map(|millis| Instant::default() + ms(millis)) {
+                subscriber.note_drained(now);
+                while subscriber.poll_transmit(now, &mut [0; 1472]).is_some() {}
+                subscriber.consume_events(usize::MAX);
+            }
+            subscriber.feeds.iter().flatten().map(count).sum::<usize>()
+        });
+        assert!(after - before <= 1, "it went through the streams of the dead {} times in a second", after - before);
+    }
+}

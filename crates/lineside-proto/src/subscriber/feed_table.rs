@@ -1,0 +1,221 @@
+//! Which epochs have a feed: finding them, ordering those of one name, and forgetting them.
+
+use std::cmp::Reverse;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use super::feed::Feed;
+use super::parts::Subscriber;
+use super::presence::{RESERVED_NAMES, Standing};
+use super::{impostors, succession, unseen_freeze};
+use crate::tuning::STEP;
+use crate::wire::Heartbeat;
+use crate::{Epoch, Instant, topic};
+
+/// Epochs known at once. The dead may fill half the table, and the silent nearly all of it. Then they are forgotten.
+const MAX_FEEDS: usize = 1024;
+const HALF_FULL: usize = MAX_FEEDS / 2;
+const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
+
+/// In a nearly full table, those that have yet to answer are hurried if they are this many, as in a flood of forgeries.
+const MANY_UNPROVEN: usize = (MAX_FEEDS - NEARLY_FULL) * 3 / 4;
+
+/// How long an epoch that has closed and left is remembered after it was last heard.
+const REMEMBER_CLOSED: Duration = Duration::from_secs(60);
+
+impl Subscriber {
+    pub(super) fn discover(
+        &mut self,
+        now: Instant,
+        from: SocketAddrV4,
+        epoch: Epoch,
+        beat: &Heartbeat<'_>,
+    ) -> Option<usize> {
+        let refusals = if beat.bus.0 != self.bus_tag {
+            &mut self.desk.counters.dropped_foreign
+        } else if topic::check_name(beat.name).is_err() {
+            &mut self.desk.counters.dropped_malformed
+        } else if self.forgotten.get(epoch).is_some_and(|remains| remains.is_closed) {
+            &mut self.desk.counters.dropped_unknown_epoch
+        } else if self.slots.len() == MAX_FEEDS {
+            &mut self.desk.counters.dropped_table_full
+        } else {
+            let slot = self.feeds.iter().position(Option::is_none).unwrap_or_else(|| {
+                self.feeds.push(None);
+                self.feeds.len() - 1
+            });
+            let queue = self.feeds.iter().flatten().filter_map(Feed::transit_time).max().unwrap_or_default();
+            let feed = self.feeds[slot].insert(Feed::new(now, slot, epoch, beat, from, &mut self.desk));
+            feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
+            feed.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
+            self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));
+            self.slots.insert(epoch, slot);
+            return Some(slot);
+        };
+        *refusals += 1;
+        None
+    }
+
+    pub(super) fn settle_names(&mut self, now: Instant) {
+        unseen_freeze::settle(now, &mut self.feeds, &mut self.desk);
+        let (mut proven, mut unproven): (Vec<_>, Vec<_>) =
+            self.feeds.iter_mut().flatten().partition(|feed| feed.contact.token().is_some());
+        unproven.retain(|feed| {
+            feed.liveness.has_closed() && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk)
+        });
+        for feed in proven.iter_mut().filter(|feed| feed.standing == Standing::Pending) {
+            let born_by = feed.contact.born_by();
+            if unproven.iter().any(|other| other.name_hash == feed.name_hash && other.contact.born_by() <= born_by) {
+                feed.elders.await_answer(now);
+            }
+        }
+        succession::drop_history(&mut proven);
+        proven.sort_unstable_by_key(|feed| (feed.name_hash, feed.epoch));
+        self.has_rivals = proven.windows(2).any(|pair| pair[0].name_hash == pair[1].name_hash);
+        for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
+            impostors::for_each_lineage(namesakes, |lineage| succession::settle(now, lineage, &mut self.desk));
+        }
+        self.monitor.note_news();
+        // Only to set the timers of the feeds that changed.
+        self.each_feed(|_, _| {});
+    }
+
+    /// Drops the feeds that never answered or closed long ago, and others as far as room is short.
+    pub(super) fn forget_feeds(&mut self, now: Instant) {
+        self.make_room(now);
+        for feed in self.dormancy.active(&self.feeds).filter(|it| !it.is_barred()) {
+            match feed.standing {
+                Standing::Current if !feed.liveness.is_silent() && !feed.may_lack_wanted_names() => {
+                    self.orphans.release(feed.name_hash, now);
+                }
+                Standing::Closed if feed.contact.token().is_some() => {
+                    self.orphans.release(feed.name_hash, feed.liveness.open_until(&feed.contact));
+                }
+                _ => {}
+            }
+        }
+        let unproven = self.dormancy.active(&self.feeds).filter(|feed| feed.contact.token().is_none()).count();
+        let is_besieged = self.slots.len() > NEARLY_FULL && unproven > MANY_UNPROVEN;
+        for slot in 0..self.feeds.len() {
+            if self.dormancy.has(slot) {
+                continue;
+            }
+            let Some(feed) = &self.feeds[slot] else { continue };
+            let is_useless = if feed.contact.token().is_none() {
+                let is_recording = self.dates.is_recording(feed.apparent_age);
+                let is_gone = feed.liveness.is_silent() && (is_recording || !self.awaits_first_answer(feed));
+                let is_useless = is_gone || (is_besieged && now > feed.found_at + STEP);
+                if is_gone && !is_recording {
+                    self.give_up_unanswered(now, slot);
+                }
+                is_useless
+            } else {
+                feed.standing == Standing::Closed
+                    && feed.liveness.has_left(now)
+                    && feed.liveness.quiet() > REMEMBER_CLOSED
+            };
+            if is_useless {
+                self.forget_feed(slot);
+            }
+        }
+    }
+
+    /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.
+    fn awaits_first_answer(&self, feed: &Feed) -> bool {
+        let is_successor = |it: &Feed| {
+            it.name_hash == feed.name_hash
+                && it.contact.token().is_some()
+                && it.liveness.open_until(&it.contact) > feed.liveness.beat_came_at
+        };
+        feed.may_have_paused_unasked()
+            && self.slots.len() <= HALF_FULL
+            && !self.hearsay.is_told(feed.epoch)
+            && !self.active_feeds().any(is_successor)
+    }
+
+    /// A life has gone without answering. It gets the open notice, and if it closed, it has replaced its elders.
+    fn give_up_unanswered(&mut self, now: Instant, slot: usize) {
+        let Some(feed) = &mut self.feeds[slot] else { return };
+        if !self.hearsay.is_told(feed.epoch) {
+            feed.give_up_unnamed(now, &mut self.desk);
+            if feed.has_told_of_unnamed() {
+                self.hearsay.tell(feed.epoch);
+            }
+        }
+        if feed.liveness.has_closed() {
+            let (name_hash, born_at) = (feed.name_hash, feed.liveness.beat_came_at - feed.liveness.beat_uptime);
+            // A recording seems to be born as it is played, but its date gives it away.
+            let born_on = feed.born_on;
+            let is_earlier =
+                |it: &Feed| it.born_on.map(|on| on.saturating_add(it.liveness.beat_uptime.as_secs())) <= born_on;
+            let host = *feed.contact.address.ip();
+            self.orphans.release(name_hash, born_at);
+            let namesakes = self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash);
+            for elder in namesakes.filter(|it| is_earlier(it) && it.may_move_to(host)) {
+                elder.name_taken_at = elder.name_taken_at.max(born_at);
+            }
+        }
+    }
+
+    /// Ends and forgets epochs while a table is short of room: first those that are over, then those of which nothing
+    /// has been told, and of each kind the one that has been quiet for longest. A rewind may still reach one that lingers.
+    fn make_room(&mut self, now: Instant) {
+        if self.slots.len() <= HALF_FULL && self.desk.topic_room > RESERVED_NAMES {
+            return;
+        }
+        let proven = || {
+            (0..)
+                .zip(&self.feeds)
+                .filter_map(|(slot, feed)| Some((slot, feed.as_ref()?)))
+                .filter(|(_, feed)| feed.contact.token().is_some())
+        };
+        let (mut count, mut room) = (proven().count(), self.desk.topic_room);
+        if count <= HALF_FULL && room > RESERVED_NAMES {
+            return;
+        }
+        let idle = proven().filter(|(_, feed)| feed.is_over() || feed.liveness.is_silent());
+        let rank = |it: &Feed| (!it.is_over(), it.lingers(now), it.is_announced(), Reverse(it.liveness.quiet()));
+        let mut idle = Vec::from_iter(idle.map(|(slot, it)| (rank(it), slot)));
+        idle.sort_unstable();
+        for (_, slot) in idle {
+            let Some(feed) = &mut self.feeds[slot] else { continue };
+            let (is_over, is_spent) = (feed.is_over(), feed.liveness.has_expired(now));
+            if count > NEARLY_FULL
+                || (count > HALF_FULL && ((is_over && !feed.lingers(now)) || is_spent))
+                || (room <= RESERVED_NAMES && is_spent && (is_over || !feed.is_announced() || room == 0))
+                || (room == 0 && is_over)
+            {
+                (count, room) = (count - 1, room + feed.directory().places());
+                if !is_over {
+                    if feed.standing == Standing::Current && !feed.liveness.is_leaving() {
+                        let topics = feed.directory().wanted_names();
+                        self.orphans.adopt(feed.name_hash, feed.liveness.beat_came_at, topics);
+                    }
+                    feed.end(now, &mut self.desk);
+                }
+                self.forget_feed(slot);
+            }
+        }
+    }
+
+    /// Waiting events point at their feeds, so one that has any stays for now.
+    fn forget_feed(&mut self, slot: usize) {
+        if self.feeds[slot].as_ref().is_some_and(|feed| feed.survey.has_pins()) {
+            self.unpin();
+        }
+        let Some(feed) =
+            self.feeds[slot].take_if(|_| !self.desk.inbox.mentions(slot) && self.desk.merger.release(slot))
+        else {
+            return;
+        };
+        let (epoch, is_proven) = (feed.epoch, feed.contact.token().is_some());
+        self.slots.remove(&epoch);
+        self.dormancy.wake(slot);
+        self.feeds_forgotten += 1;
+        self.timers.set(slot, Instant::NEVER);
+        let remains = feed.discard(&mut self.desk);
+        if is_proven {
+            self.forgotten.keep(epoch, remains);
+        }
+    }
+}

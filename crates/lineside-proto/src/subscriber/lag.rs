@@ -1,0 +1,144 @@
+//! How far the application lags, over all feeds.
+
+use std::time::Duration;
+
+use super::feed::Feed;
+use super::parts::Subscriber;
+use super::{impostors, members, succession};
+use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
+
+impl Subscriber {
+    /// Since when it has missed a publisher that others hear, and that may have any topic.
+    pub fn missing_since(&self) -> Option<Instant> {
+        self.hearsay.missed_since()
+    }
+
+    /// Since when a publisher may have begun unheard, because the desk may have been cut off and has not been told all of that time.
+    pub fn cut_off_since(&self, now: Instant) -> Option<Instant> {
+        let awaited = self.needed_feeds().filter(|it| it.should_be_heard(now) && !it.liveness.has_expired(now));
+        // The silence of one that keeps state is a doubt of its own, which a watcher can be told to forget.
+        let present = |it: &Feed| {
+            self.hush.lasts_since(it.voice(it.liveness.beat_came_at), self.read_until()).filter(|_| it.state.is_none())
+        };
+        // Where no publisher has ever answered, it was a recording that ended the hush.
+        let has_met_any = || self.feeds.iter().flatten().any(|it| it.contact.token().is_some());
+        awaited.filter_map(present).chain(self.hush.unaccounted_since().filter(|_| has_met_any())).min()
+    }
+
+    /// Puts any `Behind` or `Current` that is due before the events that are waiting. Timers do this too. Call it
+    /// every few milliseconds while the application works through events, after consuming those that it has seen.
+    pub fn check_freshness(&mut self, now: Instant) {
+        let inbox = &mut self.desk.inbox;
+        // A `Behind` that has not been told may be of events that have been taken since.
+        let is_in_doubt = self.has_moved_on && self.monitor.has_untold_warning(&inbox.notices);
+        if is_in_doubt || self.monitor.needs_survey(now, !inbox.is_empty()) {
+            self.survey(now);
+        }
+    }
+
+    /// The time before which no topic can fall behind on the events that wait now.
+    pub fn freshness_holds_until(&self) -> Instant {
+        self.monitor.due_at()
+    }
+
+    fn survey(&mut self, now: Instant) {
+        self.has_moved_on = false;
+        let mut has_stirred = self.active_feeds().any(|it| it.survey.is_pinned() && !it.is_long_dead(now));
+        let heads = self.desk.inbox.heads();
+        for &(slot, waiting) in &heads {
+            let feed = self.feeds[slot].as_mut().expect("a feed outlives its events");
+            feed.note_waiting(waiting);
+            self.dormancy.wake(slot);
+            has_stirred |= feed.survey.is_pinned();
+        }
+        if has_stirred {
+            self.unpin();
+        }
+        self.monitor.begin(&self.desk.inbox.notices);
+        self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));
+        self.dormancy
+            .active_mut(&mut self.feeds)
+            .for_each(|(_, feed)| feed.survey(now, &mut self.monitor, &mut self.desk));
+        members::survey(now, &self.feeds, &heads, &mut self.monitor, &mut self.desk);
+        impostors::review_unfed(&mut self.desk.guard, &self.feeds);
+        for (topic, lag) in self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit())) {
+            let is_news = self.monitor.weigh(lag) && self.monitor.mark(topic, lag, &mut self.desk.inbox.notices);
+            self.desk.counters.behind_notices += u64::from(is_news);
+        }
+        let unheard = self.lag_of_unheard(now);
+        if let Some(lag) = unheard {
+            let is_news = self.monitor.mark(Loss::UNNAMED, lag, &mut self.desk.inbox.notices);
+            self.desk.counters.behind_notices += u64::from(is_news);
+        }
+        self.monitor.finish(now, &mut self.desk.inbox.notices);
+        let pledges =
+            self.dormancy.active(&self.feeds).filter_map(|it| it.survey.deadline.due_at(now, &it.survey.clock));
+        pledges.for_each(|at| self.monitor.survey_by(at));
+        self.desk.counters.topics_behind = self.monitor.topics_behind() as u64;
+        // Lack of multicast is reported as such. Its doubt grows without end, and would hide the desks that are late.
+        let unheard = unheard.filter(|_| self.desk.counters.without_multicast == 0);
+        self.desk.behind_by = Some(self.monitor.worst_lag()).filter(|&lag| self.monitor.is_too_much(lag)).max(unheard);
+        self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
+    }
+
+    /// Makes [`freshness`](Self::freshness) count the events that have been taken since the last regular look.
+    pub fn refresh(&mut self, now: Instant) {
+        if self.has_moved_on {
+            self.survey(now);
+        }
+    }
+
+    /// The worst of the subscribed topics that match, or `None` if no publisher has one, or may have.
+    pub fn freshness(&self, now: Instant, pattern: &str) -> Option<Freshness> {
+        let is_wanted = topic::has_wildcard(pattern) || self.desk.subscriptions.join_point(pattern).is_some();
+        let lags = self.feeds.iter().flatten().filter(|it| !it.survey.is_merged).flat_map(|feed| {
+            let unnamed = feed.lag_of_unnamed(now, |lag| self.monitor.is_near(lag), &self.desk.subscriptions);
+            [feed.lag_of(now, pattern), unnamed.filter(|&lag| is_wanted && self.monitor.is_too_much(lag))]
+        });
+        let orphans = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
+        let orphans = orphans.filter(|&(it, _)| topic::matches(pattern, it) || (is_wanted && it == Loss::UNNAMED));
+        let merged = self.desk.merger.lags(now).filter(|&(it, lag)| match it {
+            Loss::UNNAMED => is_wanted && self.monitor.is_too_much(lag),
+            _ => is_wanted && topic::matches(pattern, it),
+        });
+        lags.flatten()
+            .chain(orphans.chain(merged).map(|(_, lag)| lag))
+            .chain(self.lag_of_unheard(now))
+            .max()
+            .map(|lag| Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
+    }
+
+    /// The age of the oldest message that may be owed. Unlike [`freshness`](Self::freshness), it counts topics and
+    /// publishers that are not known yet, however short the doubt has been.
+    pub fn lag(&self, now: Instant) -> Option<Duration> {
+        let subscriptions = &self.desk.subscriptions;
+        let unnamed = self.needed_feeds().filter_map(|feed| feed.lag_of_unnamed(now, |_| true, subscriptions));
+        let undiscovered =
+            subscriptions.owed_for(now).filter(|_| self.is_discovering() || self.missing_since().is_some());
+        let unheard = self.cut_off_since(now).zip(subscriptions.owed_for(now)).map(|(at, owed)| owed.min(now - at));
+        unnamed.chain(undiscovered).chain(unheard).chain(self.freshness(now, ">").map(|it| it.lag)).max()
+    }
+
+    /// The lag at which a topic is behind.
+    pub fn behind_after(&self) -> Duration {
+        self.monitor.limit()
+    }
+
+    /// Like [`freshness`](Self::freshness), for the state of one topic of one epoch. That is behind once it has closed.
+    pub fn freshness_of(&self, now: Instant, epoch: Epoch, topic: TopicId) -> Option<Freshness> {
+        let feed = self.feeds[*self.slots.get(&epoch)?].as_ref()?;
+        let lag = feed.survey.lag_of_state(now, topic, feed.streams())?;
+        Some(Freshness { lag, is_behind: self.monitor.is_too_much(lag) || feed.liveness.has_closed() })
+    }
+
+    /// A publisher that has not been heard, or cannot be read, may have any topic. Absent unless that is too much.
+    fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
+        let since = self.other_formats.all().map(|it| it.first_heard_at).chain(self.blind_since).min();
+        let (limit, subscriptions) = (self.monitor.limit(), &self.desk.subscriptions);
+        let passed_over =
+            succession::has_passed_over_newborn(now, self.active_feeds(), &self.feeds, limit, subscriptions)
+                .then_some(limit);
+        let lag = since.map(|since| now - since).max(passed_over)?.min(subscriptions.owed_for(now)?);
+        self.monitor.is_too_much(lag).then_some(lag)
+    }
+}

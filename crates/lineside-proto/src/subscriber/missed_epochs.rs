@@ -1,0 +1,148 @@
+//! Notices for the epochs that only other publishers have heard, and for spells in which nobody heard any.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use super::freshness::Notice;
+use super::parts::{Subscriber, is_found};
+use super::presence::{Cuts, Lifetime, Lived, Rumour};
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::time::ms;
+use crate::wire::{self, Ends, Heartbeat, LastEnd};
+use crate::{Epoch, Instant, Source, topic};
+
+/// A heartbeat that is older than this does not show that the life it names is still there.
+const OLD_SIGHTING: Duration = ms(1000);
+
+impl Subscriber {
+    /// What publishers that were met late have shown.
+    pub fn cuts(&self) -> Cuts {
+        self.blackouts.cuts
+    }
+
+    /// Takes in what a heartbeat says of other lives, if its sender has answered and it is not an old one.
+    pub(super) fn hear_of_others(&mut self, now: Instant, slot: usize, beat: &Heartbeat<'_>, is_copy: bool) {
+        let Some(feed) = self.feeds[slot].as_ref().filter(|feed| feed.contact.token().is_some()) else { return };
+        // One that was told where its publishers are looks on no other hosts.
+        let may_seek = |host: Ipv4Addr| !(is_copy && self.peers.are_given()) || self.peers.covers(host);
+        let is_new = beat.uptime + OLD_SIGHTING > feed.contact.uptime_at(now);
+        if let Some(life) = beat.sighting.filter(|life| is_new && may_seek(*life.address.ip())) {
+            let epoch = Epoch(life.epoch.0);
+            let is_known = self.knows_of(epoch);
+            // A publisher that wakes from a pause reads old heartbeats, and cannot tell those of a stranger from new ones.
+            if !is_found(epoch, &self.slots, &self.feeds, &self.forgotten) && (life.has_answered || !is_known) {
+                // One that may have died before we began is looked for, but is owed no notice yet.
+                let due_by = beat.uptime.saturating_sub(life.unheard_for) + HEARTBEAT_INTERVAL * 2;
+                let has_answered = life.has_answered && due_by >= feed.contact.uptime_at(self.desk.started_at);
+                let life = wire::Sighting { has_answered, ..life };
+                self.hearsay.hear_of(now, (life, is_known), beat.window, self.desk.counters.publishers as usize);
+            }
+        }
+        beat.last_end.into_iter().for_each(|last| self.hear_of_end(now, slot, last));
+        if let Some(feed) = self.feeds[slot].as_mut().filter(|feed| !feed.ends_read.is_behind()) {
+            feed.ends_read.all_read_at = Some(feed.contact.time_of(beat.uptime));
+        }
+    }
+
+    fn hear_of_end(&mut self, now: Instant, slot: usize, last: LastEnd<'_>) {
+        let (epoch, state_topics) = (Epoch(last.epoch.0), last.state.map_or(0, |it| it.topics));
+        let is_known = self.untold_since(epoch).is_none() && !self.has_unheard_state(epoch, state_topics);
+        let Some(feed) = &mut self.feeds[slot] else { return };
+        let was_owed =
+            || self.desk.subscriptions.spans().any(|(join, _)| feed.contact.uptime_at(join.since) <= last.gone_by);
+        let is_settled = is_known || (feed.ends_read.is_unread(last) && !was_owed());
+        if feed.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
+            self.hearsay.note_end(epoch);
+        } else if !is_settled && feed.ends_read.is_behind() {
+            let since = feed.ends_read.all_read_at.unwrap_or(feed.contact.born_after());
+            feed.ends_read.keep(now, last, since);
+        }
+    }
+
+    /// Gives the open notice for each life that a publisher has seen end, and that no feed of ours accounts for.
+    pub(super) fn tell_of_ends(&mut self, slot: usize, ends: &Ends<'_>) {
+        let asker = self.feeds[slot].as_mut().filter(|feed| feed.contact.token() == Some(ends.token));
+        if !asker.is_some_and(|feed| feed.ends_read.accept(ends)) {
+            return;
+        }
+        for end in ends.lives.clone().filter(|end| topic::check_name(end.name).is_ok()) {
+            let epoch = Epoch(end.epoch.0);
+            self.hearsay.note_end(epoch);
+            let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);
+            let was_owed = |since| witness.is_some_and(|it| it.was_owed(&end, since, subscriptions));
+            if let Some(witness) = witness
+                && (self.has_unheard_state(epoch, end.state_topics) && was_owed(Instant::default()))
+            {
+                let born_by = witness.contact.time_of(end.gone_by.saturating_sub(end.lived));
+                self.desk.unnamed_state.add(Source { publisher: end.name, epoch }, Lived::BornBy(born_by));
+            }
+            if self.untold_since(epoch).is_some_and(was_owed) {
+                self.hearsay.tell(epoch);
+                self.desk.tell_of_missed(Source { publisher: end.name, epoch });
+            }
+        }
+    }
+
+    /// Gives the same notice for each life whose witnesses have gone too. Its name may not be known.
+    pub(super) fn tell_of_lapsed(&mut self, now: Instant) {
+        let mut lapsed = self.hearsay.lapsed(now);
+        let gone = self.dormancy.active_mut(&mut self.feeds).map(|it| it.1).filter(|feed| feed.is_past_asking(now));
+        lapsed.extend(gone.filter_map(|feed| feed.ends_read.take_unread()));
+        for Rumour { epoch, name, state_topics, heard_of_at, missed_at } in lapsed {
+            if !self.desk.subscriptions.spans().any(|(_, ended_at)| ended_at.unwrap_or(now) >= missed_at) {
+                continue;
+            }
+            if self.has_unheard_state(epoch, state_topics) {
+                self.desk.unnamed_state.add(Source { publisher: &name, epoch }, Lived::HeardOfAt(heard_of_at));
+            }
+            if !self.knows_of(epoch) {
+                let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
+                let publisher = feed.map_or(name.as_str(), |feed| &feed.name);
+                self.hearsay.tell(epoch);
+                self.desk.tell_of_missed(Source { publisher, epoch });
+            }
+        }
+    }
+
+    pub(super) fn tell_of_blackouts(&mut self, read_until: Instant) {
+        let lives = self.dormancy.active(&self.feeds).filter(|it| it.contact.token().is_some()).map(|it| Lifetime {
+            born_by: it.contact.born_by(),
+            alive_until: it.contact.alive_until(),
+            answered_at: it.answered_at,
+        });
+        let unproven = self.active_feeds().filter(|it| it.contact.token().is_none() && !it.liveness.is_silent());
+        let unproven_birth = unproven.map(|it| it.contact.born_by()).min().unwrap_or(Instant::NEVER);
+        while let Some((from, until)) = self.blackouts.next(read_until, unproven_birth, lives.clone()) {
+            let mut spans = self.desk.subscriptions.spans();
+            if spans.any(|(join, ended_at)| join.since < until && ended_at.is_none_or(|at| at > from)) {
+                self.desk.inbox.notices.push_back(Notice::Blackout(until - from));
+            }
+        }
+    }
+
+    /// Whether it is news to a watcher that a life ended with so many topics of state.
+    fn has_unheard_state(&self, epoch: Epoch, state_topics: u32) -> bool {
+        let heard = || match self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref()) {
+            Some(feed) if feed.contact.token().is_some() => feed.state_topics,
+            _ => self.forgotten.get(epoch).map_or(0, |_| u32::MAX),
+        };
+        self.desk.has_watcher && state_topics > heard() && !self.desk.unnamed_state.has(epoch)
+    }
+
+    /// The time from which subscriptions have been told nothing of a life, if there is one.
+    fn untold_since(&self, epoch: Epoch) -> Option<Instant> {
+        if !self.knows_of(epoch) {
+            return Some(Instant::default());
+        }
+        let feed = self.feeds[*self.slots.get(&epoch)?].as_ref().filter(|_| !self.hearsay.is_told(epoch))?;
+        feed.given_up_before_a_subscription()
+    }
+
+    /// Whether a life has ever answered, or has had its notice without.
+    fn knows_of(&self, epoch: Epoch) -> bool {
+        let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
+        feed.is_some_and(|feed| feed.contact.token().is_some())
+            || self.forgotten.get(epoch).is_some()
+            || self.hearsay.is_told(epoch)
+    }
+}

@@ -1,0 +1,202 @@
+//! The subscriber's state, and ways to go through its feeds.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use rustc_hash::FxHashMap;
+
+use super::catch_up::Controller;
+use super::desk::Desk;
+use super::dormancy::Dormancy;
+use super::feed::Feed;
+use super::freshness::{Hearing, Monitor, Orphans};
+use super::guard::Guard;
+use super::live::Ring;
+use super::mapping::{Groups, Standby};
+use super::path::WidthMeter;
+use super::presence::{Blackouts, Dates, Hearsay, Hush, Ration, Reading, UnnamedState};
+use super::streams::{Forgotten, Hold, Inbox, Merger, Subscriptions};
+use crate::other_formats::OtherFormats;
+use crate::peers::Peers;
+use crate::roll_call::RollCall;
+use crate::timers::Timers;
+use crate::wire::{self, Tag};
+use crate::{DeskName, Epoch, Error, Instant, Settings, SubscriberCounters};
+
+/// Topic names known at once, over all publishers. Those that do not fit are counted, and `name_scan` reads them.
+const MAX_KNOWN_TOPICS: usize = 1 << 18;
+pub(super) const MOST_PACKETS_IN_REST: usize = 256;
+
+/// The receiving side of the protocol.
+///
+/// Drive it by [`take_turn`](Self::take_turn), which bounds the events that wait.
+#[derive(Debug)]
+pub struct Subscriber {
+    pub(super) max_request: usize,
+    pub(super) bus_tag: u64,
+    pub(super) dates: Dates,
+    pub(super) peers: Peers,
+    /// Since when a new publisher could have gone unnoticed, for want of both multicast and peers.
+    pub(super) blind_since: Option<Instant>,
+    pub(super) feeds: Vec<Option<Feed>>,
+    pub(super) slots: FxHashMap<Epoch, usize>,
+    pub(super) dormancy: Dormancy,
+    /// Whether two epochs of one name were in play when names were last settled.
+    pub(super) has_rivals: bool,
+    pub(super) data_heard_at: Instant,
+    /// Since the last review.
+    pub(super) data_packets: usize,
+    pub(super) forgotten: Forgotten,
+    pub(super) orphans: Orphans,
+    pub(super) timers: Timers,
+    pub(super) reviewed_at: Instant,
+    pub(super) beat_heard_at: Instant,
+    pub(super) reading: Reading,
+    pub(super) listened: Duration,
+    pub(super) monitor: Monitor,
+    pub(super) hearing: Hearing,
+    pub(super) other_formats: OtherFormats,
+    pub(super) roll_call: RollCall,
+    pub(super) standby: Standby,
+    pub(super) hearsay: Hearsay,
+    pub(super) hush: Hush,
+    pub(super) blackouts: Blackouts,
+    pub(super) is_hurried: bool,
+    /// Events may wait for this long, or for their publishers' windows if those are longer.
+    pub(super) window: Duration,
+    /// Of updates that a watcher has made of events, and that wait in their place.
+    pub(super) outside_bytes: usize,
+    /// Whether events have been taken since the last survey.
+    pub(super) has_moved_on: bool,
+    pub(super) feeds_forgotten: u64,
+    pub(super) desk: Desk,
+}
+
+impl Subscriber {
+    /// A subscriber with no subscriptions. The seed must differ from that of every other life of every process.
+    pub fn new(settings: Settings, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
+        settings.validate()?;
+        Ok(Self {
+            max_request: settings.max_datagram.min(wire::BASE_DATAGRAM),
+            bus_tag: settings.bus_tag(),
+            dates: Dates::new(now, &settings),
+            peers: Peers::new(Tag(settings.bus_tag())),
+            blind_since: None,
+            feeds: Vec::new(),
+            slots: FxHashMap::default(),
+            dormancy: Dormancy::default(),
+            has_rivals: false,
+            data_heard_at: now,
+            data_packets: 0,
+            forgotten: Forgotten::default(),
+            orphans: Orphans::default(),
+            timers: Timers::default(),
+            reviewed_at: now,
+            beat_heard_at: now,
+            reading: Reading::new(now),
+            listened: Duration::ZERO,
+            monitor: Monitor::new(now, settings.behind_after),
+            hearing: Hearing::default(),
+            other_formats: OtherFormats::new(&settings, settings.window),
+            roll_call: RollCall::default(),
+            standby: Standby::new(now),
+            hearsay: Hearsay::default(),
+            hush: Hush::new(now),
+            blackouts: Blackouts::new(now),
+            is_hurried: false,
+            window: settings.window,
+            outside_bytes: 0,
+            has_moved_on: false,
+            feeds_forgotten: 0,
+            desk: Desk {
+                name: settings.desk_name.as_deref().and_then(DeskName::new),
+                started_at: now,
+                freeze: None,
+                hears_again_at: None,
+                subscriptions: Subscriptions::new(settings.window),
+                guard: Guard::default(),
+                has_watcher: false,
+                behind_by: None,
+                unnamed_state: UnnamedState::default(),
+                inbox: Inbox::default(),
+                merger: Merger::default(),
+                hold: Hold::new(settings.held_bytes),
+                ring: Ring::default(),
+                groups: Groups::new(&settings),
+                controller: Controller::new(),
+                makes_room_until: Instant::default(),
+                came_at: now,
+                width: WidthMeter::default(),
+                ration: Ration::default(),
+                awaits_many: false,
+                rest: Duration::ZERO,
+                has_two_lans: false,
+                idle_wait: Duration::ZERO,
+                topic_room: MAX_KNOWN_TOPICS,
+                rng: ChaCha12Rng::from_seed(seed),
+                counters: SubscriberCounters::default(),
+            },
+        })
+    }
+
+    /// Lets the hold, and the ring of recent packets, each take about `own_bytes` and keep the rest in `spill`. They
+    /// are charged for it all the same, so the subscriber does exactly what it would have done. Call it before any datagram.
+    pub fn spill_beyond(&mut self, own_bytes: usize, spill: std::sync::Arc<dyn crate::Spill>) {
+        self.desk.ring = Ring::spilling(own_bytes, spill.clone());
+        self.desk.hold.spill = Some((own_bytes, spill));
+    }
+
+    /// What it has seen so far. Gauges are up to 100 ms old.
+    pub fn counters(&self) -> &SubscriberCounters {
+        &self.desk.counters
+    }
+
+    /// The memory that messages occupy.
+    pub fn memory_bytes(&self) -> usize {
+        self.desk.hold.bytes() + self.desk.inbox.bytes() + self.desk.ring.bytes()
+    }
+
+    /// All but the members of feeds that another member keeps up.
+    pub(super) fn needed_feeds(&self) -> impl Iterator<Item = &Feed> {
+        self.feeds.iter().flatten().filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name)))
+    }
+
+    pub(super) fn active_feeds(&self) -> impl Iterator<Item = &Feed> + Clone {
+        self.dormancy.active(&self.feeds)
+    }
+
+    pub(super) fn is_pinned(&self, slot: usize) -> bool {
+        self.feeds[slot].as_ref().is_some_and(|feed| feed.survey.is_pinned())
+    }
+
+    /// Something may have changed for a publisher that is long dead, so the next survey looks at all of those.
+    pub(super) fn unpin(&mut self) {
+        self.dormancy.wake_all();
+        self.monitor.unpin_all();
+        self.feeds.iter_mut().flatten().for_each(|feed| feed.survey.unpin());
+    }
+
+    pub(super) fn each_feed(&mut self, mut act: impl FnMut(&mut Feed, &mut Desk)) {
+        self.dormancy.wake_all();
+        for (slot, feed) in self.feeds.iter_mut().enumerate() {
+            if let Some(feed) = feed {
+                act(feed, &mut self.desk);
+                self.timers.set(slot, feed.deadline());
+            }
+        }
+    }
+}
+
+/// Whether a life that publishers name needs no looking for.
+pub(super) fn is_found(
+    epoch: Epoch,
+    slots: &FxHashMap<Epoch, usize>,
+    feeds: &[Option<Feed>],
+    forgotten: &Forgotten,
+) -> bool {
+    match slots.get(&epoch) {
+        Some(&slot) => feeds[slot].as_ref().is_some_and(Feed::is_found),
+        None => forgotten.get(epoch).is_some_and(|remains| remains.is_closed),
+    }
+}

@@ -1,0 +1,187 @@
+//! The subscriber's timers, and its regular look at every feed.
+
+use std::time::Duration;
+
+use super::catch_up;
+use super::catch_up::Signs;
+use super::feed::Feed;
+use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
+use super::path::Traffic;
+use super::presence::{Listened, Standing, Urgency};
+use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
+use crate::time::ms;
+use crate::tuning::STEP;
+use crate::{Deafness, Instant, Transmit};
+
+/// A longer break between reviews means that we were not running, which says nothing about any publisher.
+const LONGEST_LISTEN: Duration = ms(200);
+
+/// A desk of many publishers, all thin and well, puts its review off by up to this, or until it has had so many packets of data.
+const LONGEST_REST: Duration = ms(70);
+
+/// One that has had no message for so long is idle, and may let about so many heartbeats gather.
+const IDLE_AFTER: Duration = ms(2000);
+const HEARTBEATS_IN_A_BATCH: u32 = 20;
+
+impl Subscriber {
+    /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
+    pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if now >= self.reviewed_at + STEP + self.desk.rest || self.reading.is_due() {
+            self.review(now);
+        }
+        self.check_freshness(now);
+        while let Some(slot) = self.timers.due(now) {
+            let feed = self.feeds[slot].as_mut().expect("only feeds have timers");
+            let transmit = feed.poll_transmit(now, &mut self.desk, &mut buffer[..self.max_request]);
+            self.timers.set(slot, feed.deadline());
+            if let Some(transmit) = transmit {
+                self.desk.counters.count_sent(&transmit);
+                return Some(transmit);
+            }
+        }
+        let urgency = self.urgency_of_search();
+        let knock = self.desk.ration.has_room(now, urgency).then(|| self.peers.poll_transmit(buffer))??;
+        self.desk.ration.try_spend(now, urgency);
+        self.desk.counters.count_sent(&knock);
+        Some(knock)
+    }
+
+    /// For a subscriber that is ending: tells one more publisher so, until all know. It is a courtesy, which saves
+    /// operators from taking this subscriber for one that hangs.
+    pub fn poll_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
+        self.feeds.iter_mut().flatten().find_map(|feed| feed.write_farewell(buffer))
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
+    pub fn next_deadline(&self) -> Instant {
+        let may_knock = || self.desk.ration.has_room(self.reviewed_at, self.urgency_of_search());
+        let is_due = (self.peers.has_due() && may_knock()) || self.reading.is_due() || self.desk.hold.has_deferred;
+        let review_at = if is_due { self.reviewed_at } else { self.reviewed_at + STEP + self.desk.rest };
+        self.timers.earliest().min(review_at).min(self.monitor.due_at())
+    }
+
+    /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
+    /// How long a driver may let datagrams gather, since only many publishers' heartbeats have come for a while.
+    pub fn idle_nap(&self, now: Instant) -> Duration {
+        let is_idle = !self.desk.rest.is_zero() && now - self.data_heard_at > IDLE_AFTER;
+        let publishers = self.desk.counters.publishers.max(1) as u32;
+        if is_idle { (HEARTBEAT_INTERVAL * HEARTBEATS_IN_A_BATCH / publishers).min(STEP) } else { Duration::ZERO }
+    }
+
+    fn review(&mut self, now: Instant) {
+        let listened = (now - self.reviewed_at).min(LONGEST_LISTEN);
+        let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).max(STEP);
+        let read = self.reading.take(now);
+        self.dormancy.begin_review(now, listened, read);
+        self.forget_feeds(now);
+        self.expire_events(now);
+        self.desk.hold.review();
+        self.desk.ring.review();
+        self.listened += read.length;
+        self.other_formats.review(read.length);
+        self.review_width(now, elapsed, read);
+        self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
+        let mut signs = Signs::default();
+        self.dormancy.active_mut(&mut self.feeds).for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
+        signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(Feed::queue));
+        self.desk.controller.review(now, signs);
+        let live_bytes = self.dormancy.active(&self.feeds).map(Feed::mending_bytes).sum::<f64>();
+        self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
+        for (slot, feed) in self.feeds.iter_mut().enumerate() {
+            if !self.dormancy.has(slot)
+                && let Some(feed) = feed
+            {
+                let (listened, read) = self.dormancy.since_review_of(slot, listened, read);
+                feed.review(now, listened, read, &mut self.desk);
+                self.timers.set(slot, feed.deadline());
+            }
+        }
+        if self.has_rivals
+            || self
+                .active_feeds()
+                .any(|it| it.standing != Standing::Current || it.may_follow_freeze.is_some() || it.liveness.is_silent())
+        {
+            self.settle_names(now);
+        }
+        self.monitor.note_news();
+        self.tell_of_lapsed(now);
+        self.tell_of_blackouts(read.until);
+        let unread = self.dormancy.active(&self.feeds).filter(|it| it.ends_read.is_behind() && !it.is_past_asking(now));
+        let unread = unread.map(|it| (it.contact.born_after(), it.ends_read.all_read_at.unwrap_or_default()));
+        self.hush.review(read.until, unread);
+        self.review_paths(now);
+        self.desk.groups.review(now);
+        // Only what has been read counts as silence.
+        let mut reminders = self.roll_call.listeners_reminders(read.until);
+        // Each draws a query from the switch, which every host must read.
+        reminders.retain(|_| self.desk.ration.try_spend(now, Urgency::Needed));
+        self.desk.groups.remind_of_control(reminders);
+
+        let live = || {
+            self.dormancy
+                .active(&self.feeds)
+                .filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())
+        };
+        let awaited =
+            || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
+        self.desk.ration.share_among(awaited().map(Feed::proven_audience).max().unwrap_or(0), awaited().count());
+        self.desk.awaits_many = awaited().filter(|it| it.contact.token().is_none()).count() >= MANY_PUBLISHERS;
+        self.is_hurried = live().any(|feed| feed.is_hurried);
+        let counters = &mut self.desk.counters;
+        counters.backlog_messages = live().map(|feed| feed.backlog).fold(0, u64::saturating_add);
+        counters.publishers = live().count() as u64;
+        counters.speed_percent = (self.desk.controller.speed() * 100.0) as u64;
+        counters.on_shadows = live().filter(|feed| feed.is_on_shadows()).count() as u64;
+        counters.groups = self.desk.groups.count() as u64;
+        counters.silent_lanes = live().map(|feed| feed.silent_lanes.count() as u64).sum();
+        counters.unheard_hosts = self.roll_call.unheard(now).count() as u64;
+        counters.other_groups = live().filter(|feed| feed.has_other_groups).count() as u64;
+        counters.held_bytes = self.desk.hold.bytes() as u64;
+        self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
+        counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
+        self.dormancy.end_review(now, &self.feeds);
+        (self.desk.rest, self.data_packets) = (self.plan_rest(now).unwrap_or_default(), 0);
+        self.monitor.set_rest(now, self.desk.rest);
+        if !self.desk.rest.is_zero() {
+            // The two then share a wake-up.
+            self.monitor.survey_by(now);
+        }
+    }
+
+    fn plan_rest(&self, now: Instant) -> Option<Duration> {
+        let is_in_doubt =
+            self.hearsay.seeks_any() || self.blind_since.is_some() || self.is_discovering() || self.has_rivals;
+        if self.desk.counters.publishers < MANY_PUBLISHERS as u64
+            || self.data_packets > MOST_PACKETS_IN_REST
+            || is_in_doubt
+        {
+            return None;
+        }
+        let usual = now + STEP;
+        let until = self
+            .active_feeds()
+            .try_fold(usual + LONGEST_REST, |at, it| Some(at.min(it.rests_until(now, &self.desk)?)))?;
+        Some(until - usual)
+    }
+
+    pub(super) fn end_rest(&mut self, now: Instant) {
+        if !self.desk.rest.is_zero() {
+            self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+            self.monitor.survey_by(now);
+        }
+    }
+
+    fn review_width(&mut self, now: Instant, elapsed: Duration, read: Listened) {
+        let live = self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.is_silent());
+        let heard = || live.clone().filter(|feed| feed.is_being_heard(now));
+        let (bus, is_queued) = (live.clone().map(Feed::bytes_per_second).sum(), heard().any(Feed::has_queue));
+        let is_late = live.clone().any(Feed::are_merged_lanes_late);
+        // Neither a pause nor a socket that stays full or overflows leaves that much.
+        let is_all_read = read.length > elapsed / 2 && elapsed < STEP * 4 + self.desk.rest;
+        self.desk.width.review(now, elapsed, Traffic { bus, is_queued, is_late, is_all_read });
+    }
+}

@@ -1,0 +1,110 @@
+//! Subscriptions, and the rights that limit what they bring.
+
+use std::time::Duration;
+
+use super::desk::Desk;
+use super::parts::Subscriber;
+use super::streams::JoinPoint;
+use crate::time::ms;
+use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic};
+
+/// An age errs old by a millisecond and the network's delay.
+const LEAST_MAX_AGE: Duration = ms(10);
+
+impl Subscriber {
+    /// Asks for everything published on matching topics from now on, and for `rewind` of what the windows still hold.
+    ///
+    /// No message is ever delivered twice or out of order. If a stream has delivered later ones, those that a rewind
+    /// asks for are named in a notice instead, as [overtaken](crate::Cause::Overtaken).
+    pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
+        // The publisher measures it, by a clock that may run fast.
+        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind: rewind.saturating_add(rewind / 2000) }, None)
+    }
+
+    /// Joins the topics' lanes now, but is owed only what is published from `since` on. If that leaves time to find the
+    /// publishers, it begins with nothing to catch up on.
+    pub fn subscribe_ahead(&mut self, now: Instant, pattern: &str, since: Instant) -> Result<SubscriptionId, Error> {
+        self.subscribe_from(now, pattern, JoinPoint { since: since.max(now), rewind: Duration::ZERO }, None)
+    }
+
+    /// Asks for what is published from now on, and can be handed over within `max_age`. The rest is named as
+    /// [too old](crate::Cause::TooOld). Of the subscriptions that select a topic, the most patient counts.
+    pub fn subscribe_within(
+        &mut self,
+        now: Instant,
+        pattern: &str,
+        max_age: Duration,
+    ) -> Result<SubscriptionId, Error> {
+        if max_age < LEAST_MAX_AGE {
+            return Err(Error::BadSetting { setting: "max_age", limit: "at least 10 ms" });
+        }
+        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind: Duration::ZERO }, Some(max_age))
+    }
+
+    fn subscribe_from(
+        &mut self,
+        now: Instant,
+        pattern: &str,
+        join: JoinPoint,
+        max_age: Option<Duration>,
+    ) -> Result<SubscriptionId, Error> {
+        topic::check_pattern(pattern)?;
+        let Desk { merger, subscriptions, .. } = &mut self.desk;
+        merger.start_anew(|name| topic::matches(pattern, name) && subscriptions.join_point(name).is_none());
+        let id = self.desk.subscriptions.add(pattern, join);
+        max_age.into_iter().for_each(|it| self.desk.subscriptions.set_max_age(id, it));
+        self.unpin();
+        self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
+        self.each_feed(|feed, desk| feed.subscribe(now, pattern, join, desk));
+        if !join.rewind.is_zero() {
+            for (epoch, publisher) in self.forgotten.take_lingering(now) {
+                self.desk.tell_of_missed(Source { publisher: &publisher, epoch });
+            }
+        }
+        self.monitor.note_subscription(now, pattern);
+        self.end_rest(now);
+        Ok(id)
+    }
+
+    /// Ends a subscription, and says whether it existed.
+    ///
+    /// It is still owed what was published up to 250 ms ago. Unless all that is known to have been told, its messages
+    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn.
+    /// Those that are [lent](Self::lend) stay, since the application may have had them already.
+    pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
+        let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
+        self.unpin();
+        self.each_feed(|feed, desk| feed.unsubscribe(now, &pattern, desk));
+        self.desk.inbox.retain(|slot, event, is_lent| {
+            self.feeds[slot].as_mut().is_none_or(|feed| feed.keeps(now, event, is_lent))
+        });
+        let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
+        self.orphans.forget_unwanted(is_wanted);
+        self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));
+        self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
+        true
+    }
+
+    /// Takes only what this list lets each publisher publish, in place of any list before.
+    pub fn set_rights(&mut self, now: Instant, rights: std::sync::Arc<Rights>) {
+        self.desk.guard.rights = Some(rights);
+        self.unpin();
+        self.each_feed(|feed, desk| feed.judge(now, desk));
+        self.monitor.note_news();
+    }
+
+    /// Sets the gauge `bad_publishers_file`.
+    pub fn note_bad_rights(&mut self, are_bad: bool) {
+        self.desk.counters.bad_publishers_file = are_bad.into();
+    }
+
+    /// Changes whenever a topic that is known may have come to be refused, or ceased to be.
+    pub fn verdicts(&self) -> u64 {
+        self.desk.guard.verdicts
+    }
+
+    /// For a log: the offences that it has told of since the counter `offenders` stood at `count`.
+    pub fn offences_after(&self, count: u64) -> impl Iterator<Item = Offence<'_>> {
+        self.desk.guard.offences_after(count)
+    }
+}

@@ -1,0 +1,65 @@
+//! What a watcher of keyed state needs of the subscriber.
+
+use super::parts::Subscriber;
+use super::presence::Lived;
+use super::state_source::StateSource;
+use crate::{Epoch, Instant, Source, TopicId};
+
+impl Subscriber {
+    /// The epochs that it knows of which keep state.
+    pub fn state_sources(&self) -> impl Iterator<Item = StateSource<'_>> {
+        self.feeds.iter().flatten().filter(|feed| feed.state.is_some()).map(StateSource)
+    }
+
+    /// The lives that have been found, since the last call, to have gone with topics of state whose names never came.
+    /// Those are left out whose place a later life has taken, with its whole list of topics.
+    pub fn take_unnamed_state(&mut self) -> impl Iterator<Item = Source<'_>> {
+        let sources = || self.feeds.iter().flatten().map(StateSource);
+        self.desk.unnamed_state.take_news().filter_map(move |(life, lived)| {
+            let namesakes = sources().filter(|it| it.source().publisher == life.publisher && it.source() != life);
+            let mut later = namesakes.filter(|it| match lived {
+                Lived::BornBy(at) => it.born_by() > at,
+                Lived::HeardOfAt(at) => it.0.liveness.open_until(&it.0.contact) > at,
+            });
+            (!later.any(StateSource::has_listed_its_state)).then_some(life)
+        })
+    }
+
+    /// Gives up any snapshot of a topic that keeps state. With `since`, asks for one that was begun after that change.
+    /// Its messages come as events, and [`StateSource::snapshot_through`] says when they all have.
+    pub fn want_snapshot(&mut self, now: Instant, epoch: Epoch, topic: TopicId, since: Option<u64>) {
+        if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot])) {
+            feed.want_snapshot(now, topic, since, &mut self.desk);
+            self.timers.set(slot, feed.deadline());
+        }
+    }
+
+    /// Names all that is missing of an epoch's topic as [too old](crate::Cause::TooOld), so that none of it is fetched.
+    pub fn skip_backlog(&mut self, epoch: Epoch, topic: TopicId) {
+        if let Some(feed) = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_mut()) {
+            feed.skip_backlog(topic, &mut self.desk);
+        }
+    }
+
+    /// While there is a watcher, a closed epoch that keeps state waits for it to call [`end_source`](Self::end_source).
+    /// Only the watcher knows whether a snapshot is still needed.
+    pub fn set_has_watcher(&mut self, has_watcher: bool) {
+        self.desk.has_watcher = has_watcher;
+    }
+
+    /// Ends an epoch if it [may end](StateSource::may_end), and lets its successor in.
+    pub fn end_source(&mut self, now: Instant, epoch: Epoch) {
+        let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_mut());
+        if let Some(feed) = feed.filter(|feed| feed.may_end(now)) {
+            feed.end(now, &mut self.desk);
+            self.settle_names(now);
+        }
+    }
+
+    /// Whether a message of a topic's stream after number `seq` was dropped as being outside every subscription.
+    pub fn has_dropped_after(&self, epoch: Epoch, topic: TopicId, seq: u64) -> bool {
+        let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
+        let stream = feed.and_then(|feed| Some(&feed.streams().all()[feed.directory().stream_of(topic)?.index()]));
+        stream.is_some_and(|it| it.last_unwanted > seq)
+    }
+}

@@ -1,0 +1,126 @@
+//! Whether a watch has the state of every publisher that it needs, and telling the application so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lineside_proto::{Instant, Subscriber, member};
+
+use super::freshness::{is_fresh, vouchers};
+use super::outbox::Queued;
+use super::roster::PATIENCE;
+use super::stream::{Stream, Voucher};
+use super::update::{Pace, Status, WatchId};
+use super::view::Standing;
+use super::{Watch, Watches};
+
+impl Watches {
+    /// How far a watch can be trusted, or `None` if there is no such watch.
+    pub fn status(&self, now: Instant, subscriber: &Subscriber, id: WatchId) -> Option<Status> {
+        let watch = self.watches.get(&id)?;
+        let streams = self.table.watched_by(id, &watch.pattern);
+        let (publishers, waiting_for) = self.roll_call(watch, &streams);
+        let lag_of = |Voucher { source: (epoch, id), .. }| Some(subscriber.freshness_of(now, epoch, id)?.lag);
+        let lags = streams.iter().filter_map(|it| vouchers(now, it).filter_map(lag_of).min());
+        // A topic that is not known yet lags too.
+        let is_open = watch.is_open(&streams);
+        let listed_at = self.in_doubt_since.filter(|_| is_open).map_or(self.listed_at, |it| it.min(self.listed_at));
+        let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
+        Some(Status {
+            is_complete: watch.covers.is_some(),
+            is_fresh: unlisted < subscriber.behind_after() && streams.iter().all(|it| is_fresh(now, subscriber, it)),
+            lag: lags.fold(unlisted, Duration::max),
+            publishers,
+            waiting_for,
+        })
+    }
+
+    /// Whether a watch is complete, or would be but for publishers that have closed and whose last state it has.
+    pub fn has_all_state(&self, id: WatchId) -> bool {
+        let Some(watch) = self.watches.get(&id).filter(|_| !self.roster.has_strangers) else { return false };
+        let streams = self.table.watched_by(id, &watch.pattern);
+        let has_left_all = |name: &String| {
+            let mut own = streams.iter().filter(|it| it.publisher == name).peekable();
+            let is_listed = !self.roster.lives.contains_key(name.as_str()) && !watch.unnamed.contains(name);
+            is_listed && own.peek().is_some() && own.all(|it| it.has_last_state)
+        };
+        let (_, waiting_for) = self.roll_call(watch, &streams);
+        watch.covers.is_some() || (!waiting_for.is_empty() && waiting_for.iter().all(has_left_all))
+    }
+
+    /// No watch of this stream is complete.
+    pub(super) fn unsync(&mut self, slot: usize) {
+        for view in &self.table.streams[slot].views {
+            let watch = self.watches.get_mut(&view.watch).expect("a view goes with its watch");
+            watch.covers = None;
+            if self.pace == Pace::Every && watch.told.take().is_some() {
+                self.outbox.push(Queued::Unsynced(view.watch));
+            }
+        }
+    }
+
+    /// A publisher that is only just heard delays a watch, but does not undo one that is complete without it. Nor does
+    /// a list of topics that is from before both the watch and `fresh_from`.
+    pub(super) fn judge_completeness(&mut self, listened: Duration, fresh_from: Instant) {
+        let mut streams: BTreeMap<WatchId, Vec<&Stream>> = BTreeMap::new();
+        for (_, stream) in self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed) {
+            stream.views.iter().for_each(|view| streams.entry(view.watch).or_default().push(stream));
+        }
+        let verdicts = Vec::from_iter(self.watches.iter().map(|(id, watch)| {
+            let (publishers, waiting_for) = self.roll_call(watch, streams.get(id).map_or(&[], Vec::as_slice));
+            (waiting_for.is_empty() && !self.table.has_refused && !self.is_locked_out).then_some(publishers)
+        }));
+        self.is_holding = false;
+        for (watch, covers) in self.watches.values_mut().zip(verdicts) {
+            // Recordings can supply one stranger after another, so the patience is for all of them together.
+            let is_new = covers.is_some() && watch.covers.is_none();
+            let since = watch.held_since.unwrap_or(listened);
+            watch.held_since = (is_new && self.roster.has_strangers && listened < since + PATIENCE).then_some(since);
+            let is_unlisted = self.listed_at < watch.began_at.min(fresh_from);
+            let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted);
+            watch.covers = covers.filter(|_| !is_held);
+            self.is_holding |= is_held;
+        }
+        if self.pace == Pace::Every {
+            self.tell_completeness();
+        }
+    }
+
+    /// The publishers of a watch that are accounted for, and those that are not.
+    fn roll_call(&self, watch: &Watch, streams: &[&Stream]) -> (Vec<String>, Vec<String>) {
+        let lagging = streams.iter().filter(|it| !it.is_in_step()).map(|it| it.publisher.as_str());
+        let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
+        let naming = self.roster.naming.iter().filter(|_| watch.covers.is_none()).map(|it| it.as_str());
+        let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));
+        let unnamed = unnamed.filter(|name| member::feed_of(name).is_none_or(|feed| !self.roster.has_member_of(feed)));
+        let unreadable = self.unreadable.iter().map(String::as_str).filter(|_| watch.expected.is_empty());
+        let lagging = BTreeSet::from_iter(lagging.chain(unreadable.clone()));
+        let all = BTreeSet::from_iter(all.chain(unnamed).chain(unreadable)).into_iter().map(str::to_owned);
+        let is_doubted = |name: &String| {
+            watch.expected.contains(name) && self.roster.doubts(name) && streams.iter().all(|it| it.publisher != name)
+        };
+        all.partition(|name| self.roster.vouches_for(name) && !lagging.contains(name.as_str()) && !is_doubted(name))
+    }
+
+    pub(super) fn tell_completeness(&mut self) {
+        for (watch, member, alarm) in self.alarms.take().filter(|it| self.watches.contains_key(&it.0)) {
+            self.outbox.push(Queued::Alarm(watch, member, alarm));
+        }
+        let streams = self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed);
+        let untold =
+            BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
+        for (&id, watch) in &mut self.watches {
+            watch.told_unreadable.retain(|name| self.unreadable.contains(name));
+            for name in self.unreadable.iter().filter(|name| self.patterns.admits(id, name)) {
+                if watch.told_unreadable.insert(name.clone()) {
+                    self.outbox.push(Queued::Unreadable(id, name.clone()));
+                }
+            }
+            let covers = watch.covers.as_ref().filter(|_| !untold.contains(&id));
+            // Until the news has been reviewed, the list may lack a publisher.
+            if covers != watch.told.as_ref() && (covers.is_none() || !self.has_news) {
+                watch.told = covers.cloned();
+                self.outbox.push(covers.map_or(Queued::Unsynced(id), |covers| Queued::Synced(id, covers.clone())));
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Whether a stream is within `behind_after` of the present, and telling the application so.
+
+use lineside_proto::{Instant, Subscriber};
+
+use super::stream::{Stream, Voucher};
+use super::update::Pace;
+use super::view::Standing;
+use super::{IDLE_REVIEWS, Watches};
+
+impl Watches {
+    /// Puts any `Stale` or `Fresh` that is due before the updates that are waiting. Call it after giving it events, and
+    /// every few milliseconds while the application works through updates, after consuming those that it has seen.
+    pub fn check_freshness(&mut self, now: Instant, subscriber: &Subscriber) {
+        if now >= self.check_freshness_at && self.pace == Pace::Every {
+            self.tell_freshness(now, subscriber);
+        }
+    }
+
+    /// The time until which the updates that wait, but for the first so many, can be read with no `Stale` before them.
+    /// Ask again then. If it is not after `now`, [check](Self::check_freshness) before reading on.
+    pub fn freshness_holds_until(&self, now: Instant, subscriber: &Subscriber, taken: usize) -> Instant {
+        // Nothing waits at this pace, and only `gather` judges freshness.
+        if self.pace == Pace::Latest {
+            return now + IDLE_REVIEWS;
+        }
+        if now < self.check_freshness_at {
+            return self.check_freshness_at;
+        }
+        let position = self.outbox.position_after(taken);
+        let is_shown =
+            |it: &Stream| it.replica.version().is_some() && it.views.iter().any(|it| it.seems_fresh(position));
+        let fresh = self.table.streams.iter().filter(|(_, it)| is_shown(it));
+        let times =
+            fresh.filter_map(|(slot, it)| stale_from(now, subscriber, it, self.outbox.published_at(slot, position)));
+        times.fold(now + IDLE_REVIEWS, Instant::min)
+    }
+
+    /// The notices that wait are judged afresh, so each stream has at most one, and it is true when it is read.
+    pub(super) fn tell_freshness(&mut self, now: Instant, subscriber: &Subscriber) {
+        (self.check_freshness_at, self.behind_after) = (now + IDLE_REVIEWS, subscriber.behind_after());
+        self.oldest_waiting = self.outbox.review_ages();
+        for ((watch, slot, _), was_stale) in self.outbox.withdraw_urgent() {
+            let views = self.table.streams[slot].views.iter_mut();
+            views.filter(|it| it.watch == watch).for_each(|view| view.take_back(was_stale));
+        }
+        for (slot, stream) in &mut self.table.streams {
+            let published_at = self.outbox.published_at(slot, self.outbox.position_after(0));
+            let Some(at) = stale_from(now, subscriber, stream, published_at) else { continue };
+            stream.tell_freshness(slot, at <= now, &mut self.outbox);
+            if !stream.is_retired {
+                stream.fresh_at = (at > now).then_some(now);
+            }
+            self.check_freshness_at = self.check_freshness_at.min(if at > now { at } else { Instant::NEVER });
+        }
+        self.outbox.settle_urgent();
+    }
+}
+
+pub(super) fn is_live(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
+    stream.is_in_step() && is_fresh(now, subscriber, stream)
+}
+
+/// When a stream is stale at the latest, given its first change that waits: the subscriber counts that as handed over.
+/// Of one that has been removed, there is something to say only while changes wait.
+fn stale_from(
+    now: Instant,
+    subscriber: &Subscriber,
+    stream: &Stream,
+    published_at: Option<Instant>,
+) -> Option<Instant> {
+    if stream.standing == Standing::Removed && published_at.is_none() {
+        return None;
+    }
+    let of_changes = published_at.map_or(Instant::NEVER, |at| at + subscriber.behind_after());
+    if let Some(fresh_at) = stream.fresh_at.filter(|_| stream.is_retired) {
+        // It has no source to ask any more, and lacks no change.
+        return Some(of_changes.min(fresh_at + subscriber.behind_after()));
+    }
+    Some(if is_fresh(now, subscriber, stream) { of_changes } else { now })
+}
+
+pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
+    vouchers(now, stream).any(|Voucher { source: (epoch, topic), seq, .. }| {
+        // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.
+        let lacks_change = |seq| subscriber.has_dropped_after(epoch, topic, seq);
+        subscriber.freshness_of(now, epoch, topic).is_some_and(|it| !it.is_behind) && !seq.is_some_and(lacks_change)
+    })
+}
+
+/// A stream's own source, or those of a feed's members.
+pub(super) fn vouchers(now: Instant, stream: &Stream) -> impl Iterator<Item = Voucher> {
+    let seq = stream.replica.version().filter(|_| stream.is_in_step()).map(|it| it.1);
+    let own = stream.source.map(|source| Voucher { source, seq, until: Instant::NEVER });
+    own.into_iter().chain(stream.vouchers.iter().copied().filter(move |it| now < it.until))
+}

@@ -1,0 +1,275 @@
+//! The periodic look at what no event tells of: whom to follow, which snapshots to fetch, and what has ended.
+
+use std::collections::BTreeSet;
+
+use lineside_proto::{Instant, Subscriber};
+use rustc_hash::FxHashMap;
+
+use super::freshness::is_live;
+use super::roster::{PATIENCE, Roster, is_replaced, is_running, listed_at, stand_ins};
+use super::stream::Stream;
+use super::update::{Lapse, Pace};
+use super::view::{Standing, View};
+use super::{MOST_UNNAMED, Watches};
+
+impl Watches {
+    pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        self.reviewed_at = now;
+        let mut roster = self.roster.after(subscriber.state_sources(), subscriber.listened(), &self.forgetting);
+        roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
+        let is_discovering = subscriber.is_discovering();
+        self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
+        let was_locked_out = std::mem::replace(&mut self.is_locked_out, subscriber.hears_only_other_keys());
+        let unreadable = BTreeSet::from_iter(subscriber.other_formats().map(|it| it.name.clone()));
+        self.has_news |= was_locked_out != self.is_locked_out || unreadable != self.unreadable;
+        self.unreadable = unreadable;
+        for life in subscriber.take_unnamed_state().filter(|it| !roster.has_forgotten(it.epoch)) {
+            self.has_news = true;
+            for watch in self.watches.values_mut().filter(|it| it.unnamed.len() < MOST_UNNAMED) {
+                watch.unnamed.insert(life.publisher.to_owned());
+            }
+        }
+        (self.roster, self.is_discovering) = (roster, is_discovering);
+        if self.table.has_refused && !self.table.is_full() {
+            self.topics_seen.clear();
+            (self.table.has_refused, self.has_news) = (false, true);
+        }
+        if std::mem::replace(&mut self.verdicts, subscriber.verdicts()) != self.verdicts {
+            self.remove_refused(now, subscriber);
+        }
+        self.table.retirements.review(now, subscriber);
+        self.retire_ended(now, subscriber);
+        if self.has_news {
+            self.drop_earlier_topics(now, subscriber);
+            self.follow_roster(now, subscriber);
+        }
+        self.measure_room();
+        let listed = subscriber
+            .state_sources()
+            .filter(|&it| is_running(it) && !it.lacks_names())
+            .map(|it| listed_at(now, it, subscriber));
+        self.listed_at =
+            listed.min().unwrap_or(if self.is_locked_out { self.listed_at } else { subscriber.read_until() });
+        let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
+        let remembered = remembered.filter(|&it| stand_ins(it, subscriber).next().is_none());
+        let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
+        self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
+        self.review_streams(now, subscriber);
+        for slot in Vec::from_iter(self.table.merges.keys().copied()) {
+            self.merge(now, slot, |merge, to| merge.review(now, to));
+        }
+        self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
+        self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
+        if self.outbox.waiting().is_empty() {
+            self.table.streams.retain(|_, it| it.standing != Standing::Removed || !it.views.iter().all(View::is_blank));
+        }
+        if std::mem::take(&mut self.has_news) || self.is_holding {
+            self.judge_completeness(subscriber.listened(), now - subscriber.behind_after());
+        }
+        self.end_closed_lives(now, subscriber);
+        if self.pace == Pace::Latest && subscriber.counters().backlog_messages > 0 {
+            self.skip_backlogs(now, subscriber);
+        }
+    }
+
+    /// The list of who may publish what has changed. Topics that it has let in are found with the roster's.
+    fn remove_refused(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let mut refused = self.slots(|it| {
+            let epoch = it.source.map(|it| it.0).or(it.replica.version().map(|it| it.0));
+            let from = epoch.and_then(|epoch| sources.get(&epoch));
+            it.standing != Standing::Removed && from.is_some_and(|from| !from.may_publish(&it.topic))
+        });
+        refused.retain(|slot| !self.table.merges.contains_key(slot));
+        for slot in refused {
+            if let Some((epoch, topic)) = self.table.disconnect(slot) {
+                subscriber.want_snapshot(now, epoch, topic, None);
+            }
+            if let Some(merge) = self.table.streams[slot].feed.and_then(|feed| self.table.merges.get_mut(&feed)) {
+                merge.is_tainted = true;
+            }
+            self.table.unlist(slot, true, &self.patterns);
+            self.remove_stream(now, slot);
+        }
+        self.topics_seen.clear();
+        self.has_news = true;
+    }
+
+    /// Only the latest values are wanted, so a stream gives up a backlog that is surely stale, if a snapshot is smaller.
+    fn skip_backlogs(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let stale = self.table.streams.iter_mut().filter_map(|(_, stream)| {
+            let from = sources[&stream.source?.0];
+            let is_stale = stream.measure_backlog_age(now, from)? >= subscriber.behind_after();
+            stream.source.filter(|_| is_stale && stream.prefers_a_snapshot(from))
+        });
+        Vec::from_iter(stale).into_iter().for_each(|(epoch, topic)| subscriber.skip_backlog(epoch, topic));
+    }
+
+    /// A closed life ends once each of its streams has its last state, unless that cannot be had or is of no use.
+    fn end_closed_lives(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let mut ended = Vec::new();
+        for from in subscriber.state_sources().filter(|it| it.may_end(now)) {
+            let is_over = from.has_left(now) || is_replaced(from, subscriber);
+            let streams = self.table.streams.iter_mut().filter(|(_, it)| it.is_owed_state_by(from));
+            if streams.map(|(_, it)| it.end_calm(now)).count() == 0 || is_over {
+                ended.push(from.source().epoch);
+            }
+        }
+        ended.into_iter().for_each(|epoch| subscriber.end_source(now, epoch));
+    }
+
+    /// Begins, ends and gives up joins.
+    fn review_streams(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let is_heard = |it: &Stream| it.source.is_some_and(|(epoch, _)| !sources[&epoch].is_silent());
+        let stuck = self.table.streams.iter().filter(|(_, it)| it.times_stuck > 0 && !it.is_in_step() && is_heard(it));
+        let waiting = self.pacing.waiting(stuck);
+        let replaced = sources.values().filter(|&&it| is_replaced(it, subscriber));
+        let replaced = Vec::from_iter(replaced.map(|it| it.source().epoch));
+        let (mut wishes, mut moved) = (Vec::new(), Vec::new());
+        for slot in self.slots(|_| true) {
+            let stream = &mut self.table.streams[slot];
+            let Some(from) = stream.source.map(|(epoch, _)| sources[&epoch]) else { continue };
+            let is_replaced = replaced.contains(&from.source().epoch);
+            let (standing, may_fetch) = (stream.standing, !is_replaced && !waiting.contains(&slot));
+            wishes.extend(stream.review(now, from, may_fetch, &mut self.pacing, &mut self.room));
+            moved.extend((stream.standing != standing).then_some(slot));
+            // Before another stream of the topic takes a snapshot too.
+            self.table.arbitrate(slot);
+        }
+        moved.into_iter().for_each(|slot| self.note_standing(now, slot));
+        wishes.into_iter().for_each(|(epoch, topic, since)| subscriber.want_snapshot(now, epoch, topic, since));
+    }
+
+    /// Takes back the room of keys and joins that have been dropped.
+    fn measure_room(&mut self) {
+        let bytes = self.table.streams.iter().map(|(_, stream)| stream.bytes());
+        let (kept, joining) = bytes.fold((0, 0), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
+        (self.room.to_keep, self.room.to_join) = (self.cap_bytes.saturating_sub(kept), self.cap_bytes - joining);
+        self.room.has_run_out |= self.table.has_refused;
+    }
+
+    /// Feeds each stream from the life of its publisher that is followed, and removes those that this does not have.
+    fn follow_roster(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let epoch_of = |roster: &Roster, publisher: &str| roster.lives.get(publisher).map(|life| life.epoch);
+        let closed =
+            BTreeSet::from_iter(subscriber.state_sources().filter(|it| it.is_closed()).map(|it| it.source().epoch));
+        for slot in
+            self.slots(|it| it.source.is_some_and(|(epoch, _)| Some(epoch) != epoch_of(&self.roster, &it.publisher)))
+        {
+            let stream = &mut self.table.streams[slot];
+            stream.has_last_state = stream.is_in_step() && stream.source.is_some_and(|it| closed.contains(&it.0));
+            self.table
+                .disconnect(slot)
+                .into_iter()
+                .for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+            self.table.streams[slot].lapse(now, Lapse::EpochEnded);
+            self.note_standing(now, slot);
+        }
+        let seen_before = std::mem::take(&mut self.topics_seen);
+        for from in subscriber.state_sources() {
+            let source = from.source();
+            if epoch_of(&self.roster, source.publisher) == Some(source.epoch) {
+                let mut seen = from.topic_count();
+                for (id, name) in from.state_topics_from(seen_before.get(&source.epoch).copied().unwrap_or(0)) {
+                    // A name that has been declared again waits for the end of its last topic.
+                    if self.table.connect((source, from.feed()), (id, name), &self.patterns).is_none()
+                        && self.table.is_waiting(source, name)
+                    {
+                        seen = seen.min(id.0);
+                    }
+                }
+                self.topics_seen.insert(source.epoch, seen);
+            } else if is_running(from) && from.feed().is_none() {
+                // A rival's streams cannot be in step, and no watch that selects one is complete.
+                let names = from.state_topics_from(0).map(|(_, name)| name);
+                names.for_each(|name| _ = self.table.list(source.publisher, name, &self.patterns));
+            }
+        }
+        let forgetting = std::mem::take(&mut self.forgetting);
+        let is_gone = |publisher: &str| match self.roster.lives.get(publisher) {
+            Some(life) => life.is_known && life.is_alone,
+            None => forgetting.iter().any(|it| it == publisher),
+        };
+        self.watches.values_mut().for_each(|watch| watch.unnamed.retain(|name| !is_gone(name)));
+        let mut gone =
+            self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && is_gone(&it.publisher));
+        gone.retain(|slot| !self.table.merges.contains_key(slot));
+        gone.into_iter().for_each(|slot| self.remove_stream(now, slot));
+        for (&slot, merge) in &mut self.table.merges {
+            let feed = &self.table.streams[slot];
+            if forgetting.iter().any(|it| *it == feed.publisher) && !is_live(now, subscriber, feed) {
+                merge.forget_numbers();
+            }
+        }
+        let deserted = self.table.merges.iter().filter(|(_, it)| it.is_empty()).map(|(&slot, _)| slot);
+        for slot in Vec::from_iter(deserted) {
+            self.remove_stream(now, slot);
+            // A publisher that has the feed's name may have been passed over.
+            self.topics_seen.clear();
+        }
+    }
+
+    /// Deletes the keys of a topic that has ended. A feed's ends with the first of its members'.
+    pub(super) fn retire(&mut self, now: Instant, slot: usize) {
+        let Stream { source, topic, feed, .. } = &self.table.streams[slot];
+        if let Some((source, feed)) = source.zip(*feed) {
+            self.table.retirements.note(now, source, topic);
+            let members = self.table.members_of(feed).into_iter();
+            self.table.dismissed.extend(members.filter_map(|it| self.table.streams[it].source));
+        }
+        self.remove_retired(now, slot);
+    }
+
+    fn remove_retired(&mut self, now: Instant, slot: usize) {
+        let feed = self.table.streams[slot].feed;
+        let members = feed.map_or_else(|| vec![slot], |feed| self.table.members_of(feed));
+        for slot in feed.into_iter().chain(members) {
+            let source = self.table.disconnect(slot);
+            self.table.streams[slot].is_retired = true;
+            self.retired.extend(source);
+            self.remove_stream(now, slot);
+        }
+    }
+
+    /// A member that was met first may have a topic that another turns out to have retired.
+    fn drop_earlier_topics(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        for from in subscriber.state_sources().filter(|it| it.feed().is_some() && it.is_current()) {
+            let epoch = from.source().epoch;
+            for (id, name) in from.ended_state_topics_from(self.topics_seen.get(&epoch).copied().unwrap_or(0)) {
+                self.table.retirements.note(now, (epoch, id), name);
+            }
+        }
+        for (feed, name) in self.table.retirements.take_news(subscriber) {
+            let table = &self.table;
+            let trails =
+                |&slot: &usize| table.streams[slot].source.is_some_and(|it| table.retirements.trails(it.0, &name));
+            if let Some(slot) = table.named(&feed, &name).and_then(|it| table.members_of(it).into_iter().find(trails)) {
+                self.remove_retired(now, slot);
+                self.topics_seen.clear();
+            }
+        }
+        self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+    }
+
+    /// No event tells of a topic that was retired before its watch began.
+    fn retire_ended(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let has_ended = |(epoch, topic)| sources.get(&epoch).map(|from| from.has_ended(topic));
+        for slot in self.slots(|it| it.source.and_then(has_ended) == Some(true)) {
+            if self.table.streams[slot].source.is_some() {
+                self.retire(now, slot);
+            }
+        }
+        self.table.dismissed.retain(|&source| has_ended(source) == Some(false));
+        self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+    }
+
+    fn remove_stream(&mut self, now: Instant, slot: usize) {
+        let is_forgotten = !self.roster.lives.contains_key(&self.table.streams[slot].publisher[..]);
+        self.table.unlist(slot, is_forgotten, &self.patterns);
+        self.table.streams[slot].remove();
+        self.note_standing(now, slot);
+    }
+}

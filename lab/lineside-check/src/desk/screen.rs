@@ -1,0 +1,150 @@
+//! What the application was told about freshness, and what each such word claims of when messages were published.
+//!
+//! An age claims that its message was published no earlier than that long ago. A topic that is not behind claims the
+//! same of every message still to come, with the limit for its age. A desk knows only when a message was scheduled, and
+//! its publisher may have been late, so it keeps the claims that look wrong for the judge.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use lineside_workload::{FOREVER, MARGIN, MILLISECOND, Nanos, Plan, SECOND, Span};
+
+use crate::record::{Alarm, Claim, PUNCTUAL};
+use crate::usage::TICK;
+use crate::violation::Breach;
+
+/// The bus's default `behind_after`.
+pub(crate) const LIMIT: Nanos = 250 * MILLISECOND;
+
+/// A shorter alarm needs no cause but a few lost heartbeats.
+pub(crate) const LONG_ALARM: Nanos = SECOND;
+
+const NEVER: Nanos = -FOREVER;
+
+#[derive(Clone, Copy, Debug)]
+struct Warning {
+    since: Nanos,
+    /// The last poll before it.
+    assured_at: Nanos,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Screen {
+    /// When the last poll began that had no more to say about freshness.
+    pub(super) polled_at: Nanos,
+    /// When each topic that is held was subscribed to.
+    held_since: HashMap<usize, Nanos>,
+    topic_named: HashMap<String, usize>,
+    /// By topic, where `None` stands for all.
+    warnings: BTreeMap<Option<usize>, Warning>,
+    /// The topics that were dropped while behind, and have had no word since.
+    dropped_behind: HashSet<usize>,
+    /// By publisher: when its latest epoch was announced. Nothing is claimed of an epoch before then.
+    announced_at: Vec<Nanos>,
+    /// The boldest claim about each publisher's messages in each tick, with its excess.
+    boldest: BTreeMap<(usize, Nanos, Breach), (Nanos, Claim)>,
+    claims: Vec<Claim>,
+    long_alarms: Vec<Alarm>,
+}
+
+/// A message by stream, epoch and number.
+pub(super) type MessageId = (usize, u64, u64);
+
+impl Screen {
+    pub(super) fn new(plan: &Plan) -> Screen {
+        Screen {
+            polled_at: NEVER,
+            held_since: HashMap::new(),
+            topic_named: HashMap::new(),
+            warnings: BTreeMap::new(),
+            dropped_behind: HashSet::new(),
+            announced_at: vec![FOREVER; plan.publishers.len()],
+            boldest: BTreeMap::new(),
+            claims: Vec::new(),
+            long_alarms: Vec::new(),
+        }
+    }
+
+    pub(super) fn subscribed(&mut self, plan: &Plan, now: Nanos, topic: usize) {
+        self.held_since.entry(topic).or_insert(now);
+        self.topic_named.insert(plan.topics[topic].name.clone(), topic);
+    }
+
+    pub(super) fn unsubscribed(&mut self, plan: &Plan, now: Nanos, topic: usize) {
+        self.held_since.remove(&topic);
+        self.topic_named.remove(&plan.topics[topic].name);
+        if self.end_warning(now, Some(topic)) {
+            self.dropped_behind.insert(topic);
+        }
+    }
+
+    pub(super) fn new_epoch(&mut self, now: Nanos, publisher: usize) {
+        self.announced_at[publisher] = now;
+    }
+
+    /// Takes in `Behind` or `Current`, unless it makes no sense.
+    pub(super) fn told(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) -> Result<(), &'static str> {
+        let topic = topic.map(|name| self.topic_named.get(name).copied().ok_or("is not held")).transpose()?;
+        // While every topic is behind, a poll assures nothing, and a topic's own warning may then take over from that.
+        let assured_at = self.warnings.get(&None).map_or(self.polled_at, |all| all.assured_at);
+        let was_dropped = topic.is_some_and(|topic| self.dropped_behind.remove(&topic));
+        let was_behind = match is_behind {
+            true => self.warnings.insert(topic, Warning { since: now, assured_at }).is_some(),
+            false => self.end_warning(now, topic) || was_dropped,
+        };
+        if was_behind == is_behind { Err("was so already") } else { Ok(()) }
+    }
+
+    /// For a message that came more than the limit after it was scheduled, or seems older than it is said to be.
+    #[cold]
+    pub(super) fn doubt(&mut self, plan: &Plan, now: Nanos, id: MessageId, scheduled: Nanos, age: Nanos) {
+        let by_age = Claim { breach: Breach::TooYoung, at: now, message: id, not_before: now - age };
+        for claim in self.claim_of_currency(plan, id).into_iter().chain([by_age]) {
+            let excess = claim.not_before - scheduled;
+            if excess > PUNCTUAL {
+                let key = (plan.streams[id.0].publisher, now / TICK, claim.breach);
+                let boldest = self.boldest.entry(key).or_insert((excess, claim));
+                if excess > boldest.0 {
+                    *boldest = (excess, claim);
+                }
+            }
+        }
+    }
+
+    /// The first message of a loss notice had not been handed over until now.
+    pub(super) fn loss(&mut self, plan: &Plan, id: MessageId) {
+        self.claims.extend(self.claim_of_currency(plan, id));
+    }
+
+    /// Every claim so far, with those about the messages that are `awaited`.
+    pub(super) fn claims(&self, plan: &Plan, awaited: impl Iterator<Item = MessageId>) -> Vec<Claim> {
+        let kept = self.claims.iter().chain(self.boldest.values().map(|(_, claim)| claim)).copied();
+        kept.chain(awaited.filter_map(|id| self.claim_of_currency(plan, id))).collect()
+    }
+
+    pub(super) fn long_alarms(&self, now: Nanos) -> Vec<Alarm> {
+        let standing = self.warnings.iter().filter_map(|(&topic, warning)| warning.if_long(now, topic));
+        self.long_alarms.iter().copied().chain(standing).collect()
+    }
+
+    fn claim_of_currency(&self, plan: &Plan, message: MessageId) -> Option<Claim> {
+        let stream = plan.streams[message.0];
+        let warnings = [None, Some(stream.topic)].map(|topic| self.warnings.get(&topic));
+        let at = warnings.iter().flatten().fold(self.polled_at, |at, warning| at.min(warning.assured_at));
+        let is_owed = at > self.held_since.get(&stream.topic)? + MARGIN + LIMIT;
+        let claim = || Claim { breach: Breach::Stale, at, message, not_before: at - LIMIT };
+        (is_owed && at > self.announced_at[stream.publisher]).then(claim)
+    }
+
+    /// Says whether there was one.
+    fn end_warning(&mut self, now: Nanos, topic: Option<usize>) -> bool {
+        let warning = self.warnings.remove(&topic);
+        self.long_alarms.extend(warning.and_then(|warning| warning.if_long(now, topic)));
+        warning.is_some()
+    }
+}
+
+impl Warning {
+    fn if_long(&self, now: Nanos, topic: Option<usize>) -> Option<Alarm> {
+        (now - self.since > LONG_ALARM).then_some(Alarm { topic, span: Span { from: self.since, until: now } })
+    }
+}

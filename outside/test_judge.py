@@ -1,0 +1,306 @@
+"""Holds the judge against made-up records, so it needs gcc and pytest but no root, no network and no build of the bus.
+
+Each test writes what a perfect bus would have handed to one desk, and then spoils it."""
+
+import collections
+import subprocess as sp
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from exercise import judge_exercise
+from judge import *
+from scenes import LOAD, PLOT
+
+T0, STAR, ALL, EXPIRED, GONE = 10**12, 0xFFFF, 255, 1, 2
+Event = collections.namedtuple("Event", "t kind epoch topic seq x y flag", defaults=[0] * 6)
+
+
+def ns(t: float) -> int:
+    return T0 + round(t * 1e9)
+
+
+class Story:
+    """The publisher p0 has one topic, with ten messages a second. Its life n has the epoch n."""
+
+    def __init__(self, home: Path, checker: Path) -> None:
+        self.home, self.checker, self.c = home, checker, LOAD | PLOT | dict(desks=1, pubs=1, loss=0, end=30)
+        self.lives: list[Node] = []
+        self.faults: dict[str, list[Fault]] = collections.defaultdict(list)
+        self.events, self.killed, self.has_peers = [Event(0.1, SUB, topic=ALL, x=ns(0.1))], NEVER, False
+
+    def write(self, name: str, life: int, times: list[float], events: list[Event]) -> Node:
+        head = HEAD.pack(0, life, life, *(t and ns(t) for t in times), len(events))
+        body = (REC.pack(ns(e.t), e.epoch, e.x, e.y, e.seq, e.topic, e.kind, e.flag) for e in events)
+        (self.home / name).write_bytes(head + b"".join(body))
+        return Node(str(self.home / name), T0)
+
+    def life(self, start: float, stop: float, how: str = "close") -> None:
+        n, times = len(self.lives) + 1, [start + i / 10 for i in range(1, round((stop - start) * 10))]
+        sent = [Event(t, MESSAGE, n, 0, seq, ns(t), ns(t)) for seq, t in enumerate(times, 1)]
+        done = (stop + WINDOW) * (how == "close")
+        self.lives.append(self.write(f"p0.{n}", n, [start, start, stop, done], [Event(start, DECLARE), *sent]))
+        self.tell(start + 0.01, NEW_EPOCH, n)
+        self.events += [e._replace(t=e.t + 0.001) for e in sent] + [Event(stop + 0.01, CLOSED, n)] * bool(done)
+
+    def tell(self, *fields: float, **named: int) -> None:
+        self.events.append(Event(*fields, **named))
+
+    def leave_open(self, t: float, topic: int = STAR, seq: int = 1) -> None:
+        self.tell(t, LOSS, 1, topic, seq, MASK, flag=GONE)
+
+    def fault(self, node: str, what: str, start: float, stop: float, allowance: float = 1) -> None:
+        self.faults[node].append(Fault(what, start, start, stop, stop, stop + allowance))
+
+    def alter(self, start: float, stop: float, change: Callable[[Event], list[Event]]) -> None:
+        self.events = [x for e in self.events for x in (change(e) if e.kind == MESSAGE and start < e.t < stop else [e])]
+
+    def skip(self, start: float, stop: float) -> None:
+        self.alter(start, stop, lambda _: [])
+
+    def delay(self, start: float, stop: float) -> None:
+        self.alter(start, stop, lambda e: [e._replace(t=stop)])
+
+    def desk(self) -> Node:
+        polls = [Event(n / 50, POLL, x=ns((n - 1) / 50)) for n in range(6, 33 * 50)]
+        events = sorted((e for e in self.events + polls if e.t < self.killed), key=lambda e: e.t)
+        d = self.write("d0.1", 1, [0.05, 0.05, *[33 * (self.killed == NEVER)] * 2], events)
+        d.ending = min(d.ending, self.killed)
+        return d
+
+    def broken(self) -> set[str]:
+        world = World(self.c, T0, self.lives, self.faults, 1.5, self.checker)
+        world.noise, world.lan_faults = 0, collections.defaultdict(list)
+        has_detour = overlaps(self.faults["d0"], 0, NEVER, DETOURS)
+        return set(world.judge(self.desk(), has_detour, has_peers=self.has_peers)["breaches"])
+
+    def proves_enough(self, due: float = 1, **plot: object) -> bool:
+        starts, b = collections.defaultdict(lambda: due), Breaches()
+        judge_exercise(self.c | plot, self.lives, [self.desk()], starts, b)
+        return not b
+
+
+@pytest.fixture(scope="session")
+def checker(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    path = tmp_path_factory.mktemp("judge") / "check"
+    sp.run(["gcc", Path(__file__).with_name("check.c"), "-o", path], check=True)
+    return path
+
+
+@pytest.fixture
+def s(tmp_path: Path, checker: Path) -> Story:
+    return Story(tmp_path, checker)
+
+
+@pytest.mark.parametrize(
+    ("rules", "spoil"),
+    [
+        ("gap", lambda s: s.skip(5, 5.1)),
+        ("tail", lambda s: s.skip(29.8, 30)),
+        ("tail-unnamed", lambda s: s.skip(0, 30)),
+        ("order", lambda s: s.alter(5, 5.1, lambda e: [e, e])),
+        ("content", lambda s: s.alter(5, 5.1, lambda e: [e._replace(flag=1)])),
+        ("phantom", lambda s: s.tell(5, MESSAGE, 7)),
+        ("age-young", lambda s: s.alter(5, 5.1, lambda e: [e._replace(y=e.y + 20_000)])),
+        ("age-old", lambda s: s.alter(5, 5.1, lambda e: [e._replace(y=e.y - 60_000_000)])),
+        ("early-loss healthy-lost", lambda s: s.alter(5, 5.1, lambda e: [e._replace(kind=LOSS, x=e.seq, flag=1)])),
+        ("healthy-late behind-untold old-unwarned", lambda s: s.delay(5, 5.4)),
+        ("stall", lambda s: s.delay(5, 15.7)),
+        ("lag-small", lambda s: (s.delay(5, 5.2), s.tell(5.1, FRESH, flag=1))),
+        ("unasked", lambda s: s.tell(5, UNSUB, x=ns(5))),
+        ("epoch", lambda s: s.tell(5, NEW_EPOCH, 1)),
+        ("epoch", lambda s: s.tell(5, CLOSED, 1)),
+        ("epoch", lambda s: s.leave_open(5)),
+        ("end-untold", lambda s: s.events.pop()),
+        ("false-conflict", lambda s: s.tell(5, CONFLICT, 1)),
+        ("behind-false current-untold", lambda s: s.tell(5, BEHIND)),
+        ("behind-false", lambda s: (s.tell(5, BEHIND, topic=STAR), s.tell(5.1, CURRENT, topic=STAR))),
+        ("out-of-turn", lambda s: s.tell(5, CURRENT)),
+        ("silent-false back-late", lambda s: s.tell(5, SILENT, 1)),
+        ("deaf-false", lambda s: s.tell(5, DEAF)),
+        ("silent-untold deaf-untold behind-unknowable", lambda s: s.fault("d0", "cut", 5, 6)),
+        ("unicast-untold", lambda s: s.fault("d0", "nomc", 5, 7)),
+        ("multicast-untold", lambda s: s.tell(5, UNICAST, 1)),
+        ("blackout-false", lambda s: s.tell(9, BLACKOUT, y=5 * 10**9)),
+        ("path-false", lambda s: s.tell(5, PATH_DOWN, 1)),
+        ("poll-late", lambda s: s.tell(5, OVERDUE, x=ns(4.8))),
+    ],
+)
+def test_a_spoilt_record_breaks_its_rule(s: Story, rules: str, spoil: Callable[[Story], object]) -> None:
+    s.life(0.5, 30)
+    assert not s.broken()
+    spoil(s)
+    assert s.broken() >= set(rules.split())
+
+
+def test_a_message_may_not_be_skipped_just_before_its_topic_is_dropped(s: Story) -> None:
+    s.life(0.5, 30)
+    s.tell(5.15, UNSUB, x=ns(5.15))
+    s.skip(5.15, 30)
+    assert not s.broken()
+    s.skip(5, 5.1)
+    assert s.broken() == {"gap"}
+
+
+def test_a_desk_that_is_killed_was_owed_the_tail_of_a_closed_epoch(s: Story) -> None:
+    s.life(0.5, 5)
+    s.killed = 9
+    assert not s.broken()
+    s.skip(4.85, 5)
+    assert s.broken() == {"tail"}
+
+
+def test_a_desk_that_is_killed_was_owed_what_had_become_late(s: Story) -> None:
+    s.life(0.5, 30)
+    s.killed, s.c["prompt"] = 19, True
+    s.skip(18.8, 19)
+    assert not s.broken()
+    s.skip(17.8, 19)
+    assert s.broken() >= {"healthy-late", "unrepaired"}
+
+
+def test_a_desk_that_is_killed_a_window_after_a_crash_was_owed_its_notices(s: Story) -> None:
+    s.life(0.5, 5, "crash")
+    s.skip(4.85, 5)
+    s.killed = 15
+    assert not s.broken() & {"unfinished", "end-untold"}
+    s.killed = 17
+    assert s.broken() >= {"unfinished", "end-untold"}
+
+
+@pytest.mark.parametrize(("cut", "is_wrong"), [((4, 15.5), False), ((20, 21), True), ((4, 8), True)])
+def test_a_close_that_could_be_heard_gets_no_open_notice(s: Story, cut: tuple, is_wrong: bool) -> None:
+    s.life(0.5, 5)
+    s.events.pop()
+    s.fault("d0", "cut", *cut)
+    s.leave_open(15)
+    assert ("open-after-close" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("is_prompt", "faults", "is_wrong"),
+    [
+        (False, [("cut", 4.9, 16)], False),
+        (False, [("cut", 5.2, 13.6)], True),
+        (False, [("stop", 4, 15)], True),
+        (True, [("stop", 4, 10), ("cut", 10, 16)], False),
+        (True, [("lossy", 4, 10), ("cut", 10, 16)], True),
+        (True, [("slow", 4, 10), ("cut", 10, 16)], True),
+    ],
+)
+def test_a_living_epoch_is_left_open_only_after_a_window_unheard(
+    s: Story, is_prompt: bool, faults: list[tuple], is_wrong: bool
+) -> None:
+    s.life(0.5, 30)
+    s.c["prompt"] = is_prompt
+    for fault in faults:
+        s.fault("d0", *fault)
+    s.leave_open(15)
+    assert ("epoch" in s.broken()) == is_wrong
+
+
+def test_a_desk_that_wants_only_known_names_gets_no_notice_for_unknown_ones(s: Story) -> None:
+    s.life(0.5, 5, "crash")
+    s.leave_open(15)
+    assert "unasked" not in s.broken()
+    s.events[0] = s.events[0]._replace(topic=0)
+    assert "unasked" in s.broken()
+
+
+def test_the_notice_for_unknown_names_comes_again_only_for_a_new_subscription(s: Story) -> None:
+    s.life(0.5, 5, "crash")
+    s.leave_open(15)
+    s.tell(16, SUB, topic=9, seq=1, x=ns(16))
+    s.leave_open(16.1)
+    assert "order" not in s.broken()
+    s.leave_open(17)
+    assert "order" in s.broken()
+
+
+@pytest.mark.parametrize(("t", "is_wrong"), [(5, True), (21, False)])
+def test_a_twin_excuses_nothing_before_its_birth(s: Story, t: float, is_wrong: bool) -> None:
+    s.life(0.5, 30)
+    s.life(20, 30)
+    s.leave_open(t)
+    assert ("epoch" in s.broken()) == is_wrong
+
+
+def test_a_twin_that_was_taken_for_dead_owes_everything_once_it_is_back(s: Story) -> None:
+    s.life(0.5, 30)
+    s.life(20, 30)
+    s.leave_open(20.55, topic=0, seq=201)
+    assert s.broken() == {"conflict-untold"}
+    s.alter(25, 25.1, lambda e: [e] * (e.epoch == 2))
+    s.alter(27, 27.4, lambda e: [e._replace(t=27.4) if e.epoch == 1 else e])
+    assert s.broken() >= {"gap", "healthy-late", "behind-untold"}
+
+
+def test_a_twin_is_announced_once(s: Story) -> None:
+    s.life(0.5, 30)
+    s.life(20, 30)
+    s.tell(25, NEW_EPOCH, 1)
+    assert "epoch" in s.broken()
+
+
+def test_an_epoch_that_resumes_is_not_announced_again(s: Story) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "cut", 4, 16)
+    s.leave_open(15)
+    assert "epoch" not in s.broken()
+    s.tell(16.1, NEW_EPOCH, 1)
+    assert "epoch" in s.broken()
+
+
+def test_unknown_names_stay_behind_without_multicast_only_if_there_are_no_peers(s: Story) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "nomc", 0, 40)
+    s.tell(5, BEHIND, topic=STAR)
+    assert "current-untold" not in s.broken()
+    s.has_peers = True
+    assert "current-untold" in s.broken()
+
+
+@pytest.mark.parametrize(("wait", "is_late"), [(0.7, False), (0.8, True)])
+def test_a_desk_without_multicast_has_half_a_second_to_meet_a_new_life(s: Story, wait: float, is_late: bool) -> None:
+    s.life(5, 30)
+    s.c["prompt"] = True
+    s.fault("d0", "nomc", 0, 40)
+    s.delay(5, 5 + wait)
+    assert ("healthy-late" in s.broken()) == is_late
+
+
+def test_a_change_to_unicast_in_a_tunnel_excuses_no_delay(s: Story) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "tunnel", 0, 40)
+    s.tell(5.3, UNICAST, 1)
+    assert not s.broken()
+    s.delay(5, 5.4)
+    assert "healthy-late" in s.broken()
+
+
+@pytest.mark.parametrize(("t", "is_late"), [(24, False), (26, True)])
+def test_a_publishers_pause_excuses_delay_for_a_window_at_most(s: Story, t: float, is_late: bool) -> None:
+    s.life(0.5, 30)
+    s.fault("p0", "stop", 2, 15, allowance=14)
+    s.delay(t, t + 0.4)
+    assert ("healthy-late" in s.broken()) == is_late
+
+
+def test_a_run_must_start_on_time_and_bring_the_notices_that_it_is_for(s: Story) -> None:
+    s.life(1.5, 30)
+    assert s.proves_enough(brings="closed")
+    assert not s.proves_enough(due=0.4)
+    assert not s.proves_enough(exercises="repairs_sent")
+    assert not s.proves_enough(brings="closed expiry")
+    s.tell(15, LOSS, 1, seq=1, x=1, flag=EXPIRED)
+    assert s.proves_enough(brings="closed expiry")
+
+
+def test_a_fault_that_is_aimed_at_a_catch_up_must_find_half_the_desks_in_arrears(s: Story) -> None:
+    s.life(0.5, 30)
+    sharing = Event(7.9, COUNTER, topic=COUNTERS.index("catch_up_shared"), x=9)
+    s.lives.append(s.write("sharer", 2, [0.5, 0.5, 30, 0], [sharing]))
+    assert not s.proves_enough(in_catch_up=[8])
+    s.delay(5, 9)
+    assert s.proves_enough(in_catch_up=[8])
+    assert not s.proves_enough(in_catch_up=[8], desks=3)
