@@ -1,11 +1,14 @@
-.PHONY: sim swarm large-swarm growth
+.PHONY: sim properties swarm large-swarm growth
 
 GROWTH_DESKS := 10 100 1000 3000
 
 sim: lab ## The peak at full size in the simulator: 1,000 desks, 1% loss (minutes on 32 cores)
 	GLIBC_TUNABLES=glibc.malloc.hugetlb=1 $(LAB) sim workloads/peak.toml --html $(dir $(LAB))peak.html $(SIM_FLAGS)
 
-swarm: lab ## A million small random simulations, and 200,000 with keyed state (some hours of CPU)
+properties: ## The property tests on a fresh seed, with 800,000 cases each (minutes)
+	PROPTEST_RNG_SEED=$(shell date +%s) PROPTEST_CASES=800000 $(CARGO) test --locked --lib -p lineside-proto -p lineside-state
+
+swarm: lab properties ## A million small random simulations, and 200,000 with keyed state (some hours of CPU)
 	$(LAB) swarm --seeds 1000000 $(SWARM_FLAGS)
 	$(LAB) swarm --state --seeds 200000 $(SWARM_FLAGS)
 

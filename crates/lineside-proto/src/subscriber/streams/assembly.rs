@@ -39,6 +39,10 @@ impl Assembly {
         self.has_arrived.get(usize::from(piece)) == Some(&true)
     }
 
+    pub fn has_last(&self) -> bool {
+        self.has_arrived.last() == Some(&true)
+    }
+
     /// Says whether the piece agrees with the others.
     pub fn place(&mut self, piece: &Record<'_>) -> bool {
         let (index, is_last) = (usize::from(piece.position.piece), piece.end().piece == 0);

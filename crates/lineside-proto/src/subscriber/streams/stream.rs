@@ -170,7 +170,12 @@ impl Stream {
             && self.next < self.due()
             && self.interest == Interest::Following
             && !self.is_parked()
-            && (!self.is_deferred || self.due().seq - self.next.seq > self.held.messages())
+            && (!self.is_deferred || self.due().seq - self.next.seq > self.ends_arrived())
+    }
+
+    /// How many undelivered messages have their last piece here, be it held or in the assembly.
+    fn ends_arrived(&self) -> u64 {
+        self.held.messages() + u64::from(self.assembly.as_ref().is_some_and(|it| it.has_last()))
     }
 
     /// Whether everything known to be owed has been delivered or reported lost.

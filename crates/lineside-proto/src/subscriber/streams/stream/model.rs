@@ -130,44 +130,61 @@ fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
     each.collect()
 }
 
+fn compare(steps: &[Step], defers: bool) -> Result<(), TestCaseError> {
+    let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
+    hold.deliverable_bytes = if defers { 0 } else { usize::MAX };
+    let mut sink =
+        Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
+    let mut directory = Directory::default();
+    directory.add_stream();
+    let topic = directory.add(
+        &CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None },
+        Default::default(),
+    );
+    let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
+    stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
+    let outlet = &mut sink.outlet(&directory, 0);
+    let mut model = Model::default();
+
+    // The model does not know what is still held while a delivery is put off.
+    for step in steps.iter().filter(|step| !(defers && matches!(step, Step::HoldIsDropped))) {
+        take(&mut stream, step, outlet);
+        model.take(step);
+        if stream.is_deferred {
+            prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)));
+            // What merely waits for its turn is no hole. One beyond it may show now, or when the wait ends.
+            prop_assert!(!stream.has_hole() || model.next.unwrap() <= model.newest_whole);
+            continue;
+        }
+        prop_assert_eq!(&outcomes(outlet.inbox), &model.outcomes);
+        if let Some(next) = model.next {
+            let holes: Vec<_> = stream.holes(Position::start_of(MESSAGES + 1)).collect();
+            for at in (1..=MESSAGES).flat_map(pieces) {
+                let is_lacking = at.seq >= next && !model.arrived.contains(&at);
+                prop_assert_eq!(holes.iter().any(|hole| hole.contains(&at)), is_lacking, "{:?}", at);
+            }
+        }
+    }
+    stream.end(false, outlet);
+    model.end();
+    prop_assert_eq!(outcomes(&inbox), model.outcomes);
+    prop_assert_eq!(hold.bytes(), 0);
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(8000))]
 
     #[test]
     fn tells_what_the_model_tells_and_asks_for_what_it_lacks(steps in steps(), defers in any::<bool>()) {
-        let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
-        hold.deliverable_bytes = if defers { 0 } else { usize::MAX };
-        let mut sink = Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
-        let mut directory = Directory::default();
-        directory.add_stream();
-        let topic = directory.add(&CatalogEntry { topic: "a", kind: Default::default(), stream: StreamId(0), stream_name: None }, Default::default());
-        let mut stream = Stream::new(directory.set_wanted(topic, true), Some(Duration::ZERO));
-        stream.want(JoinPoint { since: Instant::default(), rewind: Duration::ZERO });
-        let outlet = &mut sink.outlet(&directory, 0);
-        let mut model = Model::default();
-
-        // The model does not know what is still held while a delivery is put off.
-        for step in steps.iter().filter(|step| !(defers && matches!(step, Step::HoldIsDropped))) {
-            take(&mut stream, step, outlet);
-            model.take(step);
-            if stream.is_deferred {
-                prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)));
-                // What merely waits for its turn is no hole. One beyond it may show now, or when the wait ends.
-                prop_assert!(!stream.has_hole() || model.next.unwrap() <= model.newest_whole);
-                continue;
-            }
-            prop_assert_eq!(&outcomes(outlet.inbox), &model.outcomes);
-            if let Some(next) = model.next {
-                let holes: Vec<_> = stream.holes(Position::start_of(MESSAGES + 1)).collect();
-                for at in (1..=MESSAGES).flat_map(pieces) {
-                    let is_lacking = at.seq >= next && !model.arrived.contains(&at);
-                    prop_assert_eq!(holes.iter().any(|hole| hole.contains(&at)), is_lacking, "{:?}", at);
-                }
-            }
-        }
-        stream.end(false, outlet);
-        model.end();
-        prop_assert_eq!(outcomes(&inbox), model.outcomes);
-        prop_assert_eq!(hold.bytes(), 0);
+        compare(&steps, defers)?;
     }
+}
+
+#[test]
+fn a_deferred_message_whose_last_piece_is_in_the_assembly_is_no_hole() {
+    let arrives = |seq, piece| Step::Arrives(Position { seq, piece });
+    let before = [arrives(9, 2), Step::Located(1), arrives(12, 1), arrives(9, 1), arrives(12, 0)];
+    let after = [Step::ExpiredBefore(12), arrives(12, 0), arrives(12, 2)];
+    compare(&[&before[..], &after].concat(), true).unwrap();
 }
