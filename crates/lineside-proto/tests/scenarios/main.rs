@@ -27,6 +27,7 @@ mod memory;
 mod names;
 mod narrow;
 mod partings;
+mod queue;
 mod recordings;
 mod retiring;
 mod right_of_way;

@@ -18,6 +18,9 @@ const MAX_SPARE: usize = 1024;
 const LARGE_BYTES: usize = 24 << 10;
 const LARGEST_PART: usize = 32;
 
+/// No process can hold more, so a higher limit means the same. This leaves room to add a loan to it.
+const MOST_BYTES: usize = isize::MAX as usize;
+
 /// Consecutive records that arrived before their turn. Wherever it is kept, it is charged for their encoding.
 #[derive(Debug)]
 pub struct Run {
@@ -92,7 +95,7 @@ pub struct Hold {
 impl Hold {
     pub fn new(limit_bytes: usize) -> Self {
         Self {
-            limit_bytes,
+            limit_bytes: limit_bytes.min(MOST_BYTES),
             mending_bytes: 0,
             deliverable_bytes: usize::MAX,
             has_deferred: false,
@@ -105,7 +108,7 @@ impl Hold {
     }
 
     pub fn set_limit(&mut self, bytes: usize) {
-        self.limit_bytes = bytes;
+        self.limit_bytes = bytes.min(MOST_BYTES);
     }
 
     pub fn bytes(&self) -> usize {
