@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use lineside_check::{HostTraffic, Run, is_settled};
 use lineside_workload::{MILLISECOND, Nanos, Plan, START};
 
+use crate::chance::OTHER_DRAW;
 use crate::costs::{Costs, Meters};
 use crate::crew::Crew;
 use crate::host::Host;
@@ -16,7 +17,7 @@ use crate::network::{CoreArrival, PacketStore, Route};
 use crate::options::settings;
 use crate::process::{Process, SharedSpill};
 use crate::zone::Zone;
-use crate::{Moment, Options, Outcome};
+use crate::{Moment, Options, Outcome, figures};
 
 /// How often progress is reported and, once the feeds have stopped, the desks are asked whether they have everything.
 const STRIDE: Nanos = 100 * MILLISECOND;
@@ -42,6 +43,9 @@ pub fn simulate(
     }
     if options.kernel_sockets {
         outcome.run.notes.push("Socket buffers are counted as Linux counts them.".to_owned());
+    }
+    if OTHER_DRAW.is_some() {
+        eprintln!("drawn: {}", figures(plan, &outcome.report(plan)));
     }
     Ok(outcome)
 }
