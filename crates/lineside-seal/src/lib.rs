@@ -22,12 +22,14 @@
 mod envelope;
 mod keyring;
 mod opener;
+mod redaction;
 mod replay;
 mod sealer;
 
 pub use envelope::{ANYWHERE, Identity, MAX_LABEL_BYTES, OVERHEAD_BYTES, Route, is_sealed, is_sealed_unicast};
 pub use keyring::{KeyError, KeyId, Keyring};
 pub use opener::{Opener, Refusal};
+pub use redaction::{holds_a_key, without_keys};
 pub use sealer::Sealer;
 
 /// Fills `bytes` from the kernel each time. A generator in this process would be copied by a fork or a snapshot.

@@ -88,7 +88,8 @@ pub enum Error {
 
 impl Error {
     pub(crate) fn bad_setting(key: &str, value: impl ToString, problem: impl ToString) -> Self {
-        Self::BadSetting { key: key.to_owned(), value: value.to_string(), problem: problem.to_string() }
+        let [key, value, problem] = [key, &value.to_string(), &problem.to_string()].map(lineside_seal::without_keys);
+        Self::BadSetting { key, value, problem }
     }
 }
 

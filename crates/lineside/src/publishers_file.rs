@@ -6,15 +6,14 @@ use std::sync::Arc;
 
 use ipnet::Ipv4Net;
 use lineside_proto::{Grant, Instant, Rights, Subscriber};
+use lineside_seal::without_keys;
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::config::at_line;
 use crate::link::TEND_INTERVAL;
 use crate::rereader::Rereader;
 use crate::{Error, Result, log};
-
-/// The file hangs if no reading of it has ended in so many seconds. A pause of the process counts as one.
-const SLOW_AFTER_TENDS: u32 = 5;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,20 +29,17 @@ struct Rule {
     addresses: Option<Vec<String>>,
 }
 
-/// The last good list, and whether that is what the file now holds.
-#[derive(Clone)]
-struct Reading {
-    rights: Arc<Rights>,
-    is_bad: bool,
-}
+/// The file's text and the list that it holds, or what is wrong with it.
+type Reading = Result<(String, Arc<Rights>), String>;
 
 /// Keeps one subscriber's list equal to the file's, and logs its offenders.
 pub(crate) struct PublishersFile {
     path: PathBuf,
     reader: Rereader<Reading>,
-    in_force: Arc<Rights>,
+    text_in_force: String,
+    /// What was last said to be wrong with the file, unless it has been read since.
+    problem: Option<String>,
     tended_at: Instant,
-    tends_since_reading: u32,
     offenders_logged: u64,
 }
 
@@ -53,30 +49,25 @@ impl PublishersFile {
         let bad = |problem: String| Error::bad_setting("publishers_file", given.display(), problem);
         // The program may change its directory.
         let path = std::path::absolute(given).map_err(|error| bad(error.to_string()))?;
-        let mut text = read(&path);
-        let in_force = Arc::new(text.clone().and_then(|text| parse(&text)).map_err(bad)?);
-        protocol.set_rights(now, Arc::clone(&in_force));
-        let (file, mut reading) = (path.clone(), Reading { rights: Arc::clone(&in_force), is_bad: false });
-        let reader = Rereader::start("lineside-list", move || {
-            let before = std::mem::replace(&mut text, read(&file));
-            if text != before {
-                reading.update(&file, text.clone().and_then(|text| parse(&text)));
-            }
-            reading.clone()
-        })?;
-        Ok(Self { path, reader, in_force, tended_at: now, tends_since_reading: 0, offenders_logged: 0 })
+        let (text_in_force, rights) = read(&path).map_err(bad)?;
+        protocol.set_rights(now, rights);
+        let file = path.clone();
+        let reader = Rereader::start("lineside-list", move || read(&file))?;
+        Ok(Self { path, reader, text_in_force, problem: None, tended_at: now, offenders_logged: 0 })
     }
 
     pub(crate) fn follow(&mut self, now: Instant, protocol: &mut Subscriber) {
-        if let Some(Reading { rights, is_bad }) = self.reader.take() {
-            self.tends_since_reading = 0;
-            protocol.note_bad_rights(is_bad);
-            if !Arc::ptr_eq(&rights, &self.in_force) {
-                protocol.set_rights(now, Arc::clone(&rights));
-                self.in_force = rights;
+        match self.reader.take() {
+            Some(Ok((text, rights))) => self.adopt(now, text, rights, protocol),
+            Some(Err(problem)) => self.report(problem, protocol),
+            None => {}
+        }
+        if now - self.tended_at >= TEND_INTERVAL {
+            self.tended_at = now;
+            if self.reader.tend() {
+                self.report("it is slow to read".to_owned(), protocol);
             }
         }
-        self.report_a_hang(now, protocol);
         let logged = std::mem::replace(&mut self.offenders_logged, protocol.counters().offenders);
         if logged < self.offenders_logged {
             for it in protocol.offences_after(logged) {
@@ -86,42 +77,39 @@ impl PublishersFile {
         }
     }
 
-    fn report_a_hang(&mut self, now: Instant, protocol: &mut Subscriber) {
-        if now - self.tended_at >= TEND_INTERVAL {
-            (self.tended_at, self.tends_since_reading) = (now, self.tends_since_reading + 1);
-            if self.tends_since_reading == SLOW_AFTER_TENDS {
-                protocol.note_bad_rights(true);
-                log::warn(format!("{} is slow to read; keeping the list in use", self.path.display()));
-            }
+    fn adopt(&mut self, now: Instant, text: String, rights: Arc<Rights>, protocol: &mut Subscriber) {
+        protocol.note_bad_rights(false);
+        let has_changed = text != self.text_in_force;
+        if self.problem.take().is_some() || has_changed {
+            log::info(format!("{} has changed, and is in force", self.path.display()));
+        }
+        if has_changed {
+            self.text_in_force = text;
+            protocol.set_rights(now, rights);
+        }
+    }
+
+    fn report(&mut self, problem: String, protocol: &mut Subscriber) {
+        protocol.note_bad_rights(true);
+        if self.problem.as_ref() != Some(&problem) {
+            log::warn(format!("{}: {problem}; keeping the list in use", self.path.display()));
+            self.problem = Some(problem);
         }
     }
 }
 
-impl Reading {
-    fn update(&mut self, file: &Path, outcome: Result<Rights, String>) {
-        self.is_bad = outcome.is_err();
-        match outcome {
-            Ok(rights) => {
-                self.rights = Arc::new(rights);
-                log::info(format!("{} has changed, and is in force", file.display()));
-            }
-            Err(problem) => log::warn(format!("{}: {problem}; keeping the list in use", file.display())),
-        }
-    }
-}
-
-fn read(path: &Path) -> Result<String, String> {
+fn read(path: &Path) -> Reading {
     // A pipe would never end, or have nothing the second time.
     if !path.metadata().map_err(|error| error.to_string())?.is_file() {
         return Err("it is not a regular file".to_owned());
     }
-    std::fs::read_to_string(path).map_err(|error| error.to_string())
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let rights = parse(&text).map_err(|problem| without_keys(&problem))?;
+    Ok((text, Arc::new(rights)))
 }
 
 fn parse(text: &str) -> Result<Rights, String> {
-    let at = |offset: usize, problem: &str| {
-        format!("line {}: {problem}", text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1)
-    };
+    let at = |offset: usize, problem: &str| at_line(text, offset, problem);
     let List { rules } = toml::from_str(text).map_err(|it| at(it.span().map_or(0, |span| span.start), it.message()))?;
     // Only a closing bracket shows that the file is whole.
     if text[rules.span()].starts_with("[[") {

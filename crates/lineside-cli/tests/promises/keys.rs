@@ -266,3 +266,29 @@ fn a_flood_of_junk_loses_nothing() {
     _ = [&mut feed.process, &mut desk.process].map(|process| Log::of(process).expect("fails authentication"));
     finish(&mut feed, &[&desk]);
 }
+
+#[test]
+fn a_key_given_in_the_wrong_place_is_refused_and_not_quoted() {
+    let key = KeyFile::new();
+    let text = fs::read_to_string(&key.path).unwrap();
+    let digits = text.split(' ').find(|word| word.len() == 64).unwrap();
+    fs::write(&key.path, format!("seal {digits}\n")).unwrap();
+    let sub = ["sub", "t"];
+    for (variable, value, arguments) in [
+        ("LINESIDE_CONFIG", key.path.as_str(), &sub[..]),
+        ("LINESIDE_CONFIG", &text, &sub),
+        ("LINESIDE_KEY_FILE", &text, &sub),
+        ("LINESIDE_KEY_FILE", digits, &["doctor"]),
+        ("LINESIDE_PUBLISHERS_FILE", &text, &sub),
+        ("LINESIDE_WINDOW", digits, &sub),
+        ("LINESIDE_INTERFACE", "lo", &["put", "t", "--load", &key.path]),
+    ] {
+        let output = mortal(env!("CARGO_BIN_EXE_lineside"))
+            .args(arguments)
+            .envs([("LINESIDE_INTERFACE", "lo"), (variable, value)])
+            .output()
+            .unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success() && !said.is_empty() && !said.contains(digits), "{variable}: {said}");
+    }
+}
