@@ -30,6 +30,9 @@ const SLICE_INTERVAL: Duration = Duration::from_micros(200);
 /// How often to look through the topics whose snapshots are wanted, but not yet due.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 
+/// A table's index doubles all at once, which takes about this much for each key.
+const REINDEX_BYTES: usize = 24;
+
 /// No key is empty. While a member's last change is a delete, it is kept under this one, so that snapshots have its number.
 const LAST_DELETE: &str = "";
 
@@ -39,6 +42,8 @@ struct Table {
     puts: IndexMap<CompactString, (Vec<u8>, Instant)>,
     /// What they count against the cap.
     bytes: usize,
+    /// The most that the rest of the snapshot that is being written will take.
+    unwritten_bytes: usize,
     /// When its last snapshot was begun.
     written_at: Option<Instant>,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
@@ -47,11 +52,24 @@ struct Table {
     written_from: Option<usize>,
 }
 
+impl Table {
+    /// It grows by an eighth, since doubling a large table could take more memory than the process has left.
+    fn add(&mut self, key: &str, payload: &[u8], published_at: Instant) {
+        if self.puts.len() == self.puts.capacity() {
+            self.puts.reserve_exact(self.puts.len() / 8 + 1);
+        }
+        self.puts.insert(key.into(), (payload.to_vec(), published_at));
+    }
+}
+
 /// Keeps the state of one [`Publisher`], which every call must be given.
 #[derive(Debug)]
 pub struct Keeper {
     tables: FxHashMap<TopicId, Table>,
+    /// Sums over the tables.
     bytes: usize,
+    unwritten_bytes: usize,
+    keys: usize,
     cap_bytes: usize,
     snapshot_life: Duration,
     writing: VecDeque<TopicId>,
@@ -70,6 +88,8 @@ impl Keeper {
         Self {
             tables: FxHashMap::default(),
             bytes: 0,
+            unwritten_bytes: 0,
+            keys: 0,
             cap_bytes,
             snapshot_life,
             writing: VecDeque::new(),
@@ -90,6 +110,8 @@ impl Keeper {
         publisher.retire(now, topic)?;
         if let Some(table) = self.tables.remove(&topic) {
             self.bytes -= table.bytes;
+            self.unwritten_bytes -= table.unwritten_bytes;
+            self.keys -= table.puts.len();
             table.written_from.into_iter().for_each(|_| self.writing.retain(|&it| it != topic));
         }
         Ok(())
@@ -124,26 +146,33 @@ impl Keeper {
         }
         let seq = publisher.publish_queued(now, published_at, topic, payload)?;
         (table.bytes, self.bytes) = (table.bytes + bytes - self.bytes, bytes);
+        self.keys -= table.puts.len();
         match (index, value) {
             (Some(index), Some(_)) => {
                 overwrite(&mut table.puts[index].0, payload);
                 table.puts[index].1 = published_at;
             }
-            (None, Some(_)) => _ = table.puts.insert(key.into(), (payload.to_vec(), published_at)),
+            (None, Some(_)) => table.add(key, payload, published_at),
             (Some(index), None) => _ = table.puts.swap_remove_index(index),
             (None, None) => {}
         }
         match (Change::number_in(payload), value) {
-            (Some(_), None) => _ = table.puts.insert(LAST_DELETE.into(), (payload.to_vec(), published_at)),
+            (Some(_), None) => table.add(LAST_DELETE, payload, published_at),
             (Some(_), Some(_)) => _ = table.puts.swap_remove(LAST_DELETE),
             (None, _) => {}
         }
+        self.keys += table.puts.len();
         Ok(seq)
     }
 
     /// What the state counts against the cap.
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The memory that the state needs besides what it and its snapshots hold. It can always have one snapshot of all.
+    pub fn bytes_to_come(&self, publisher: &Publisher) -> usize {
+        self.bytes.saturating_sub(publisher.snapshot_bytes()).max(self.unwritten_bytes) + self.keys * REINDEX_BYTES
     }
 
     /// Puts that add up to no more than this are sure to be accepted.
@@ -159,11 +188,22 @@ impl Keeper {
 
     /// Writes the next slice of the snapshots that are wanted, if one is due. Says how many messages that was.
     pub fn tend(&mut self, now: Instant, publisher: &mut Publisher) -> usize {
+        self.tend_within(now, publisher, || usize::MAX)
+    }
+
+    /// The same, where `spare_bytes` says how much memory the process has left, with [what is to
+    /// come](Self::bytes_to_come) set aside. Further snapshots leave half of that for messages.
+    pub fn tend_within(
+        &mut self,
+        now: Instant,
+        publisher: &mut Publisher,
+        spare_bytes: impl FnOnce() -> usize,
+    ) -> usize {
         if now < self.next_deadline(publisher) {
             return 0;
         }
         if now >= self.admit_at {
-            self.admit(now, publisher);
+            self.admit(now, publisher, spare_bytes());
         }
         if now < self.write_at {
             return 0;
@@ -172,18 +212,29 @@ impl Keeper {
         self.write_slice(now, publisher)
     }
 
-    fn admit(&mut self, now: Instant, publisher: &mut Publisher) {
+    fn admit(&mut self, now: Instant, publisher: &mut Publisher, spare_bytes: usize) {
         self.admit_at = now + ADMISSION_INTERVAL;
-        if publisher.snapshot_bytes() >= self.cap_bytes
-            && publisher.wanted_snapshots().any(|it| !self.may_write(now, it, publisher))
+        let further_bytes = (publisher.snapshot_bytes() + self.unwritten_bytes).saturating_sub(self.bytes);
+        let most_bytes = self.bytes.saturating_add(further_bytes.midpoint(spare_bytes));
+        let fits = |this: &Self, topic, publisher: &Publisher| {
+            publisher.snapshot_bytes() + this.unwritten_bytes + this.tables[&topic].bytes <= most_bytes
+        };
+        let is_crowded = publisher.snapshot_bytes() >= self.cap_bytes;
+        if publisher
+            .wanted_snapshots()
+            .any(|it| !fits(self, it, publisher) || (is_crowded && !self.may_write(now, it, publisher)))
         {
             publisher.withdraw_idle_snapshots(now);
         }
         for topic in Vec::from_iter(publisher.wanted_snapshots().filter(|&it| self.may_write(now, it, publisher))) {
-            let table = self.tables.get_mut(&topic).expect("only declared topics are wanted");
-            (table.written_from, table.written_at) = (Some(table.puts.len()), Some(now));
-            publisher.begin_snapshot(now, topic);
-            self.writing.push_back(topic);
+            if fits(self, topic, publisher) {
+                let table = self.tables.get_mut(&topic).expect("only declared topics are wanted");
+                (table.written_from, table.written_at) = (Some(table.puts.len()), Some(now));
+                table.unwritten_bytes = table.bytes;
+                self.unwritten_bytes += table.bytes;
+                publisher.begin_snapshot(now, topic);
+                self.writing.push_back(topic);
+            }
         }
     }
 
@@ -206,6 +257,7 @@ impl Keeper {
         {
             let table = self.tables.get_mut(&topic).expect("only declared topics are written");
             let mut left = table.written_from.unwrap_or_default().min(table.puts.len());
+            let bytes_before = bytes;
             while left > 0 && bytes < SLICE_BYTES {
                 left -= 1;
                 let (payload, published_at) = &table.puts[left];
@@ -213,6 +265,10 @@ impl Keeper {
                 publisher.add_to_snapshot(now, topic, &message);
                 (bytes, messages) = (bytes + payload.len() + Self::KEY_OVERHEAD_BYTES, messages + 1);
             }
+            let written_bytes =
+                if left > 0 { table.unwritten_bytes.min(bytes - bytes_before) } else { table.unwritten_bytes };
+            table.unwritten_bytes -= written_bytes;
+            self.unwritten_bytes -= written_bytes;
             table.written_from = Some(left).filter(|&left| left > 0);
             if left > 0 {
                 self.writing.push_back(topic);

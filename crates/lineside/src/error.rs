@@ -64,11 +64,11 @@ pub enum Error {
     /// The publisher's own link or thread, or its `max_rate`, has not kept up, and the call was not to wait for that.
     #[error("the publisher has yet to send its earlier messages; try again shortly")]
     Busy,
-    /// The window has taken its share of the memory that this process may use. There will be room again as old messages
-    /// leave it.
-    #[error("the window has reached {window_bytes} bytes, which is as much as {limit} allows")]
+    /// The window and the state have taken all the memory that this process can spare. There will be room again as old
+    /// messages leave the window, or keys are deleted.
+    #[error("the publisher holds {window_bytes} bytes, which is as much as {limit} allows")]
     MemoryLimit {
-        /// What the window may take.
+        /// What the window and any state take.
         window_bytes: usize,
         /// The limit at fault.
         limit: &'static str,

@@ -163,4 +163,9 @@ impl Publisher {
     pub fn memory_bytes(&self) -> usize {
         self.window.bytes() + self.window.snapshot_bytes()
     }
+
+    /// The most memory that it will take besides, as the lanes send what is waiting and keep copies.
+    pub fn bytes_to_come(&self) -> usize {
+        self.unsent_bytes().min(self.lanes.room_to_grow())
+    }
 }

@@ -77,6 +77,7 @@ pub struct Node {
 pub struct Bus {
     pub settings: Settings,
     pub state_bytes: usize,
+    pub spare_memory_bytes: usize,
     pub loss: f64,
     /// The share of datagrams that have a byte changed. With any, no update is checked.
     pub forgery: f64,
@@ -97,11 +98,12 @@ impl Bus {
     /// With a short window.
     pub fn new(seed: u64) -> Self {
         let settings = Settings { window: Duration::from_secs(2), ..Settings::default() };
-        Self { settings, state_bytes: 64 << 20, ..Self::with_defaults(seed) }
+        Self { settings, state_bytes: 64 << 20, spare_memory_bytes: usize::MAX, ..Self::with_defaults(seed) }
     }
 
     pub fn with_defaults(seed: u64) -> Self {
         Self {
+            spare_memory_bytes: usize::MAX,
             settings: Settings::default(),
             state_bytes: lineside_state::DEFAULT_STATE_BYTES,
             loss: 0.0,
@@ -300,7 +302,7 @@ impl Bus {
             diary.open_until = self.ms;
         }
         node.socket.drain(..).for_each(|(from, bytes)| publisher.handle_datagram(now, from, &bytes));
-        keeper.tend(now, publisher);
+        keeper.tend_within(now, publisher, || self.spare_memory_bytes);
         while let Some(transmit) = publisher.poll_transmit(now, buffer) {
             sent.push((transmit.to, buffer[..transmit.len].to_vec()));
         }

@@ -467,3 +467,22 @@ fn a_snapshot_that_is_older_than_the_window_is_not_reported_lost() {
         bus.assert_shows(desk, watch, feed, "track");
     }
 }
+
+#[test]
+fn snapshots_keep_within_the_spare_memory_and_every_desk_still_gets_one() {
+    let mut bus = Bus::with_defaults(1);
+    bus.spare_memory_bytes = 0;
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    for n in 0..4 {
+        bus.put(feed, "track", "0", &n.to_string());
+        bus.run(300);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "track", &["box"]);
+        bus.run(3000);
+        bus.assert_shows(desk, watch, feed, "track");
+        assert!(bus.feed(feed).publisher.snapshot_bytes() < 300_000, "it keeps two snapshots");
+        bus.kill(desk);
+    }
+}

@@ -11,7 +11,7 @@ use nix::sys::sysinfo::sysinfo;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct MemoryLimit {
     pub(crate) bytes: usize,
-    /// How much of it this process uses now.
+    /// How much of it is used now: by this process, or by all in its cgroup.
     pub(crate) used_bytes: usize,
     /// What sets it, for an error message.
     pub(crate) set_by: &'static str,
@@ -23,37 +23,47 @@ pub(crate) fn memory_limit() -> MemoryLimit {
 }
 
 /// Each counts a different kind of use.
-pub(crate) fn memory_limits() -> [MemoryLimit; 4] {
+pub(crate) fn memory_limits() -> Vec<MemoryLimit> {
     let soft = |resource| getrlimit(resource).ok().map(|(soft, _)| soft);
     let read = |path| String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
     let (cgroups, status) = (read("/proc/self/cgroup"), read("/proc/self/status"));
-    let kibibytes =
-        |label| status.lines().find_map(|it| it.strip_prefix(label)?.split_whitespace().next()?.parse().ok());
-    [
-        (sysinfo().ok().map(|it| it.ram_total()), "RssAnon:", "the host's RAM"),
-        (soft(Resource::RLIMIT_AS), "VmSize:", "RLIMIT_AS (ulimit -v)"),
-        (soft(Resource::RLIMIT_DATA), "VmData:", "RLIMIT_DATA (ulimit -d)"),
-        (cgroup_limit(Path::new("/sys/fs/cgroup"), &cgroups), "RssAnon:", "its cgroup's memory limit"),
-    ]
-    .map(|(bytes, label, set_by)| MemoryLimit {
+    let used = |label| number_after(label, &status).unwrap_or(0) << 10;
+    let own = [
+        (sysinfo().ok().map(|it| it.ram_total()), used("RssAnon:"), "the host's RAM"),
+        (soft(Resource::RLIMIT_AS), used("VmSize:"), "RLIMIT_AS (ulimit -v)"),
+        (soft(Resource::RLIMIT_DATA), used("VmData:"), "RLIMIT_DATA (ulimit -d)"),
+    ];
+    let shared = cgroup_limits(Path::new("/sys/fs/cgroup"), &cgroups)
+        .map(|(bytes, used_bytes)| (Some(bytes), used_bytes.max(used("RssAnon:")), "its cgroup's memory limit"));
+    Vec::from_iter(own.into_iter().chain(shared).map(|(bytes, used_bytes, set_by)| MemoryLimit {
         bytes: bytes.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX),
-        used_bytes: kibibytes(label).unwrap_or(0usize) << 10,
+        used_bytes,
         set_by,
-    })
+    }))
 }
 
-/// An ancestor's limit binds too. In a container the mount's root may be the process's own cgroup, whatever its path.
-fn cgroup_limit(mount: &Path, cgroups: &str) -> Option<u64> {
-    let files = cgroups.lines().filter_map(|line| {
+fn number_after(label: &str, text: &str) -> Option<usize> {
+    text.lines().find_map(|it| it.strip_prefix(label)?.split_whitespace().next()?.parse().ok())
+}
+
+/// Each limit, with the anonymous memory of all the processes under it. An ancestor's limit binds too. In a container
+/// the mount's root may be the process's own cgroup, whatever its path.
+fn cgroup_limits(mount: &Path, cgroups: &str) -> impl Iterator<Item = (u64, usize)> {
+    let folders = cgroups.lines().filter_map(move |line| {
         let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, file) = match controllers {
-            "" => (mount.to_owned(), "memory.max"),
-            _ if controllers.split(',').any(|it| it == "memory") => (mount.join("memory"), "memory.limit_in_bytes"),
+        let (root, file, label) = match controllers {
+            "" => (mount.to_owned(), "memory.max", "anon "),
+            _ if controllers.split(',').any(|it| it == "memory") => {
+                (mount.join("memory"), "memory.limit_in_bytes", "total_rss ")
+            }
             _ => return None,
         };
-        Some(Path::new(path).ancestors().map(move |cgroup| root.join(cgroup).join(file)))
+        Some(Path::new(path).ancestors().map(move |cgroup| (root.join(cgroup), file, label)))
     });
-    files.flatten().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    folders.flatten().filter_map(|(folder, file, label)| {
+        let read = |file| fs::read_to_string(folder.join(file)).unwrap_or_default();
+        Some((read(file).trim().parse().ok()?, number_after(label, &read("memory.stat")).unwrap_or(0)))
+    })
 }
 
 #[cfg(test)]
@@ -61,13 +71,23 @@ mod tests {
     use super::*;
 
     fn limit_with(files: &[(&str, &str)], cgroups: &str) -> Option<u64> {
+        limits_with(files, cgroups).into_iter().map(|it| it.0).min()
+    }
+
+    fn limits_with(files: &[(&str, &str)], cgroups: &str) -> Vec<(u64, usize)> {
         let mount = tempfile::tempdir().unwrap();
         for (name, text) in files {
             let path = mount.path().join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        cgroup_limit(mount.path(), cgroups)
+        cgroup_limits(mount.path(), cgroups).collect()
+    }
+
+    #[test]
+    fn a_cgroups_limit_is_held_against_what_all_its_processes_use() {
+        let files = [("a/memory.max", "500\n"), ("a/memory.stat", "anon_thp 7\nanon 450\nfile 40\n")];
+        assert_eq!(limits_with(&files, "0::/a/b\n"), [(500, 450)]);
     }
 
     #[test]
