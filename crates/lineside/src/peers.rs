@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Serialize, Serializer};
 
 use crate::error::Doing;
+use crate::sync::Mutex;
 use crate::{Config, Ports, Result, sys};
 
 /// A publisher that restarts in a new pod has a new address.

@@ -2,12 +2,11 @@
 
 use std::io::{IsTerminal, Write};
 use std::pin::Pin;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Condvar, Once, PoisonError};
 use std::task::{Context, Poll, Waker};
 
-use parking_lot::{Condvar, Mutex};
-
 use crate::error::Doing;
+use crate::sync::Mutex;
 use crate::{Result, sys};
 
 /// A close that is under way. Await it, on any async runtime, or [`wait`](Self::wait) for it.
@@ -36,9 +35,8 @@ impl Closing {
 
     /// Blocks until the close is over.
     pub fn wait(self) -> Result<()> {
-        let mut state = self.0.state.lock();
-        self.0.ended.wait_while(&mut state, |(outcome, _)| outcome.is_none());
-        state.0.take().expect("it has ended")
+        let state = self.0.ended.wait_while(self.0.state.lock(), |(outcome, _)| outcome.is_none());
+        state.unwrap_or_else(PoisonError::into_inner).0.take().expect("it has ended")
     }
 }
 

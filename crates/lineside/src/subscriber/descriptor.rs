@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use lineside_proto::Instant;
 use nix::sys::epoll::Epoll;
-use parking_lot::Mutex;
 
-use crate::clock::Alarm;
+use crate::clock::{self, Alarm};
 use crate::error::Doing;
+use crate::sync::Mutex;
 use crate::{Result, sys};
 
 pub(super) struct Descriptor {
@@ -34,20 +34,21 @@ impl Descriptor {
         }
     }
 
+    /// An alarm that is due already is set again, since an edge-triggered loop may have used up its last edge.
     pub(super) fn wake_at(&self, at: Instant) {
-        self.set(|_| at);
+        self.set_if(at, |before| at != before || at <= clock::now());
     }
 
     /// The same, unless it is to be readable sooner.
     pub(super) fn wake_by(&self, at: Instant) {
-        self.set(|before| before.min(at));
+        self.set_if(at, |before| at < before);
     }
 
-    fn set(&self, when: impl FnOnce(Instant) -> Instant) {
+    fn set_if(&self, at: Instant, is_needed: impl FnOnce(Instant) -> bool) {
         if self.is_watched.load(SeqCst) {
             let mut alarm_at = self.alarm_at.lock();
-            let at = when(*alarm_at);
-            if std::mem::replace(&mut *alarm_at, at) != at {
+            if is_needed(*alarm_at) {
+                *alarm_at = at;
                 self.alarm.set(at);
             }
         }

@@ -15,6 +15,7 @@ use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
 use crate::peers::Resolver;
 use crate::publishers_file::PublishersFile;
+use crate::sys::HeldSignals;
 use crate::transport::{BATCH, Transport};
 use crate::{Config, Error, Result, SocketCounters, clock, log};
 
@@ -29,6 +30,8 @@ pub(crate) const MOST_LATE_READS: usize = 64;
 pub(crate) struct Engine {
     pub(crate) protocol: proto::Subscriber,
     link: Link,
+    /// The setting, or its present share.
+    pub(crate) held_bytes: usize,
     /// Unless `held_bytes` is set.
     allowance: Option<Allowance>,
     /// How many events of the present loan have been consumed.
@@ -61,6 +64,7 @@ impl Engine {
         let (mut link, mut settings) = Link::new(config, Role::Subscriber, transport)?;
         let allowance = (settings.held_bytes == DEFAULT_HELD_BYTES).then(Allowance::new);
         settings.held_bytes = allowance.as_ref().map_or(settings.held_bytes, Allowance::bytes);
+        let held_bytes = settings.held_bytes;
         let mut protocol = proto::Subscriber::new(settings, clock::seed()?, clock::now())?;
         protocol.set_publisher_ports(config.publisher_ports().iter());
         protocol.set_sources(&config.sources);
@@ -80,6 +84,7 @@ impl Engine {
         Ok(Self {
             protocol,
             link,
+            held_bytes,
             allowance,
             consumed: 0,
             failure: None,
@@ -154,13 +159,18 @@ impl Engine {
                 return Ok(now);
             }
         }
-        let mut late_reads = 0;
+        let (signals, mut late_reads) = (HeldSignals::for_wait(timeout), 0);
         loop {
             let patience = timeout.saturating_sub(now - start).min(self.next_turn(now) - now);
             let nap = self.load.nap(now).min(patience);
             waiter.before_wait(patience);
-            std::thread::sleep(nap);
-            let outcome = self.link.transport.wait(patience - nap);
+            // A wait on sockets that are always readable lets no signal in, so all but the first follow a look for one.
+            let is_interrupted = (now > start || !nap.is_zero()) && signals.come_within(nap);
+            let outcome = if is_interrupted {
+                Err(ErrorKind::Interrupted.into())
+            } else {
+                self.link.transport.wait(patience - nap)
+            };
             let woke_at = clock::now();
             waiter.after_wait(woke_at - now);
             match outcome {
@@ -195,7 +205,8 @@ impl Engine {
         }
         if let Some(allowance) = &mut self.allowance {
             allowance.note_held(self.protocol.held_bytes());
-            self.protocol.set_held_bytes(allowance.bytes());
+            self.held_bytes = allowance.bytes();
+            self.protocol.set_held_bytes(self.held_bytes);
         }
         let mut turn = Turn::new(&mut self.link, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;

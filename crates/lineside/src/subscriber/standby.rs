@@ -11,12 +11,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lineside_proto::{Instant, STANDBY_AFTER};
-use parking_lot::{Mutex, MutexGuard};
 
 use super::descriptor::Descriptor;
 use super::engine::{Engine, Waiter};
 use crate::clock::{self, Alarm};
 use crate::error::Doing;
+use crate::sync::{Mutex, MutexGuard};
 use crate::sys::{self, Birthplace};
 use crate::{Error, Result};
 
@@ -199,7 +199,7 @@ impl Shared {
         let Ok(now) = outcome.map_err(|error| engine.failure = Some(error)) else { return false };
         let (patience, nap, has_room) = (engine.next_turn(now) - now, engine.nap(now), engine.protocol.has_room());
         self.note_memory(&engine);
-        MutexGuard::unlock_fair(engine);
+        drop(engine);
         std::thread::sleep(nap.min(patience));
         self.sleep(has_room.then_some(sockets), patience.saturating_sub(nap));
         true

@@ -9,13 +9,12 @@ pub(crate) mod netlink;
 mod options;
 pub(crate) mod process;
 mod shared_words;
+mod signals;
 mod threads;
 
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::time::Duration;
 
-use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
@@ -30,14 +29,8 @@ pub(crate) use self::options::{
     unsent_bytes,
 };
 pub(crate) use self::shared_words::SharedWords;
+pub(crate) use self::signals::{HeldSignals, wait_readable};
 pub(crate) use self::threads::spawn_without_signals;
-
-/// Sleeps until a descriptor is readable or the time is up, and says which are.
-pub(crate) fn wait_readable<const N: usize>(fds: [BorrowedFd<'_>; N], timeout: Duration) -> io::Result<[bool; N]> {
-    let mut fds = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-    ppoll(&mut fds, Some(timeout.into()), None)?;
-    Ok(fds.map(|fd| fd.any().unwrap_or(true)))
-}
 
 /// One descriptor that is readable whenever one of these is.
 pub(crate) fn any_readable<const N: usize>(fds: [BorrowedFd<'_>; N]) -> io::Result<Epoll> {

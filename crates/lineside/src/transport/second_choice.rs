@@ -4,10 +4,9 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 
-use parking_lot::Mutex;
-
 use crate::error::Doing;
 use crate::peers::{self, LOOK_UP_EVERY, LookUp};
+use crate::sync::Mutex;
 use crate::{Config, Result, sys};
 
 /// Has a thread of its own, since a name service can take seconds to fail.
