@@ -22,3 +22,7 @@ The format has a new name, so that stripping the sums is an edit too. The sums h
 With the real command, on one small recording of binary messages and state from this build, and one from f6e956b.
 The old one plays as it does in f6e956b. Both play the same with CRLF, a BOM, blank lines or no last newline.
 The new one was cut short at 324 places: 306 gave 3 and 18 gave 1. All of 282 flipped bits gave 1. In every case the output was a prefix of the whole.
+
+## Taken out before any release
+
+The sums made `replay` refuse a recording that had been filtered with `jq` or `grep`, which 6b633558 plays, and made new recordings unreadable by that release. They mended no known bug. The format stays `lineside-recording-1`.

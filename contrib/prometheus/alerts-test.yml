@@ -69,3 +69,19 @@ tests:
       - expr: count by (alertname) (ALERTS)
         eval_time: 15m
         exp_samples: [{ labels: '{alertname="DeskOverflowing"}', value: 1 }]
+
+  # What was counted before the first scrape fires for a while. A few snapshots from an idle publisher do not.
+  - interval: 30s
+    input_series:
+      - { series: lineside_subscriber_loss_notices_total, values: 1x40 }
+      - { series: lineside_subscriber_offenders_total, values: 1x40 }
+      - { series: lineside_publisher_data_sent_total, values: 5x40 }
+      - { series: lineside_publisher_repairs_sent_total, values: 0x40 }
+      - { series: lineside_publisher_catch_up_sent_total, values: 0+1x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="DeskLostMessages"}', value: 1 }
+          - { labels: '{alertname="StrayPublisher"}', value: 1 }
+      - { expr: ALERTS, eval_time: 15m, exp_samples: [] }

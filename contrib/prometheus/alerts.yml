@@ -1,9 +1,12 @@
 # Example rules over `lineside stat --prometheus`. docs/operations.md says what each means and what to do.
+# `increase` misses what a process counted before it was first scraped, so a new series above 0 fires too.
 groups:
   - name: lineside-desks
     rules:
       - alert: DeskLostMessages
-        expr: increase(lineside_subscriber_loss_notices_total[5m]) > 0
+        expr: >
+          increase(lineside_subscriber_loss_notices_total[5m]) > 0
+          or (lineside_subscriber_loss_notices_total > 0 unless last_over_time(lineside_subscriber_loss_notices_total[1d] offset 5m))
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} was told of messages that it will never get" }
       - alert: DeskStalled
@@ -66,7 +69,9 @@ groups:
           summary: "some groups keep falling silent at {{ $labels.instance }}"
           cure: "lower groups on every host until it fits the switches' and routers' tables"
       - alert: SwitchForgetsGroups
-        expr: increase(lineside_subscriber_times_forgotten_total[10m]) > 0
+        expr: >
+          increase(lineside_subscriber_times_forgotten_total[10m]) > 0
+          or (lineside_subscriber_times_forgotten_total > 0 unless last_over_time(lineside_subscriber_times_forgotten_total[1d] offset 10m))
         labels: { severity: ticket }
         annotations:
           summary: "a switch has forgotten groups of {{ $labels.instance }}"
@@ -82,7 +87,9 @@ groups:
   - name: lineside-lans
     rules:
       - alert: StrayPublisher
-        expr: increase(lineside_subscriber_offenders_total[10m]) > 0
+        expr: >
+          increase(lineside_subscriber_offenders_total[10m]) > 0
+          or (lineside_subscriber_offenders_total > 0 unless last_over_time(lineside_subscriber_offenders_total[1d] offset 10m))
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.name }} on {{ $labels.instance }} has refused a publisher"
@@ -122,7 +129,9 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} has ended or hangs" }
       - alert: PublisherRefusingMessages
-        expr: increase(lineside_publisher_window_full_total[5m]) > 0
+        expr: >
+          increase(lineside_publisher_window_full_total[5m]) > 0
+          or (lineside_publisher_window_full_total > 0 unless last_over_time(lineside_publisher_window_full_total[1d] offset 5m))
         labels: { severity: page }
         annotations: { summary: "the window of {{ $labels.name }} is at its cap" }
       - alert: NeighbourTableFull
@@ -138,7 +147,7 @@ groups:
       - alert: PublisherRepairingHeavily
         expr: >
           (rate(lineside_publisher_repairs_sent_total[2m]) + rate(lineside_publisher_catch_up_sent_total[2m]))
-          / rate(lineside_publisher_data_sent_total[2m]) > 1
+          > clamp_min(rate(lineside_publisher_data_sent_total[2m]), 10)
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.name }} sends more repairs than data" }

@@ -72,20 +72,22 @@ impl Interrupt {
     }
 }
 
-/// Standard input, which ends early on Ctrl-C so that the publisher can close its stream.
+/// Standard input, which ends early on Ctrl-C so that the publisher can close its stream. It then takes the rest of a
+/// line that it has begun, if that comes in time, and no more: a successor may read on from the same pipe.
 pub struct Input<'a> {
     file: File,
     interrupt: &'a Interrupt,
     check: &'a dyn Fn() -> lineside::Result<()>,
     on_drained: &'a dyn Fn(),
     has_read: bool,
+    is_in_a_line: bool,
 }
 
 impl<'a> Input<'a> {
     /// It calls `on_drained` whenever its reader has used up some input, and no more is waiting.
     pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
         let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-        Ok(Self { file, interrupt, check: &|| Ok(()), on_drained, has_read: false })
+        Ok(Self { file, interrupt, check: &|| Ok(()), on_drained, has_read: false, is_in_a_line: false })
     }
 
     /// While nothing comes, it calls `check` now and then, and fails if that does.
@@ -102,13 +104,22 @@ impl<'a> Input<'a> {
 
 impl Read for Input<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while !self.interrupt.is_requested() {
-            let mut watched = [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)];
-            let wait = if self.has_read { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
+        while self.is_in_a_line || !self.interrupt.is_requested() {
+            let (is_ending, mut watched) =
+                (self.interrupt.is_requested(), [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)]);
+            let wait = if self.has_read && !is_ending { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
             match ppoll(&mut watched, Some(wait.into()), None) {
+                Ok(0) if is_ending => self.is_in_a_line = false,
                 Ok(0) if self.has_read => self.note_read(0),
                 Ok(0) | Err(Errno::EINTR) => (self.check)().map_err(io::Error::other)?,
-                Ok(_) => return self.file.read(buffer).inspect(|&bytes| self.note_read(bytes)),
+                Ok(_) if self.interrupt.is_requested() && !self.is_in_a_line => {}
+                Ok(_) => {
+                    let most = if self.interrupt.is_requested() { buffer.len().min(1) } else { buffer.len() };
+                    let bytes = self.file.read(&mut buffer[..most])?;
+                    self.is_in_a_line = buffer[..bytes].last().is_some_and(|&last| last != b'\n');
+                    self.note_read(bytes);
+                    return Ok(bytes);
+                }
                 Err(error) => return Err(error.into()),
             }
         }

@@ -1,57 +1,81 @@
 //! The changes of state that a recorder's subscriber has, and its watcher does not give.
 //!
 //! A watcher gets what came before it was in step only as a sum, and nothing of a life that it does not follow.
+//! A change is known by its number and content, since numbers can begin again. It is written as often as any one
+//! publisher has sent it, so the copies from a feed's members make one line.
 
-use std::collections::{HashMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, Hash, RandomState};
 
 use anyhow::Result;
-use lineside::{Change, Epoch, Message, TopicKind};
+use lineside::{Change, Epoch, Message, Seq, Source, TopicKind};
+use lineside_proto::member::feed_of;
 
 use crate::state_output::StateLine;
 
-#[derive(Default)]
-pub struct PassedOver {
-    streams: HashMap<Epoch, HashMap<String, Tally>>,
-    lines: Vec<(Epoch, u64, StateLine)>,
-}
+/// A change that comes after so many others have been counted may be written twice.
+const LEAST_REMEMBERED: usize = 400_000;
 
 #[derive(Default)]
-struct Tally {
-    /// The changes that the watcher gave, for each time that it was in step.
-    given: Vec<RangeInclusive<u64>>,
-    is_in_step: bool,
-    /// Those that it has yet to give, unless it falls out of step first.
-    ahead: VecDeque<(Epoch, u64, StateLine)>,
+pub struct PassedOver {
+    /// By the digest of the publisher and the topic.
+    in_step: HashMap<u64, Followed>,
+    /// The epoch that each feed's lines bear.
+    feeds: HashMap<String, Epoch>,
+    arrived: Vec<Arrival>,
+    /// How often each change has been written, and how often each publisher has sent it.
+    counts: Counts,
+    hasher: RandomState,
+}
+
+struct Followed {
+    epoch: Epoch,
+    reached: u64,
+    /// The changes that the watcher has yet to give, unless it falls out of step first.
+    ahead: BTreeMap<u64, Vec<Arrival>>,
+}
+
+struct Arrival {
+    line: StateLine,
+    seq: u64,
+    /// The digest of its sender's name.
+    sender: u64,
+    /// `None` from a member, whose changes count in any epoch of its feed.
+    epoch: Option<Epoch>,
 }
 
 impl PassedOver {
-    pub fn note_change(&mut self, message: &Message<'_>) {
-        let (epoch, seq) = (message.source.epoch, message.seq.0);
-        let tally = tally_of(&mut self.streams, epoch, message.topic);
-        // A member's own changes are only copies of its feed's.
-        if message.kind == TopicKind::State && Change::number_in(message.payload).is_none() && !tally.has_given(seq) {
-            self.lines.extend(StateLine::early(message).map(|line| (epoch, seq, line)));
+    pub fn note_change(&mut self, mut message: Message<'_>) {
+        let (sender, mut epoch) = (self.hasher.hash_one(message.source.publisher), Some(message.source.epoch));
+        if let Some((feed, number)) = feed_of(message.source.publisher).zip(Change::number_in(message.payload)) {
+            let of_feed = *self.feeds.entry(feed.to_owned()).or_insert(message.source.epoch);
+            (message.source, message.seq, epoch) = (Source { publisher: feed, epoch: of_feed }, Seq(number), None);
         }
+        let line = StateLine::early(&message).filter(|_| message.kind == TopicKind::State);
+        self.arrived.extend(line.map(|line| Arrival { line, seq: message.seq.0, sender, epoch }));
     }
 
     pub fn note_update(&mut self, line: &StateLine) -> Result<()> {
         let Some(stream) = line.stream() else { return Ok(()) };
-        let tally = tally_of(&mut self.streams, stream.epoch()?, &stream.topic);
-        match (line, tally.given.last_mut()) {
-            (StateLine::Put { seq: Some(seq), .. } | StateLine::Delete { seq: Some(seq), .. }, Some(given)) => {
-                *given = *given.start()..=*seq;
-                tally.ahead.pop_front_if(|it| it.1 == *seq);
+        let (place, epoch) = (self.place_of(line), stream.epoch()?);
+        self.feeds.get_mut(&stream.publisher).into_iter().for_each(|it| *it = epoch);
+        let ended = match *line {
+            StateLine::Put { seq: Some(seq), .. } | StateLine::Delete { seq: Some(seq), .. } => {
+                *self.counts.of(self.digest_of(line)) += 1;
+                if let Some(followed) = self.in_step.get_mut(&place) {
+                    followed.reached = seq;
+                    self.arrived.extend(followed.ahead.extract_if(..=seq, |_, _| true).flat_map(|it| it.1));
+                }
+                None
             }
-            (StateLine::InStep { seq, .. }, _) => {
-                tally.given.push(seq + 1..=*seq);
-                tally.is_in_step = true;
+            StateLine::InStep { seq, .. } => {
+                self.in_step.insert(place, Followed { epoch, reached: seq, ahead: BTreeMap::new() })
             }
-            (StateLine::OutOfDate { .. } | StateLine::Removed(_), _) => {
-                tally.is_in_step = false;
-                self.lines.splice(..0, tally.ahead.drain(..));
-            }
-            _ => {}
+            StateLine::OutOfDate { .. } | StateLine::Removed(_) => self.in_step.remove(&place),
+            _ => None,
+        };
+        if let Some(ended) = ended {
+            self.arrived.splice(..0, ended.ahead.into_values().flatten());
         }
         Ok(())
     }
@@ -59,28 +83,102 @@ impl PassedOver {
     /// To be called after the watcher's updates, which may have some of them after all.
     pub fn take(&mut self) -> Vec<StateLine> {
         let mut lines = Vec::new();
-        for (epoch, seq, line) in self.lines.drain(..) {
-            let tally = tally_of(&mut self.streams, epoch, &line.stream().expect("it is a change").topic);
-            if tally.is_in_step && tally.given.last().is_some_and(|given| seq > *given.end()) {
-                tally.ahead.push_back((epoch, seq, line));
-            } else if !tally.has_given(seq) {
-                lines.push(line);
+        for arrival in std::mem::take(&mut self.arrived) {
+            let followed = self.in_step.get_mut(&self.place_of(&arrival.line));
+            match followed.filter(|it| arrival.seq > it.reached && arrival.epoch.is_none_or(|epoch| epoch == it.epoch))
+            {
+                Some(followed) => followed.ahead.entry(arrival.seq).or_default().push(arrival),
+                None => lines.extend(self.is_unwritten(&arrival).then_some(arrival.line)),
             }
         }
         lines
     }
-}
 
-impl Tally {
-    fn has_given(&self, seq: u64) -> bool {
-        self.given.iter().rev().any(|given| given.contains(&seq))
+    fn is_unwritten(&mut self, arrival: &Arrival) -> bool {
+        let change = self.digest_of(&arrival.line);
+        let sent = self.counts.of(self.hasher.hash_one((arrival.sender, change)));
+        *sent += 1;
+        let (sent, written) = (*sent, self.counts.of(change));
+        std::mem::replace(written, sent.max(*written)) < sent
+    }
+
+    fn place_of(&self, line: &StateLine) -> u64 {
+        self.digest_with(line, ())
+    }
+
+    fn digest_of(&self, line: &StateLine) -> u64 {
+        match line {
+            StateLine::Put { key, seq, value, .. } => self.digest_with(line, (*seq, key, Some(value))),
+            StateLine::Early { key, seq, value: Some(value), .. } => {
+                self.digest_with(line, (Some(*seq), key, Some(value)))
+            }
+            StateLine::Delete { key, seq, .. } => self.digest_with(line, (*seq, key)),
+            StateLine::Early { key, seq, value: None, .. } => self.digest_with(line, (Some(*seq), key)),
+            _ => unreachable!("it is a change"),
+        }
+    }
+
+    fn digest_with(&self, line: &StateLine, more: impl Hash) -> u64 {
+        self.hasher.hash_one((line.stream().map(|it| (&it.publisher, &it.topic)), more))
     }
 }
 
-fn tally_of<'a>(streams: &'a mut HashMap<Epoch, HashMap<String, Tally>>, epoch: Epoch, topic: &str) -> &'a mut Tally {
-    let streams = streams.entry(epoch).or_default();
-    if !streams.contains_key(topic) {
-        streams.insert(topic.to_owned(), Tally::default());
+/// Counts by digest. Those that have gone unused for longest are forgotten.
+#[derive(Default)]
+struct Counts {
+    recent: HashMap<u64, u32>,
+    older: HashMap<u64, u32>,
+}
+
+impl Counts {
+    fn of(&mut self, digest: u64) -> &mut u32 {
+        if self.recent.len() == LEAST_REMEMBERED {
+            std::mem::swap(&mut self.recent, &mut self.older);
+            self.recent.clear();
+        }
+        self.recent.entry(digest).or_insert_with(|| self.older.get(&digest).copied().unwrap_or(0))
     }
-    streams.get_mut(topic).expect("inserted above")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The numbers and values that are written once a member has sent these.
+    fn written(passed_over: &mut PassedOver, member: &str, changes: &[(u64, &str)]) -> Vec<String> {
+        for &(number, value) in changes {
+            let mut payload = Change::numbering(number).to_vec();
+            Change { key: "N17", value: Some(value.as_bytes()) }.write(&mut payload);
+            let mut message = Message::new(Source { publisher: member, epoch: Epoch(1) }, "a", "a", Seq(1), &payload);
+            message.kind = TopicKind::State;
+            passed_over.note_change(message);
+        }
+        let lines = passed_over.take().into_iter().map(|it| serde_json::to_value(it).unwrap());
+        lines.map(|it| format!("{} {} {}", it["publisher"], it["seq"], it["value"]).replace('"', "")).collect()
+    }
+
+    fn update(passed_over: &mut PassedOver, fields: &str) {
+        let line = format!(r#"{{"publisher":"box","epoch":"9","topic":"a",{fields}}}"#);
+        passed_over.note_update(&serde_json::from_str(&line).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn each_change_of_a_feed_that_the_watcher_does_not_give_is_written_once() {
+        let it = &mut PassedOver::default();
+        assert_eq!(written(it, "box/a", &[(1, "clear"), (2, "danger")]), ["box 1 clear", "box 2 danger"]);
+        update(it, r#""event":"in_step","seq":3"#);
+        assert_eq!(written(it, "box/b", &[(1, "clear"), (2, "danger"), (3, "x"), (4, "y"), (5, "z")]), ["box 3 x"]);
+        update(it, r#""event":"put","seq":4,"key":"N17","value":"y""#);
+        update(it, r#""event":"out_of_date","cause":"loss""#);
+        assert_eq!(written(it, "box/a", &[(3, "x"), (4, "y")]), ["box 5 z"]);
+    }
+
+    #[test]
+    fn a_feed_that_begins_again_with_the_same_changes_has_them_written_again() {
+        let it = &mut PassedOver::default();
+        for _ in 0..2 {
+            assert_eq!(written(it, "box/a", &[(1, "clear")]), ["box 1 clear"]);
+            assert!(written(it, "box/b", &[(1, "clear")]).is_empty());
+        }
+    }
 }

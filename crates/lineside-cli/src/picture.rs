@@ -6,7 +6,7 @@ use crate::state_output::{StateLine, Stream, Value};
 
 #[derive(Default)]
 pub struct Picture {
-    /// By publisher and topic. Keys outlive an epoch: a restart is recorded as the differences.
+    /// By topic and publisher. Keys outlive an epoch: a restart is recorded as the differences.
     streams: BTreeMap<(String, String), Held>,
     /// The patterns that are complete, and their publishers.
     synced: BTreeMap<String, Vec<String>>,
@@ -66,8 +66,27 @@ impl Picture {
         self.streams.get(&place_of(stream)).into_iter().flat_map(|held| &held.values)
     }
 
+    /// Whether the live publishers of a topic have different values for a key.
+    pub fn is_disputed(&self, topic: &str, key: &str) -> bool {
+        let mut values = self.live_copies(topic).filter_map(|it| it.values.get(key));
+        values.next().is_some_and(|first| values.any(|it| it != first))
+    }
+
+    pub fn first_disputed_key(&self, topic: &str) -> Option<String> {
+        self.live_copies(topic)
+            .skip(1)
+            .flat_map(|it| it.values.keys())
+            .find(|key| self.is_disputed(topic, key))
+            .cloned()
+    }
+
+    fn live_copies(&self, topic: &str) -> impl Iterator<Item = &Held> {
+        let copies = self.streams.range((topic.to_owned(), String::new())..).take_while(move |it| it.0.0 == topic);
+        copies.map(|it| it.1).filter(|it| it.version.is_some() && it.out_of_date.is_none() && it.stale.is_none())
+    }
+
     pub fn has_streams_of(&self, publisher: &str) -> bool {
-        self.streams.range((publisher.to_owned(), String::new())..).next().is_some_and(|(it, _)| it.0 == publisher)
+        self.streams.keys().any(|it| it.1 == publisher)
     }
 
     pub fn is_stale(&self, stream: &Stream) -> bool {
@@ -92,5 +111,5 @@ impl Picture {
 }
 
 fn place_of(stream: &Stream) -> (String, String) {
-    (stream.publisher.clone(), stream.topic.clone())
+    (stream.topic.clone(), stream.publisher.clone())
 }

@@ -2,7 +2,7 @@
 //!
 //! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
 //! `watch --json` does, with `at_us`, the microseconds from the start to its delivery. The last is the event `end`,
-//! which says whether the recorder was `behind`. A file without one was cut short. Every line ends in a [`Checksum`].
+//! which says whether the recorder was `behind`. A file without one was cut short.
 
 use std::borrow::Cow;
 use std::fs::File;
@@ -16,53 +16,12 @@ use lineside::{
     Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Retired, Seq, Source,
 };
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::event_output::Json;
-use crate::lines::{self, Lines};
+use crate::lines::Lines;
 use crate::state_output::StateLine;
 
-pub const FORMAT: &str = "lineside-recording-2";
-const FORMAT_WITHOUT_SUMS: &str = "lineside-recording-1";
-
-/// A line's last field, `sum`: the low half of the XXH3 of all before that field, with the previous line's sum for its
-/// seed. So a line that is missing, repeated or moved shows too.
-#[derive(Default)]
-pub struct Checksum(u32);
-
-impl Checksum {
-    const ENDING_BYTES: usize = r#","sum":"00000000"}"#.len();
-
-    /// Writes whole lines of JSON objects, each with its sum. Returns how many bytes that took.
-    pub fn write(&mut self, out: &mut impl Write, lines: &[u8]) -> io::Result<u64> {
-        let mut bytes = 0;
-        for fields in lines.split(|&byte| byte == b'\n').filter_map(|line| line.strip_suffix(b"}")) {
-            out.write_all(fields)?;
-            out.write_all(&self.ending_of(fields))?;
-            out.write_all(b"\n")?;
-            bytes += fields.len() + Self::ENDING_BYTES + 1;
-        }
-        Ok(bytes as u64)
-    }
-
-    fn verify(&mut self, line: &lines::Line<'_>) -> Result<()> {
-        let (fields, ending) = line.bytes.split_at(line.bytes.len().saturating_sub(Self::ENDING_BYTES));
-        ensure!(
-            line.bytes.is_empty() || ending == self.ending_of(fields),
-            "line {} of the recording fails its checksum, so the file has been edited or damaged there. \
-             To play it unchecked, change the format in its first line to {FORMAT_WITHOUT_SUMS}",
-            line.number
-        );
-        Ok(())
-    }
-
-    fn ending_of(&mut self, fields: &[u8]) -> [u8; Self::ENDING_BYTES] {
-        self.0 = xxh3_64_with_seed(fields, self.0.into()) as u32;
-        let mut ending = [0; Self::ENDING_BYTES];
-        write!(&mut ending[..], r#","sum":"{:08x}"}}"#, self.0).expect("it has that length");
-        ending
-    }
-}
+pub const FORMAT: &str = "lineside-recording-1";
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
@@ -127,13 +86,13 @@ pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_of
     writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
 }
 
-/// How a recording ends.
+/// How a recording ends, and when.
 pub enum End {
     /// Or the reader stopped before it.
-    Whole,
+    Whole(Duration),
     Behind(Duration),
     /// The recorder's host was off the network while it heard no publisher.
-    CutOff,
+    CutOff(Duration),
     CutShort,
 }
 
@@ -141,7 +100,6 @@ pub enum End {
 pub struct Recording {
     pub header: Header,
     lines: Lines<BufReader<File>>,
-    checksum: Option<Checksum>,
 }
 
 impl Recording {
@@ -149,13 +107,8 @@ impl Recording {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let mut lines = Lines::new(BufReader::new(file), usize::MAX);
         let first = lines.next().with_context(|| format!("cannot read {}", path.display()))?;
-        match first.and_then(|line| Some((serde_json::from_slice::<Header>(line.bytes).ok()?, line))) {
-            Some((header, _)) if header.format == FORMAT_WITHOUT_SUMS => Ok(Self { header, lines, checksum: None }),
-            Some((header, line)) if header.format == FORMAT => {
-                let mut checksum = Checksum::default();
-                checksum.verify(&line)?;
-                Ok(Self { header, lines, checksum: Some(checksum) })
-            }
+        match first.map(|line| serde_json::from_slice::<Header>(line.bytes)) {
+            Some(Ok(header)) if header.format == FORMAT => Ok(Self { header, lines }),
             _ => bail!("{} was not written by `lineside record`", path.display()),
         }
     }
@@ -171,21 +124,25 @@ impl Recording {
                 Err(_) if !text.has_newline => break,
                 parsed => parsed.with_context(damaged)?,
             };
-            self.checksum.iter_mut().try_for_each(|it| it.verify(&text))?;
             let cue = Cue { at: Duration::from_micros(line.at_us), line: text.number };
             if line.event == "end" {
                 let end = match (line.cut_off, line.behind) {
-                    (true, _) => End::CutOff,
+                    (true, _) => End::CutOff(cue.at),
                     (_, true) => End::Behind(cue.at),
-                    _ => End::Whole,
+                    _ => End::Whole(cue.at),
                 };
-                while let Some((checksum, added)) = self.checksum.as_mut().zip(self.lines.next()?) {
-                    checksum.verify(&added)?;
+                // What happened between two recordings is in neither, so they cannot be played as one.
+                while let Some(more) = self.lines.next()? {
+                    ensure!(
+                        more.bytes.trim_ascii().is_empty(),
+                        "line {} follows the end of the recording; play each recording by itself",
+                        more.number
+                    );
                 }
                 return Ok(end);
             }
             if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
-                return Ok(End::Whole);
+                return Ok(End::Whole(cue.at));
             }
         }
         Ok(End::CutShort)

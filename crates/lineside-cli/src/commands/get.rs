@@ -1,7 +1,7 @@
 //! `lineside get`
 
 use std::collections::HashSet;
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use lineside::{Config, Entry, Status, Update, Watcher};
 use serde::Serialize;
 
-use crate::state_output::{Value, write_entry};
+use crate::state_output::{Value, harmless, write_entry};
 
 #[derive(clap::Args)]
 #[command(
@@ -120,6 +120,8 @@ fn print(entries: &[Entry<'_>], arguments: &Arguments) -> io::Result<()> {
         if arguments.json {
             let json = Json { publisher, topic, key, value: Value::of(value), disputed: is_disputed };
             writeln!(out, "{}", serde_json::to_string(&json)?)?;
+        } else if arguments.key.is_some() && io::stdout().is_terminal() {
+            writeln!(out, "{}", harmless(value))?;
         } else if arguments.key.is_some() {
             out.write_all(&[value, b"\n"].concat())?;
         } else {

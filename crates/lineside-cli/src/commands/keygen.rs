@@ -40,14 +40,15 @@ pub fn run(Arguments { file, rotate }: Arguments) -> Result<ExitCode> {
         None => create(&file),
         Some(step) => take_step(&file, step),
     };
-    println!("{}: {}", file.display(), keys.with_context(|| file.display().to_string())?);
+    let keys = keys.with_context(|| file.display().to_string())?;
     let next = match rotate {
         None => "set key_file there to its path",
         Some(Step::Add) => "then use --rotate promote",
         Some(Step::Promote) => "then use --rotate retire",
         Some(Step::Retire) => "the rotation is done",
     };
-    println!("Copy it to every host, and {next}.");
+    let report = format!("{}: {keys}\nCopy it to every host, and {next}.\n", file.display());
+    crate::table::show(report).with_context(|| format!("{} is saved, but that cannot be reported", file.display()))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -57,6 +57,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         missing.is_empty(),
         "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
     );
+    ensure!(!surveyor.hears_another_key(), "publishers under another key are left out; try `lineside doctor`");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -11,6 +11,7 @@ use crate::closing::close_after;
 use crate::interrupt::{Input, Interrupt};
 use crate::lines::Lines;
 use crate::role_options::RoleOptions;
+use crate::table::show;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
@@ -75,7 +76,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     });
     let code = close_after(Ok(ExitCode::SUCCESS), || publisher.close_in_background().wait())?;
     if arguments.json {
-        println!("{summary}");
+        show(format_args!("{summary}\n")).context("cannot write the summary")?;
     }
     Ok(code)
 }
@@ -93,7 +94,7 @@ struct Feed<'a> {
 
 impl Feed<'_> {
     fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
-        while self.sent < count && !self.interrupt.is_requested() {
+        while self.sent < count && self.await_turn(|| self.role.say_alive(self.publisher)) {
             self.send(None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
             self.role.say_alive(self.publisher);
         }
@@ -114,15 +115,15 @@ impl Feed<'_> {
     fn copy_lines(&mut self, count: u64) -> Result<()> {
         let Self { role, publisher, .. } = *self;
         let say_alive = || _ = role.say_alive(publisher);
+        // Every line that is read is sent, even after Ctrl-C. So it reads a tenth of a second's lines ahead at most.
+        let ahead = self.interval.map_or(usize::MAX, |it| (0.1 / it.as_secs_f64()) as usize).clamp(1, 1 << 16);
         let mut lines = Lines::new(
-            BufReader::with_capacity(1 << 16, Input::standard(self.interrupt, &say_alive)?),
+            BufReader::with_capacity(ahead, Input::standard(self.interrupt, &say_alive)?),
             MAX_MESSAGE_BYTES,
         );
         while self.sent < count {
             let asked_at = Instant::now();
-            let line = lines.next().context("cannot read standard input as lines")?;
-            // An interrupted read may have returned part of a message.
-            let Some(line) = line.filter(|_| !self.interrupt.is_requested()) else { break };
+            let Some(line) = lines.next().context("cannot read standard input as lines")? else { break };
             // Time without input earns no burst.
             if let Some(interval) = self.interval {
                 let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
@@ -130,7 +131,7 @@ impl Feed<'_> {
             }
             let read = self.role.read(self.publisher, line.bytes).with_context(|| format!("line {}", line.number))?;
             ensure!(
-                line.has_newline || !self.role.is_member(),
+                line.has_newline || !(self.role.is_member() || self.interrupt.is_requested()),
                 "line {} has no newline, so it may be cut short, and was not sent",
                 line.number
             );
@@ -145,20 +146,24 @@ impl Feed<'_> {
             message.len() <= MAX_MESSAGE_BYTES,
             "message {number} is longer than the limit of {MAX_MESSAGE_BYTES} bytes"
         );
+        // A member that holds a line back is not level with its source.
+        self.await_turn(|| if self.role.is_member() { Duration::MAX } else { self.role.say_alive(self.publisher) });
         self.send(given, message)
+    }
+
+    /// Waits until the next message is due, and says whether no Ctrl-C came first. `meanwhile` says when to call it again.
+    fn await_turn(&self, meanwhile: impl Fn() -> Duration) -> bool {
+        while let Some(early) =
+            self.interval.and_then(|it| it.mul_f64(self.sent as f64).checked_sub(self.started.elapsed()))
+            && !self.interrupt.is_requested()
+        {
+            self.interrupt.sleep(early.min(meanwhile()));
+        }
+        !self.interrupt.is_requested()
     }
 
     /// A member's messages are numbered from 1, unless numbers are `given`.
     fn send(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
-        if let Some(interval) = self.interval {
-            let due = interval.mul_f64(self.sent as f64);
-            while let Some(early) = due.checked_sub(self.started.elapsed()) {
-                if self.interrupt.is_requested() {
-                    return Ok(());
-                }
-                self.interrupt.sleep(early.min(self.role.say_alive(self.publisher)));
-            }
-        }
         let outcome = if self.role.is_member() {
             self.publisher.numbered(given.unwrap_or(self.sent + 1)).publish(self.topic, message)
         } else {

@@ -92,10 +92,7 @@ fn keep(
         let say_alive = || _ = arguments.role.say_alive(publisher);
         let input = Input::standard(&interrupt, &say_alive)?.checking(&check);
         let mut lines = Lines::new(BufReader::new(input), MAX_MESSAGE_BYTES);
-        // An interrupted read may have returned part of a line.
-        while let Some(line) =
-            lines.next().context("cannot follow standard input")?.filter(|_| !interrupt.is_requested())
-        {
+        while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;
             let read = arguments.role.read(publisher, line.bytes).with_context(|| format!("line {number}"))?;
             let Some((given, bytes)) = read else { continue };

@@ -16,6 +16,7 @@ use crate::picture::Picture;
 use crate::recorded_feeds::RecordedFeeds;
 use crate::recording::{Cue, End, Recorded, Recording};
 use crate::restaging::Restaging;
+use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Cause, StateLine};
 use crate::stopping::STOPPED_BEHIND;
 
@@ -70,25 +71,23 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         let feeds = RecordedFeeds::find(Recording::open(&arguments.file)?)?;
         restaging = Some(Restaging::prepare(Config { bus, ..config }, feeds, Recording::open(&arguments.file)?)?);
     }
-    let format = if arguments.json { Format::Json } else { Format::Text };
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
     let standing = arguments.from.map(|at| standing_notices(Recording::open(&arguments.file)?, at));
     let standing = standing.transpose()?.unwrap_or_default();
-    let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    let (started, mut saw_loss) = (Instant::now(), false);
-    let play =
-        |cue, recorded: Recorded<'_>, onto: &mut Option<Restaging>, out: &mut BufWriter<_>| match (onto, recorded) {
-            (Some(restaging), _) => restaging.play(cue, recorded),
-            (None, Recorded::Event(event)) => Ok(format.write(event, out)?),
-            (None, Recorded::State(line)) => Ok(line.write(arguments.json, out)?),
-        };
-    let play_past = |cue, past: Option<Picture>, onto: &mut Option<Restaging>, out: &mut BufWriter<_>| {
+    let mut printer = Printer::new(arguments.json);
+    let (mut started, mut saw_loss, mut length) = (None, false, Duration::ZERO);
+    let play = |cue, recorded: Recorded<'_>, onto: &mut Option<Restaging>, printer: &mut Printer| match onto {
+        Some(restaging) => restaging.play(cue, recorded),
+        None => Ok(printer.print(recorded)?),
+    };
+    let play_past = |cue, past: Option<Picture>, onto: &mut Option<Restaging>, printer: &mut Printer| {
         let Some(lines) = past.map(Picture::into_lines) else { return Ok(()) };
         onto.iter_mut().for_each(|it| it.expect_first_state(cue, lines.len()));
-        lines.iter().try_for_each(|line| play(cue, Recorded::State(line), onto, out))
+        lines.iter().try_for_each(|line| play(cue, Recorded::State(line), onto, printer))
     };
     let (mut past, mut last_skipped) = (None::<Picture>, Cue { at: from, line: 0 });
     let outcome = recording.each(|cue, recorded| {
+        length = cue.at;
         if cue.at > until {
             return Ok(false);
         }
@@ -96,16 +95,17 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             if let Recorded::State(line) = recorded {
                 past.get_or_insert_default().apply(line);
             } else if standing.contains(&cue.line) {
-                play(Cue { at: from, ..cue }, recorded, &mut restaging, &mut out)?;
+                play(Cue { at: from, ..cue }, recorded, &mut restaging, &mut printer)?;
             }
             last_skipped.line = cue.line;
             return Ok(true);
         };
-        play_past(last_skipped, past.take(), &mut restaging, &mut out)?;
+        let started = *started.get_or_insert_with(Instant::now);
+        play_past(last_skipped, past.take(), &mut restaging, &mut printer)?;
         while let Some(early) = offset.div_f64(arguments.speed).checked_sub(started.elapsed())
             && !interrupt.is_requested()
         {
-            out.flush()?;
+            printer.out.flush()?;
             interrupt.sleep(early);
         }
         if interrupt.is_requested() {
@@ -115,18 +115,26 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             recorded,
             Recorded::Event(Event::Loss(_)) | Recorded::State(StateLine::OutOfDate { cause: Cause::Loss, .. })
         );
-        play(cue, recorded, &mut restaging, &mut out).map(|()| true)
+        play(cue, recorded, &mut restaging, &mut printer).map(|()| true)
     });
+    if let Ok(End::Whole(at) | End::Behind(at) | End::CutOff(at)) = outcome {
+        length = at;
+    }
+    if outcome.is_ok() && length < from {
+        crate::say(format_args!(
+            "# the recording ENDS at {length:.1?}, before --from, so any state is that of its end"
+        ));
+    }
     let flaw = match outcome {
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
-        Ok(End::CutOff) => Some("was made on a host that was CUT OFF for a time, so a publisher may be missing"),
+        Ok(End::CutOff(_)) => Some("was made on a host that was CUT OFF for a time, so a publisher may be missing"),
         Ok(End::CutShort) => Some("was CUT SHORT, so the last messages may be missing"),
         _ => None,
     };
     // If nothing happened between `from` and `until`, the state still stood.
-    let outcome = outcome.and_then(|_| play_past(last_skipped, past, &mut restaging, &mut out));
+    let outcome = outcome.and_then(|_| play_past(last_skipped, past, &mut restaging, &mut printer));
     let outcome = outcome.and_then(|()| restaging.as_mut().map_or(Ok(()), Restaging::run_out));
-    let outcome = outcome.and_then(|()| Ok(out.flush()?));
+    let outcome = outcome.and_then(|()| Ok(printer.out.flush()?));
     if let Some(flaw) = flaw {
         crate::say(format_args!("# the recording {flaw}"));
     }
@@ -142,6 +150,39 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     match restaging {
         Some(restaging) => close_after(outcome, || restaging.finish()),
         None => outcome,
+    }
+}
+
+/// Prints as `sub` and `watch` do.
+struct Printer {
+    out: BufWriter<io::StdoutLock<'static>>,
+    as_json: bool,
+    picture: Picture,
+    keepers: Keepers,
+    disputes: Disputes,
+}
+
+impl Printer {
+    fn new(as_json: bool) -> Self {
+        let (picture, keepers, disputes) = Default::default();
+        Self { out: BufWriter::with_capacity(1 << 16, io::stdout().lock()), as_json, picture, keepers, disputes }
+    }
+
+    fn print(&mut self, recorded: Recorded<'_>) -> io::Result<()> {
+        match recorded {
+            Recorded::Event(event) => {
+                if self.as_json { Format::Json } else { Format::Text }.write(event, &mut self.out)
+            }
+            Recorded::State(line) => {
+                self.picture.apply(line);
+                self.disputes.report(
+                    std::slice::from_ref(line),
+                    |topic, key| self.picture.is_disputed(topic, key),
+                    |topic| self.picture.first_disputed_key(topic),
+                );
+                self.keepers.write(line, self.as_json, &mut self.out)
+            }
+        }
     }
 }
 

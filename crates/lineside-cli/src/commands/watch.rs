@@ -1,20 +1,22 @@
 //! `lineside watch`
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lineside::{Config, LiveMap, Update, Watcher};
+use lineside::{Config, Epoch, LiveMap, Update, Watcher};
 
 use crate::interrupt::Interrupt;
-use crate::state_output::{Patterns, StateLine};
+use crate::shared_topics::{Disputes, Keepers};
+use crate::state_output::{Cause, Patterns, StateLine};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
-in order. After a loss or a restart it prints the differences, deleted keys included.
+in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, the exit code \
+is 3 if it missed any changes.
 
 Examples:
   lineside watch 'signal.>' --expect north-box,south-box
@@ -74,40 +76,6 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     }
 }
 
-/// The topics whose publishers have been said to disagree. A line of text does not say whose value it is.
-#[derive(Default)]
-struct Disputes(HashSet<String>);
-
-impl Disputes {
-    fn report(
-        &mut self,
-        lines: &[StateLine],
-        is_disputed: impl Fn(&str, &str) -> bool,
-        first_disputed_key: impl Fn(&str) -> Option<String>,
-    ) {
-        for line in lines {
-            let (stream, changed) = match line {
-                StateLine::Put { stream, key, .. } | StateLine::Delete { stream, key, .. } => (stream, Some(key)),
-                // Only live values are in dispute, so one can begin with no change.
-                StateLine::Fresh(stream) | StateLine::InStep { stream, .. } => (stream, None),
-                _ => continue,
-            };
-            let disputed = match changed {
-                _ if self.0.contains(&stream.topic) => None,
-                Some(key) => is_disputed(&stream.topic, key).then(|| key.to_string()),
-                None => first_disputed_key(&stream.topic),
-            };
-            if let Some(key) = disputed {
-                crate::say(format_args!(
-                    "# publishers of {} DISAGREE, first about {key:?}; choose with --expect",
-                    stream.topic
-                ));
-                self.0.insert(stream.topic.clone());
-            }
-        }
-    }
-}
-
 fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> Vec<StateLine> {
     updates.filter_map(|update| patterns.line(update)).collect()
 }
@@ -115,15 +83,46 @@ fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> 
 fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<StateLine>>) -> Result<ExitCode> {
     let (interrupt, started) = (Interrupt::watch()?, Instant::now());
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    let (mut keepers, mut gaps) = (Keepers::default(), Gaps::default());
     while !interrupt.is_requested()
         && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
     {
         let lines = next(left.min(Interrupt::CHECK_INTERVAL))?;
-        match lines.iter().try_for_each(|line| line.write(arguments.json, &mut out)).and_then(|()| out.flush()) {
+        lines.iter().filter(|_| !arguments.latest).try_for_each(|line| gaps.note(line))?;
+        match lines.iter().try_for_each(|line| keepers.write(line, arguments.json, &mut out)).and_then(|()| out.flush())
+        {
             // The reader has had enough, as `head` does.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
             outcome => outcome.context("cannot write the output")?,
         }
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(if gaps.has_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
+}
+
+/// Whether any changes were missed, and given only as their sum.
+#[derive(Default)]
+struct Gaps {
+    /// Each publisher's last change on each topic.
+    reached: HashMap<String, HashMap<String, (Epoch, u64)>>,
+    has_any: bool,
+}
+
+impl Gaps {
+    fn note(&mut self, line: &StateLine) -> Result<()> {
+        let Some(stream) = line.stream() else { return Ok(()) };
+        match (line, self.reached.get_mut(&stream.publisher)) {
+            (&StateLine::InStep { seq, .. }, _) => {
+                let (topics, epoch) = (self.reached.entry(stream.publisher.clone()).or_default(), stream.epoch()?);
+                self.has_any |=
+                    topics.insert(stream.topic.clone(), (epoch, seq)).is_some_and(|it| it.0 == epoch && it.1 < seq);
+            }
+            (&StateLine::Put { seq: Some(seq), .. } | &StateLine::Delete { seq: Some(seq), .. }, Some(topics)) => {
+                topics.get_mut(&stream.topic).into_iter().for_each(|it| it.1 = seq);
+            }
+            (StateLine::OutOfDate { cause: Cause::Loss, .. }, _) => self.has_any = true,
+            (StateLine::Removed(_), Some(topics)) => _ = topics.remove(&stream.topic),
+            _ => {}
+        }
+        Ok(())
+    }
 }

@@ -78,6 +78,16 @@ pub fn sockets(config: &Config, interface: &Interface) -> Finding {
     }
 }
 
+/// Opening a subscriber is what reads the file. Other checks say why else one might not open.
+pub fn publishers_file(config: &Config) -> Option<Finding> {
+    let (check, path) = (Check("rights"), config.publishers_file.as_ref()?);
+    match lineside::Subscriber::open(config) {
+        Ok(_) => Some(check.ok(format!("{} can be used", path.display()))),
+        Err(error) => matches!(&error, Error::BadSetting { key, .. } if key == "publishers_file")
+            .then(|| check.failure(error, "mend the file, or `publishers_file`: no desk can start without it")),
+    }
+}
+
 /// Judged by the limit rather than by trying, since root may exceed it and the desks may not.
 pub fn buffers(config: &Config) -> Finding {
     let (check, wanted) = (Check("buffers"), config.socket_buffer_bytes as u64);

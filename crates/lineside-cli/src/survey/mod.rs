@@ -55,6 +55,12 @@ impl Surveyor {
         Ok(self.observer.watch(time)?)
     }
 
+    /// Whether anything has come that is not under this host's key, or lack of one.
+    pub fn hears_another_key(&self) -> bool {
+        let sockets = self.observer.socket_counters();
+        sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key > 0
+    }
+
     pub fn resolve_doubts(&mut self) -> Result<()> {
         Ok(self.observer.resolve_doubts()?)
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use lineside_testnet::Namespace;
 use serde_json::Value;
 
-use crate::shell::{eventually, feed, finish, parse_lines, run, start, start_with_log};
+use crate::shell::{feed, finish, parse_lines, run, start, start_with_log};
 
 const RECORDING: &str = include_str!("../stored/recording-0.1.0.jsonl");
 
@@ -142,35 +142,4 @@ fn notices_that_the_first_release_lacked_are_replayed_as_recorded() {
         run(&host, &format!("replay {file} --json")).1,
         String::from_iter(notices.map(|it| format!("{{{it}}}\n")))
     );
-}
-
-#[test]
-fn replay_refuses_a_recording_that_has_been_edited_and_names_the_line() {
-    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
-    let file = directory.path().join("recording");
-    let mut recorder = start(&host, &format!("record {} a --rewind 60s --interface lo", file.display()));
-    let mut publisher = start(&host, "pub a --name box --interface lo");
-    feed(&mut publisher, "danger\ncaution\n");
-    eventually("both are recorded", || fs::read_to_string(&file).ok()?.contains("caution").then_some(()));
-    recorder.terminate().unwrap();
-    let (code, whole) = (finish(recorder).0, fs::read_to_string(&file).unwrap());
-    let replay = |bytes: &[u8]| format!("replay {} --speed max", save(directory.path(), "copy", bytes));
-    let played = run(&host, &replay(whole.as_bytes()));
-    assert!(played.0 == code && played.1.contains("danger"), "{played:?}");
-    assert_eq!(run(&host, &replay(&from_windows(whole.trim_end()))), played);
-
-    let lines = Vec::from_iter(whole.split_inclusive('\n'));
-    let (at, edited) = (lines.iter().position(|it| it.contains("danger")).unwrap(), whole.replace("danger", "clear"));
-    for (text, index) in [
-        (edited.clone(), at),
-        (whole.replace(lines[at], ""), at),
-        (whole.replace(lines[at], &lines[at].repeat(2)), at + 1),
-        (whole.replacen(r#"["a"]"#, r#"["b"]"#, 1), 0),
-        (whole.repeat(2), lines.len()),
-    ] {
-        let words = format!("line {} of the recording fails its checksum", index + 1);
-        assert_refused(&host, &replay(text.as_bytes()), b"", &words);
-    }
-    let unchecked = edited.replace("lineside-recording-2", "lineside-recording-1");
-    assert_eq!(run(&host, &replay(unchecked.as_bytes())), (code, played.1.replace("danger", "clear")));
 }

@@ -123,3 +123,14 @@ fn a_member_whose_source_has_gone_is_stale_until_its_next_line() {
     feed(&mut a, "2 X=2\n");
     eventually("`get` works", || (run(&host, "get td --timeout 2s --interface lo").0 == 0).then_some(()));
 }
+
+#[test]
+fn a_member_whose_rate_holds_its_input_back_is_not_current() {
+    let host = Namespace::new().unwrap();
+    let mut desk = start(&host, "sub alarm --json --rewind 60s --timeout 60s --interface lo");
+    let mut slow = member(&host, "pub alarm --name feed --rate 10 --interface lo", "a");
+    feed(&mut slow, String::from_iter((1..=2000).map(|n| format!("{n} {n}\n"))));
+    let seen = until(&mut follow(&mut desk), "payload", "20");
+    let last = seen.iter().rfind(|it| it["topic"] == "alarm" && (it["event"] == "behind" || it["event"] == "current"));
+    assert!(last.is_some_and(|it| it["event"] == "behind"), "{seen:#?}");
+}

@@ -30,7 +30,6 @@ fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
     assert_eq!(finish(recorder).0, 3, "the crash was a possible loss");
     let mut events = parse_lines(&fs::read_to_string(file).unwrap()).split_off(1);
     assert_eq!(events.pop().unwrap()["event"], "end");
-    events.iter_mut().for_each(|event| _ = event.as_object_mut().unwrap().remove("sum").unwrap());
     events
 }
 

@@ -118,9 +118,8 @@ fn a_recording_begun_in_mid_shift_gives_the_whole_state_at_any_moment() {
     recorder.wait().unwrap();
     // A starved recorder is behind at times, and `get` rightly gives nothing in a replay of such a moment.
     let is_lasting = |line: &&str| !["stale", "behind", "silent"].iter().any(|it| line.contains(&format!(":\"{it}\"")));
-    // A file with lines taken out plays only in the format that has no checksums.
-    let unchecked = fs::read_to_string(&file).unwrap().replacen("lineside-recording-2", "lineside-recording-1", 1);
-    fs::write(&file, String::from_iter(unchecked.split_inclusive('\n').filter(is_lasting))).unwrap();
+    fs::write(&file, String::from_iter(fs::read_to_string(&file).unwrap().split_inclusive('\n').filter(is_lasting)))
+        .unwrap();
 
     let early = (format!("--from {before_crash}us --until {before_crash}us"), "N17=clear N19=danger N21=caution");
     let late = ("--from 1h".to_owned(), "N19=danger N23=clear");

@@ -1,0 +1,22 @@
+# `record`, `pub` and `put` drop what they have in hand, and give 0
+
+Status: fixed
+
+Two outside tests of the operator's tools found these, on real processes. The tests are in `crates/lineside-cli`, and each failed on the command as it was before.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A recording of a feed with members kept 2,241 of 3,000 changes | A member's changes were taken for copies and never written, even those that the watcher did not give | They are written under the feed's name. A change is known by its number and content, and written as often as any one publisher sent it | `each_change_of_a_feed_that_the_watcher_does_not_give_is_written_once` |
+| `--max-size 1MB` gave 57 MB | The cap was looked at between batches, and a state is one batch | It is looked at for each line. A state that is cut off ends the file as `behind` | `record_keeps_to_its_cap_…` |
+| `record` aborted under a memory limit after its disk stalled | A whole batch was turned into JSON before any was written | Each line is written as it is made | The same, which needs that |
+| After SIGTERM, 204 of 1,100 lines of a pipe came from `pub` and its successor | Up to 64 KiB that had been read were thrown away | All that was read is sent. With `--rate` it reads only a tenth of a second ahead, so Ctrl-C brings no flood | `pub_sends_every_line_that_it_has_taken_…` |
+| The successor of `put --follow` put a key that nobody wrote | Half a line was read and thrown away, and the successor took the other half for a line | After a signal it reads on, byte by byte, to the line's end. If that has not come in 200 ms it fails and names the line | `put_and_pub_fail_if_they_are_stopped_with_half_a_line` |
+| A member with `--rate` was current with 3 s of input unsent | It said `alive` while it waited for its rate | Not while it holds a line | `a_member_whose_rate_holds_its_input_back_is_not_current` |
+
+**A wrong start.** The recorder first kept ranges of the numbers that the watcher had given. Those drop changes when a feed, or a reused name, begins again at 1, and were never freed.
+
+**Cost.** The recorder hashes each change twice, and keeps up to 800,000 counts, or about 18 MB. A member that is further behind than that has its changes written again, which the format allows. `pub --rate` makes about ten reads a second for each byte of a line.
+
+**A changed test.** `ctrl_c_closes_the_stream_and_is_no_loss` stopped `pub` with half a line and wanted 0. It wants 1, and the new test of whole lines wants 0.
+
+**Still true.** A source that pauses in the middle of a line, just as its reader is replaced, still gives the successor the second half. The old process then fails, and says so.
