@@ -15,7 +15,9 @@ Two outside tests of the operator's tools found these, on real processes. The te
 
 **A wrong start.** The recorder first kept ranges of the numbers that the watcher had given. Those drop changes when a feed, or a reused name, begins again at 1, and were never freed.
 
-**Cost.** The recorder hashes each change twice, and keeps up to 800,000 counts, or about 18 MB. A member that is further behind than that has its changes written again, which the format allows. `pub --rate` makes about ten reads a second for each byte of a line.
+**Cost.** The recorder hashes each change twice, and keeps up to 800,000 counts, or about 18 MB. A member that is further behind than that has its changes written again, which the format allows.
+
+**A bug in the fix.** At first `pub --rate 10` read a byte at a time, so twenty lines of 500 kB took 12 s and not 2. An outside test found that. Reads now double within a line (`a_long_line_takes_few_reads_…`).
 
 **A changed test.** `ctrl_c_closes_the_stream_and_is_no_loss` stopped `pub` with half a line and wanted 0. It wants 1, and the new test of whole lines wants 0.
 

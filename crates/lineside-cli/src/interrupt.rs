@@ -80,19 +80,34 @@ pub struct Input<'a> {
     check: &'a dyn Fn() -> lineside::Result<()>,
     on_drained: &'a dyn Fn(),
     has_read: bool,
-    is_in_a_line: bool,
+    /// How much it has read of a line that has yet to end.
+    line_bytes: usize,
+    most_ahead_bytes: usize,
 }
 
 impl<'a> Input<'a> {
     /// It calls `on_drained` whenever its reader has used up some input, and no more is waiting.
     pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
         let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-        Ok(Self { file, interrupt, check: &|| Ok(()), on_drained, has_read: false, is_in_a_line: false })
+        Ok(Self {
+            file,
+            interrupt,
+            check: &|| Ok(()),
+            on_drained,
+            has_read: false,
+            line_bytes: 0,
+            most_ahead_bytes: usize::MAX,
+        })
     }
 
     /// While nothing comes, it calls `check` now and then, and fails if that does.
     pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
         Self { check, ..self }
+    }
+
+    /// It reads no further past a line's end than this, or than that line is long.
+    pub fn reading_ahead(self, most_ahead_bytes: usize) -> Self {
+        Self { most_ahead_bytes: most_ahead_bytes.max(1), ..self }
     }
 
     fn note_read(&mut self, bytes: usize) {
@@ -104,19 +119,21 @@ impl<'a> Input<'a> {
 
 impl Read for Input<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.is_in_a_line || !self.interrupt.is_requested() {
+        while self.line_bytes > 0 || !self.interrupt.is_requested() {
             let (is_ending, mut watched) =
                 (self.interrupt.is_requested(), [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)]);
             let wait = if self.has_read && !is_ending { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
             match ppoll(&mut watched, Some(wait.into()), None) {
-                Ok(0) if is_ending => self.is_in_a_line = false,
+                Ok(0) if is_ending => self.line_bytes = 0,
                 Ok(0) if self.has_read => self.note_read(0),
                 Ok(0) | Err(Errno::EINTR) => (self.check)().map_err(io::Error::other)?,
-                Ok(_) if self.interrupt.is_requested() && !self.is_in_a_line => {}
+                Ok(_) if self.interrupt.is_requested() && self.line_bytes == 0 => {}
                 Ok(_) => {
-                    let most = if self.interrupt.is_requested() { buffer.len().min(1) } else { buffer.len() };
-                    let bytes = self.file.read(&mut buffer[..most])?;
-                    self.is_in_a_line = buffer[..bytes].last().is_some_and(|&last| last != b'\n');
+                    let most =
+                        if self.interrupt.is_requested() { 1 } else { self.most_ahead_bytes.max(self.line_bytes) };
+                    let bytes = (&self.file).take(most as u64).read(buffer)?;
+                    let after_newline = buffer[..bytes].iter().rev().position(|&byte| byte == b'\n');
+                    self.line_bytes = after_newline.unwrap_or(self.line_bytes + bytes);
                     self.note_read(bytes);
                     return Ok(bytes);
                 }
@@ -132,6 +149,16 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
+
+    #[test]
+    fn a_long_line_takes_few_reads_however_little_may_be_read_ahead() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "x".repeat(60_000) + "\n").unwrap();
+        let interrupt = Interrupt { is_requested: Arc::default(), bell: UnixStream::pair().unwrap().0 };
+        let mut input = Input::standard(&interrupt, &|| ()).unwrap().reading_ahead(1);
+        input.file = file.reopen().unwrap();
+        assert!((0..20).any(|_| input.read(&mut [0; 1 << 16]).unwrap() == 0));
+    }
 
     /// Until a publisher has begun to close, its successor is its twin and cannot have its port.
     #[test]

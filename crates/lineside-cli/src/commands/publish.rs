@@ -116,9 +116,9 @@ impl Feed<'_> {
         let Self { role, publisher, .. } = *self;
         let say_alive = || _ = role.say_alive(publisher);
         // Every line that is read is sent, even after Ctrl-C. So it reads a tenth of a second's lines ahead at most.
-        let ahead = self.interval.map_or(usize::MAX, |it| (0.1 / it.as_secs_f64()) as usize).clamp(1, 1 << 16);
+        let ahead = self.interval.map_or(usize::MAX, |it| (0.1 / it.as_secs_f64()) as usize);
         let mut lines = Lines::new(
-            BufReader::with_capacity(ahead, Input::standard(self.interrupt, &say_alive)?),
+            BufReader::with_capacity(1 << 16, Input::standard(self.interrupt, &say_alive)?.reading_ahead(ahead)),
             MAX_MESSAGE_BYTES,
         );
         while self.sent < count {
