@@ -195,7 +195,7 @@ impl Publisher {
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
-            pledge: Rare(self.watchdog.as_ref().map(|it| it.pledge(self.born_at))),
+            pledge: Rare(self.watchdog.as_ref().map(Watchdog::pledge)),
             neighbour: None,
             neighbour_uptime: None,
             sighting: None,

@@ -12,5 +12,20 @@ layout! {
         pub alive_until: Duration,
         /// It is a member of the feed whose name comes before the last `/` of its own, and numbers all that it publishes.
         pub is_member: bool,
+        /// Present once a member has said that it is level with its source.
+        pub level: Option<Level>,
+    }
+}
+
+layout! {
+    /// The uptimes at which a member has said that it is level.
+    #[derive(Copy)]
+    pub struct Level {
+        /// The first, or the first since its source last went.
+        pub since: Duration,
+        /// The first since its pledge last lapsed.
+        pub kept_since: Duration,
+        /// The latest.
+        pub at: Duration,
     }
 }
