@@ -66,6 +66,11 @@ pub fn has_wildcard(pattern: &str) -> bool {
     pattern.contains(['*', '>'])
 }
 
+/// What comes before a pattern's first wildcard, and so begins every topic that it selects.
+pub(crate) fn stem(pattern: &str) -> &str {
+    pattern.split(['*', '>']).next().unwrap_or(pattern)
+}
+
 fn is_unprintable(c: char) -> bool {
     c.is_whitespace() || c.is_control()
 }

@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use super::desk::Desk;
-use super::events::{AgesAt, Events};
+use super::events::Events;
 use super::loan::{Lent, Loan};
+use super::names::Epochs;
 use super::parts::Subscriber;
-use super::streams::Fate;
-use crate::{Event, Instant, TopicKind};
-
-/// While the application is away, so many of the first events are looked at for messages that have grown too old.
-const SIFTED_EVENTS: usize = 4096;
+use super::streams::Expiry;
+use crate::{Cause, Event, Instant};
 
 impl Subscriber {
     /// Whether another batch of datagrams may be taken in. Events that wait share `held_bytes` with the hold, which keeps
@@ -23,7 +21,7 @@ impl Subscriber {
 
     /// What counts against [`Settings::held_bytes`](crate::Settings::held_bytes).
     pub fn held_bytes(&self) -> usize {
-        self.desk.inbox.used_bytes() + self.outside_bytes + self.desk.hold.bytes()
+        self.desk.inbox.used_bytes() + self.departed.bytes + self.outside_bytes + self.desk.hold.bytes()
     }
 
     /// Changes [`Settings::held_bytes`](crate::Settings::held_bytes). What is held already stays.
@@ -39,21 +37,21 @@ impl Subscriber {
     /// The events that are waiting, with their ages as of `now`. They stay until they are
     /// [consumed](Self::consume_events), which must come before any call that could put a notice ahead of them.
     pub fn events(&self, now: Instant) -> Events<'_> {
-        Events::new(now, &self.desk.inbox, &self.feeds)
+        Events::new(now, &self.desk.inbox, self.epochs())
     }
 
     /// Discards the oldest events.
     pub fn consume_events(&mut self, count: usize) {
         let notices = &mut self.desk.inbox.notices;
-        let count = count - notices.drain(..count.min(notices.len())).count();
+        let count = count - std::iter::from_fn(|| notices.pop_front()).take(count).count();
         self.consume_lent(count);
     }
 
     /// Lends up to so many of the events that wait, but for the notices that overtake. They too stay until they are
     /// [consumed](Self::consume_lent), and any call may come meanwhile. The last loan must have been [ended](Self::end_loan).
     pub fn lend(&mut self, now: Instant, most: usize, loan: &mut Loan) {
-        self.drop_too_old(now, most);
-        loan.fill(most, &mut self.desk.inbox, &self.feeds, self.feeds_forgotten);
+        self.drop_too_old(now, Some(loan));
+        loan.fill(most, &mut self.desk.inbox, Epochs { feeds: &self.feeds, departed: &self.departed });
     }
 
     /// The application has read so many more of the events that it was lent.
@@ -69,6 +67,7 @@ impl Subscriber {
 
     /// What has not been consumed waits again, and so do the last so many notices that were taken.
     pub fn end_loan(&mut self, now: Instant, loan: &mut Loan, unread_notices: usize) {
+        self.desk.counters.count_named(Cause::TooOld, loan.take_spoilt(&self.desk.inbox));
         loan.end(unread_notices, &mut self.desk.inbox);
         if self.has_overdue_events(now) {
             self.expire_events(now);
@@ -87,21 +86,22 @@ impl Subscriber {
 
     /// Whether the next events have waited so long that they would be notices by now, if they were not lent.
     pub fn has_overdue_events(&self, now: Instant) -> bool {
-        let inbox = &self.desk.inbox;
-        inbox.is_overdue(now, self.window, 0) && inbox.is_overdue(now, self.longest_wait(), 0)
+        now > self.overdue_at
     }
 
-    /// How long an event may wait for the application.
+    /// How long any event may wait for the application.
     pub fn longest_wait(&self) -> Duration {
-        let feeds = self.feeds.iter().flatten().filter(|feed| feed.contact.token().is_some());
+        let feeds = self.active_feeds().filter(|feed| feed.is_announced());
         feeds.map(|feed| feed.liveness.window()).fold(self.window, Duration::max)
     }
 
-    /// Puts notices in place of the messages that are over their `max_age`, among at least the first so many events.
-    fn drop_too_old(&mut self, now: Instant, first_events: usize) {
-        if self.desk.subscriptions.have_max_ages() {
-            let dropped = self.desk.inbox.drop_too_old(first_events, &AgesAt(now, &self.feeds));
-            self.desk.counters.count_loss(crate::Cause::TooOld, dropped);
+    /// Puts notices in place of the messages that are over their `max_age`, at a review or before a loan.
+    fn drop_too_old(&mut self, now: Instant, loan: Option<&mut Loan>) {
+        let (Desk { subscriptions, inbox, counters, .. }, is_lending) = (&mut self.desk, loan.is_some());
+        if subscriptions.have_had_max_ages() && self.too_old.take_turn(now, is_lending, inbox) {
+            loan.into_iter().for_each(Loan::let_go);
+            let epochs = Epochs { feeds: &self.feeds, departed: &self.departed };
+            self.too_old.look(now, is_lending, inbox, &epochs, counters);
         }
     }
 
@@ -117,15 +117,11 @@ impl Subscriber {
 
     /// Puts loss notices in place of the messages that have waited for longer.
     pub(crate) fn expire_events(&mut self, now: Instant) {
-        self.desk.inbox.review(now);
-        self.drop_too_old(now, SIFTED_EVENTS);
-        let expired = self.desk.inbox.expire(now, self.longest_wait(), |slot, topic| {
-            let directory = self.feeds[slot].as_ref().expect("a feed outlives its events").directory();
-            let (name, stream_name) = directory.names(topic);
-            let stream = Some(directory.stream_key(topic)).filter(|_| directory.kind(topic) != TopicKind::Snapshots);
-            stream.map_or(Fate::Kept, |stream| Fate::Lost { stream, has_other_topics: name != stream_name })
-        });
-        self.desk.counters.messages_lost = self.desk.counters.messages_lost.saturating_add(expired.messages);
-        self.desk.counters.loss_notices += expired.notices;
+        self.desk.inbox.review();
+        self.departed.review(&self.desk.inbox);
+        self.drop_too_old(now, None);
+        let authors = &Epochs { feeds: &self.feeds, departed: &self.departed };
+        let expiry = Expiry { now, window: self.window, authors };
+        self.overdue_at = expiry.review(&mut self.desk.inbox, &mut self.desk.counters);
     }
 }

@@ -1,75 +1,25 @@
 //! Gives the events in the inbox their names and ages, as the application reads them.
 
-use std::collections::vec_deque;
 use std::time::Duration;
 
-use super::feed::Feed;
-use super::freshness::Notice;
-use super::presence::StreamKey;
-use super::streams::{Ages, Entries, Inbox, QueuedEvent};
-use crate::wire::{Service, Stamp};
-use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Source, TopicId, TopicKind, member};
-
-/// What an epoch's events need in order to be read.
-pub(super) trait Names {
-    fn source(&self) -> Source<'_>;
-    /// Its name, its stream's name and its kind.
-    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind);
-    fn age(&self, now: Instant, stamp: Stamp) -> Duration;
-    fn max_age(&self, topic: TopicId) -> Duration;
-}
-
-/// The feeds, at some time.
-pub(super) struct AgesAt<'a>(pub Instant, pub &'a [Option<Feed>]);
-
-impl Ages for AgesAt<'_> {
-    #[inline]
-    fn is_too_old(&self, slot: usize, topic: TopicId, stamp: Stamp) -> bool {
-        self.1[slot].as_ref().is_some_and(|feed| feed.age(self.0, stamp) > feed.max_age(topic))
-    }
-
-    fn stream(&self, slot: usize, topic: TopicId) -> (StreamKey, bool) {
-        let directory = self.1[slot].as_ref().expect("a feed outlives its events").directory();
-        let (name, stream_name) = directory.names(topic);
-        (directory.stream_key(topic), name != stream_name)
-    }
-}
-
-impl Names for Feed {
-    #[inline]
-    fn source(&self) -> Source<'_> {
-        self.source()
-    }
-
-    #[inline]
-    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
-        let (name, stream) = self.directory().names(topic);
-        (name, stream, self.directory().kind(topic))
-    }
-
-    #[inline]
-    fn age(&self, now: Instant, stamp: Stamp) -> Duration {
-        self.survey.clock.age(now, stamp.uptime())
-    }
-
-    #[inline]
-    fn max_age(&self, topic: TopicId) -> Duration {
-        self.streams().max_ages.of(topic)
-    }
-}
+use super::freshness::NoticeIter;
+use super::names::Epochs;
+use super::streams::{Entries, Inbox, Names, QueuedEvent, Scope};
+use crate::wire::Service;
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Source, member};
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
 pub struct Events<'a> {
     now: Instant,
-    notices: vec_deque::Iter<'a, Notice>,
+    notices: NoticeIter<'a>,
     entries: Entries<'a>,
-    feeds: &'a [Option<Feed>],
+    epochs: Epochs<'a>,
 }
 
 impl<'a> Events<'a> {
-    pub(super) fn new(now: Instant, inbox: &'a Inbox, feeds: &'a [Option<Feed>]) -> Self {
-        Self { now, notices: inbox.notices.iter(), entries: inbox.waiting(), feeds }
+    pub(super) fn new(now: Instant, inbox: &'a Inbox, epochs: Epochs<'a>) -> Self {
+        Self { now, notices: inbox.notices.iter(), entries: inbox.waiting(), epochs }
     }
 
     /// Gives the messages that follow their ages as of this time.
@@ -87,12 +37,12 @@ impl<'a> Iterator for Events<'a> {
         if let Some(notice) = self.notices.next() {
             return Some(notice.as_event());
         }
-        let (slot, event, payloads) = self.entries.next()?;
-        Some(read(self.now, event, payloads, self.feeds[slot].as_ref().expect("a feed outlives its events")))
+        let (author, event, payloads) = self.entries.next()?;
+        Some(read(self.now, event, payloads, self.epochs.names_of(author)))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        let len = self.notices.len() + self.entries.len();
+        let len = self.notices.size_hint().0 + self.entries.len();
         (len, Some(len))
     }
 }
@@ -100,22 +50,27 @@ impl<'a> Iterator for Events<'a> {
 impl ExactSizeIterator for Events<'_> {}
 
 #[inline]
-pub(super) fn read<'a>(now: Instant, event: &QueuedEvent, payloads: &'a [u8], names: &'a impl Names) -> Event<'a> {
+pub(super) fn read<'a>(
+    now: Instant,
+    event: &QueuedEvent,
+    payloads: &'a [u8],
+    names: &'a (impl Names + ?Sized),
+) -> Event<'a> {
     let source = names.source();
     let of_feed = |epoch| Source { publisher: member::feed_of(source.publisher).unwrap_or_default(), epoch };
     match *event {
         QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
-            let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id));
+            let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id, stamp));
             let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
             unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
         }
-        QueuedEvent::Loss { topic, is_of_topic, first, last, cause } => {
+        QueuedEvent::Loss { topic, scope, first, last, cause, .. } => {
             let (name, stream, _) = names.topic(topic);
-            let topic = is_of_topic.then_some(name);
+            let topic = (scope == Scope::Topic).then_some(name);
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
         }
         QueuedEvent::FeedMessage { epoch, topic, id: topic_id, seq, stamp, payload } => {
-            let max_age = names.max_age(topic);
+            let max_age = names.max_age(topic, stamp);
             let ((topic, stream, kind), source) = (names.topic(topic), of_feed(epoch));
             let (payload, age) = (&payloads[payload.range()], names.age(now, stamp));
             unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use super::feed::Feed;
 use super::parts::Subscriber;
-use super::presence::{RESERVED_NAMES, Standing};
+use super::presence::{RESERVED_NAMES, SILENT_AFTER, Standing};
+use super::streams::Author;
 use super::{impostors, succession, unseen_freeze};
 use crate::tuning::STEP;
 use crate::wire::Heartbeat;
-use crate::{Epoch, Instant, topic};
+use crate::{Epoch, Instant, Source, topic};
 
 /// Epochs known at once. The dead may fill half the table, and the silent nearly all of it. Then they are forgotten.
-const MAX_FEEDS: usize = 1024;
+const MAX_FEEDS: usize = Author::SLOTS;
 const HALF_FULL: usize = MAX_FEEDS / 2;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
@@ -38,6 +39,7 @@ impl Subscriber {
         } else if self.forgotten.get(epoch).is_some_and(|remains| remains.is_closed) {
             &mut self.desk.counters.dropped_unknown_epoch
         } else if self.slots.len() == MAX_FEEDS {
+            self.turn_away(now, Source { publisher: beat.name, epoch });
             &mut self.desk.counters.dropped_table_full
         } else {
             let slot = self.feeds.iter().position(Option::is_none).unwrap_or_else(|| {
@@ -54,6 +56,23 @@ impl Subscriber {
         };
         *refusals += 1;
         None
+    }
+
+    /// A life that finds the table full may have any topic. It gets the open notice, unless room will soon be made by
+    /// dropping those that do not answer.
+    fn turn_away(&mut self, now: Instant, life: Source<'_>) {
+        let since = self.turned_away.take().filter(|it| now < it.end).map_or(now, |it| it.start);
+        self.turned_away = Some(since..now + SILENT_AFTER);
+        let is_owed = self.desk.subscriptions.owed_for(now).is_some() && !self.hearsay.is_told(life.epoch);
+        if is_owed && !self.is_besieged() {
+            self.hearsay.tell(life.epoch);
+            self.desk.tell_of_missed(life);
+        }
+    }
+
+    fn is_besieged(&self) -> bool {
+        let mut unproven = self.active_feeds().filter(|feed| feed.contact.token().is_none());
+        self.slots.len() > NEARLY_FULL && unproven.nth(MANY_UNPROVEN).is_some()
     }
 
     pub(super) fn settle_names(&mut self, now: Instant) {
@@ -94,8 +113,7 @@ impl Subscriber {
                 _ => {}
             }
         }
-        let unproven = self.dormancy.active(&self.feeds).filter(|feed| feed.contact.token().is_none()).count();
-        let is_besieged = self.slots.len() > NEARLY_FULL && unproven > MANY_UNPROVEN;
+        let is_besieged = self.is_besieged();
         for slot in 0..self.feeds.len() {
             if self.dormancy.has(slot) {
                 continue;
@@ -114,7 +132,7 @@ impl Subscriber {
                     && feed.liveness.has_left(now)
                     && feed.liveness.quiet() > REMEMBER_CLOSED
             };
-            if is_useless {
+            if is_useless && (self.desk.inbox.end_of(slot).is_none() || self.slots.len() > NEARLY_FULL) {
                 self.forget_feed(slot);
             }
         }
@@ -198,20 +216,13 @@ impl Subscriber {
         }
     }
 
-    /// Waiting events point at their feeds, so one that has any stays for now.
     fn forget_feed(&mut self, slot: usize) {
-        if self.feeds[slot].as_ref().is_some_and(|feed| feed.survey.has_pins()) {
-            self.unpin();
-        }
-        let Some(feed) =
-            self.feeds[slot].take_if(|_| !self.desk.inbox.mentions(slot) && self.desk.merger.release(slot))
-        else {
-            return;
-        };
+        let Some(mut feed) = self.feeds[slot].take_if(|_| self.desk.merger.release(slot)) else { return };
+        feed.release_pins(&mut self.monitor);
+        self.departed.take_in(slot, &feed, &mut self.desk.inbox);
         let (epoch, is_proven) = (feed.epoch, feed.contact.token().is_some());
         self.slots.remove(&epoch);
         self.dormancy.wake(slot);
-        self.feeds_forgotten += 1;
         self.timers.set(slot, Instant::NEVER);
         let remains = feed.discard(&mut self.desk);
         if is_proven {

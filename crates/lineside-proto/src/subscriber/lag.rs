@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use super::desk::Desk;
 use super::feed::Feed;
+use super::names::Epochs;
 use super::parts::Subscriber;
+use super::streams::Screen;
 use super::{impostors, members, succession};
 use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
 
@@ -28,12 +31,34 @@ impl Subscriber {
     /// Puts any `Behind` or `Current` that is due before the events that are waiting. Timers do this too. Call it
     /// every few milliseconds while the application works through events, after consuming those that it has seen.
     pub fn check_freshness(&mut self, now: Instant) {
-        let inbox = &mut self.desk.inbox;
         // A `Behind` that has not been told may be of events that have been taken since.
-        let is_in_doubt = self.has_moved_on && self.monitor.has_untold_warning(&inbox.notices);
-        if is_in_doubt || self.monitor.needs_survey(now, !inbox.is_empty()) {
-            self.survey(now);
+        let is_in_doubt = self.has_moved_on && self.desk.inbox.notices.has_warning();
+        if is_in_doubt || self.monitor.needs_a_look(now, !self.desk.inbox.is_empty()) {
+            self.look(now, is_in_doubt);
         }
+    }
+
+    fn look(&mut self, now: Instant, wants_survey: bool) {
+        if self.monitor.needs_survey(now, wants_survey) { self.survey(now) } else { self.judge_inbox(now) }
+    }
+
+    /// Its cost follows the events that have come or been read since the last time.
+    fn judge_inbox(&mut self, now: Instant) {
+        let Desk { inbox, subscriptions, counters, .. } = &mut self.desk;
+        let (authors, monitor) = (&Epochs { feeds: &self.feeds, departed: &self.departed }, &mut self.monitor);
+        let behind_notices = &mut counters.behind_notices;
+        let oldest = inbox.judge(&mut Screen { now, authors, subscriptions, monitor, behind_notices });
+        self.monitor.note_inbox(now, oldest);
+    }
+
+    /// The age of the oldest event that waits on a subscribed topic that matches.
+    fn lag_of_inbox(&self, now: Instant, pattern: &str) -> Option<Duration> {
+        let topics = self.epochs().topics_matching(pattern, &self.desk.inbox).into_iter();
+        let lags = topics.filter_map(|(author, topic, stream)| {
+            let (date, names) = (self.desk.inbox.oldest(author, topic, stream)?, self.epochs().names_of(author));
+            self.desk.subscriptions.join_point(names.shown_as(topic)?).map(|_| names.age(now, date))
+        });
+        lags.max()
     }
 
     /// The time before which no topic can fall behind on the events that wait now.
@@ -43,23 +68,18 @@ impl Subscriber {
 
     fn survey(&mut self, now: Instant) {
         self.has_moved_on = false;
-        let mut has_stirred = self.active_feeds().any(|it| it.survey.is_pinned() && !it.is_long_dead(now));
-        let heads = self.desk.inbox.heads();
-        for &(slot, waiting) in &heads {
-            let feed = self.feeds[slot].as_mut().expect("a feed outlives its events");
-            feed.note_waiting(waiting);
-            self.dormancy.wake(slot);
-            has_stirred |= feed.survey.is_pinned();
-        }
-        if has_stirred {
-            self.unpin();
-        }
-        self.monitor.begin(&self.desk.inbox.notices);
+        self.monitor.begin();
+        self.judge_inbox(now);
         self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));
         self.dormancy
             .active_mut(&mut self.feeds)
             .for_each(|(_, feed)| feed.survey(now, &mut self.monitor, &mut self.desk));
-        members::survey(now, &self.feeds, &heads, &mut self.monitor, &mut self.desk);
+        members::survey(now, &self.feeds, &mut self.monitor, &mut self.desk);
+        // The merge may just have released messages that waited behind a gap.
+        if !self.desk.merger.is_empty() {
+            self.judge_inbox(now);
+        }
+        let is_inbox_behind = self.desk.inbox.worst_lag(now, &self.epochs()).is_some_and(|lag| self.monitor.weigh(lag));
         impostors::review_unfed(&mut self.desk.guard, &self.feeds);
         for (topic, lag) in self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit())) {
             let is_news = self.monitor.weigh(lag) && self.monitor.mark(topic, lag, &mut self.desk.inbox.notices);
@@ -70,7 +90,7 @@ impl Subscriber {
             let is_news = self.monitor.mark(Loss::UNNAMED, lag, &mut self.desk.inbox.notices);
             self.desk.counters.behind_notices += u64::from(is_news);
         }
-        self.monitor.finish(now, &mut self.desk.inbox.notices);
+        self.monitor.finish(now, is_inbox_behind, &mut self.desk.inbox.notices);
         let pledges =
             self.dormancy.active(&self.feeds).filter_map(|it| it.survey.deadline.due_at(now, &it.survey.clock));
         pledges.for_each(|at| self.monitor.survey_by(at));
@@ -84,7 +104,7 @@ impl Subscriber {
     /// Makes [`freshness`](Self::freshness) count the events that have been taken since the last regular look.
     pub fn refresh(&mut self, now: Instant) {
         if self.has_moved_on {
-            self.survey(now);
+            self.look(now, true);
         }
     }
 
@@ -104,6 +124,7 @@ impl Subscriber {
         lags.flatten()
             .chain(orphans.chain(merged).map(|(_, lag)| lag))
             .chain(self.lag_of_unheard(now))
+            .chain(self.lag_of_inbox(now, pattern))
             .max()
             .map(|lag| Freshness { lag, is_behind: self.monitor.is_too_much(lag) })
     }
@@ -127,13 +148,15 @@ impl Subscriber {
     /// Like [`freshness`](Self::freshness), for the state of one topic of one epoch. That is behind once it has closed.
     pub fn freshness_of(&self, now: Instant, epoch: Epoch, topic: TopicId) -> Option<Freshness> {
         let feed = self.feeds[*self.slots.get(&epoch)?].as_ref()?;
-        let lag = feed.survey.lag_of_state(now, topic, feed.streams())?;
+        let lag = feed.survey.lag_of_state(now, topic, feed.streams(), &self.desk.inbox)?;
         Some(Freshness { lag, is_behind: self.monitor.is_too_much(lag) || feed.liveness.has_closed() })
     }
 
-    /// A publisher that has not been heard, or cannot be read, may have any topic. Absent unless that is too much.
+    /// A publisher that has not been heard, cannot be read or finds no room may have any topic. Absent unless that is too much.
     fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
-        let since = self.other_formats.all().map(|it| it.first_heard_at).chain(self.blind_since).min();
+        let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
+        let since =
+            self.other_formats.all().map(|it| it.first_heard_at).chain(self.blind_since).chain(turned_away).min();
         let (limit, subscriptions) = (self.monitor.limit(), &self.desk.subscriptions);
         let passed_over =
             succession::has_passed_over_newborn(now, self.active_feeds(), &self.feeds, limit, subscriptions)

@@ -1,17 +1,16 @@
 //! Events in the application's hands. They borrow nothing from the subscriber, which may go on running on another thread.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
-use compact_str::CompactString;
+use rustc_hash::FxHashMap;
 
-use super::events::{self, Names};
-use super::feed::Feed;
-use super::freshness::{Notice, PublisherClock};
-use super::streams::{Chunk, Entries, Inbox, MaxAges, QueuedEvent};
-use crate::wire::Stamp;
-use crate::{Epoch, Event, Instant, Source, TopicId, TopicKind, TopicMap};
+use super::events;
+use super::freshness::Notice;
+use super::names::{Epochs, NamesCopy};
+use super::streams::{Author, Chunk, Entries, Inbox, Names, QueuedEvent};
+use crate::{Event, Instant};
 
 /// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
 #[derive(Debug, Default)]
@@ -20,22 +19,19 @@ pub struct Loan {
     edition: u64,
     skip: usize,
     len: usize,
-    /// By slot.
-    epochs: Vec<Option<NamesCopy>>,
-    feeds_forgotten: u64,
+    names: Copies,
     notices: NoticeList,
+    /// How many events the inbox will have had taken once all of these are.
+    read_at_end: u64,
+    /// The messages that were too old when they were read, each by how many events follow it.
+    spoilt: Mutex<BTreeSet<u64>>,
 }
 
-/// A topic's number is never used again, so each name is copied once.
-#[derive(Debug)]
-struct NamesCopy {
-    epoch: Epoch,
-    publisher: CompactString,
-    clock: PublisherClock,
-    max_ages: MaxAges,
-    /// Each with its stream's name, if that is another.
-    topics: TopicMap<(CompactString, Option<Box<str>>, TopicKind)>,
-    topic_count: u32,
+#[derive(Debug, Default)]
+struct Copies {
+    by_slot: Vec<Option<(Author, NamesCopy)>>,
+    departed: FxHashMap<Author, Arc<NamesCopy>>,
+    edition: u64,
 }
 
 /// It grows through a shared reference, so that notices can be added while earlier events are borrowed.
@@ -44,10 +40,10 @@ struct NoticeList(OnceLock<Box<(Notice, NoticeList)>>);
 
 /// The events of a [`Loan`], oldest first. Notices that overtake are not among them: see
 /// [`Subscriber::take_notice`](crate::Subscriber::take_notice).
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Lent<'a> {
     entries: Entries<'a>,
-    epochs: &'a [Option<NamesCopy>],
+    loan: &'a Loan,
     last_notice: &'a NoticeList,
 }
 
@@ -55,22 +51,33 @@ impl Loan {
     /// From the first.
     pub fn events(&self) -> Lent<'_> {
         let entries = Entries::new(self.chunks.iter(), None, self.skip, self.len);
-        Lent { entries, epochs: &self.epochs, last_notice: &self.notices }
+        Lent { entries, loan: self, last_notice: &self.notices }
     }
 
-    /// `feeds_forgotten` is how many the subscriber has ever dropped.
-    pub(super) fn fill(&mut self, most: usize, inbox: &mut Inbox, feeds: &[Option<Feed>], feeds_forgotten: u64) {
+    /// [`events`](Self::events) is to begin after so many more, which have been read, as have the notices that were taken.
+    pub fn pass(&mut self, count: usize) {
+        (self.skip, self.len, self.notices) = (self.skip + count, self.len - count, NoticeList::default());
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.entries.len() < self.skip) {
+            self.skip -= chunk.entries.len();
+        }
+    }
+
+    pub(super) fn fill(&mut self, most: usize, inbox: &mut Inbox, epochs: Epochs<'_>) {
         self.len = inbox.waiting().len().min(most);
         self.skip = inbox.lend(self.len, &mut self.chunks, &mut self.edition);
-        self.epochs.resize_with(feeds.len(), || None);
-        if std::mem::replace(&mut self.feeds_forgotten, feeds_forgotten) != feeds_forgotten {
-            for (copy, feed) in self.epochs.iter_mut().zip(feeds) {
-                copy.take_if(|copy| feed.as_ref().is_none_or(|feed| feed.epoch != copy.epoch));
-            }
-        }
-        for (slot, feed) in inbox.mentioned().filter_map(|slot| Some((slot, feeds[slot].as_ref()?))) {
-            self.epochs[slot].get_or_insert_with(|| NamesCopy::new(feed)).update(feed);
-        }
+        self.read_at_end = inbox.read() + self.len as u64;
+        self.names.update(self.len, inbox, epochs);
+    }
+
+    /// Between loans: lets the inbox rewrite, without a copy, the chunks that were kept for the next.
+    pub(super) fn let_go(&mut self) {
+        self.chunks.clear();
+    }
+
+    /// As it ends: how many messages the application has been handed as notices. One that was only looked at is not among them.
+    pub(super) fn take_spoilt(&mut self, inbox: &Inbox) -> u64 {
+        let spoilt = std::mem::take(self.spoilt.get_mut().unwrap_or_else(PoisonError::into_inner));
+        spoilt.range(self.read_at_end.saturating_sub(inbox.read())..).count() as u64
     }
 
     /// The last so many notices go back unread.
@@ -88,18 +95,24 @@ impl<'a> Lent<'a> {
     /// The next, with its age as of `now`.
     #[inline]
     pub fn next_at(&mut self, now: Instant) -> Option<Event<'a>> {
-        let (slot, event, payloads) = self.entries.next()?;
-        Some(events::read(now, event, payloads, self.epochs[slot].as_ref().expect("its names were copied")))
+        let (author, queued, payloads) = self.entries.next()?;
+        let event = events::read(now, queued, payloads, self.loan.names.of(author));
+        if matches!(event, Event::Loss(_)) && queued.as_message().is_some() {
+            self.loan.spoilt.lock().unwrap_or_else(PoisonError::into_inner).insert(self.left() as u64);
+        }
+        Some(event)
     }
 
-    /// How many come before the first message that is younger than `age`, and is not among the first so many.
+    /// How many come before the first message that is younger than `age` or has a `max_age`, and is not among the first so many.
     pub fn before_young(&self, now: Instant, first: usize, age: Duration) -> usize {
         if self.left() <= first {
             return self.left();
         }
-        let is_young = |(slot, event, _): (usize, &QueuedEvent, _)| match (event, &self.epochs[slot]) {
-            (QueuedEvent::Message { stamp, .. }, Some(names)) => names.age(now, *stamp) < age,
-            _ => false,
+        let is_young = |(author, event, _): (Author, &QueuedEvent, _)| {
+            event.as_message().is_some_and(|(topic, stamp, _)| {
+                let names = self.loan.names.of(author);
+                names.age(now, stamp) < age || names.max_age(topic, stamp) < Duration::MAX
+            })
         };
         self.entries.clone().skip(first).position(is_young).map_or(self.left(), |place| first + place)
     }
@@ -118,45 +131,32 @@ impl<'a> Lent<'a> {
     }
 }
 
-impl NamesCopy {
-    fn new(feed: &Feed) -> Self {
-        let (epoch, publisher, clock) = (feed.epoch, feed.name.clone(), feed.survey.clock);
-        Self { epoch, publisher, clock, max_ages: MaxAges::default(), topics: TopicMap::default(), topic_count: 0 }
-    }
-
-    fn update(&mut self, feed: &Feed) {
-        (self.clock, self.max_ages) = (feed.survey.clock, feed.streams().max_ages.clone());
-        let directory = feed.directory();
-        for id in directory.topics_from(std::mem::replace(&mut self.topic_count, directory.topic_count())) {
-            let (name, stream_name, kind) = feed.topic(id);
-            self.topics.push(id, (name.into(), (name != stream_name).then(|| stream_name.into()), kind));
+impl Copies {
+    /// Takes in the names that the first so many events need.
+    fn update(&mut self, count: usize, inbox: &Inbox, Epochs { feeds, departed }: Epochs<'_>) {
+        self.by_slot.resize_with(feeds.len(), || None);
+        if std::mem::replace(&mut self.edition, departed.edition) != departed.edition {
+            self.by_slot.iter_mut().for_each(|it| _ = it.take_if(|(author, _)| inbox.author(author.slot()) != *author));
+            self.departed.clone_from(&departed.names);
         }
-        if self.topics.count() > directory.places() + directory.places() / 4 {
-            self.topics.retain(|id, _| directory.has_name_for(id));
+        let copy = |slot: usize| {
+            if let Some(feed) = &feeds[slot] {
+                self.by_slot[slot].get_or_insert_with(|| (inbox.author(slot), NamesCopy::new(feed))).1.update(feed);
+            }
+        };
+        if count < feeds.len() {
+            inbox.waiting().take(count).map(|(author, ..)| author.slot()).for_each(copy);
+        } else {
+            inbox.mentioned().for_each(copy);
         }
     }
-}
-
-impl Names for NamesCopy {
-    #[inline]
-    fn source(&self) -> Source<'_> {
-        Source { publisher: &self.publisher, epoch: self.epoch }
-    }
 
     #[inline]
-    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
-        let (name, stream_name, kind) = self.topics.get(topic).expect("its names were copied");
-        (name, stream_name.as_deref().unwrap_or(name), *kind)
-    }
-
-    #[inline]
-    fn age(&self, now: Instant, stamp: Stamp) -> Duration {
-        self.clock.age(now, stamp.uptime())
-    }
-
-    #[inline]
-    fn max_age(&self, topic: TopicId) -> Duration {
-        self.max_ages.of(topic)
+    fn of(&self, author: Author) -> &NamesCopy {
+        match &self.by_slot[author.slot()] {
+            Some((occupant, names)) if *occupant == author => names,
+            _ => &self.departed[&author],
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use super::desk::Desk;
 use super::feed::Feed;
 use super::freshness::Monitor;
 use super::presence::Standing;
-use super::streams::{Carrier, Vitals, Waiting};
+use super::streams::{Carrier, Vitals};
 use crate::wire::Heartbeat;
 use crate::{Instant, Loss, TopicKind};
 
@@ -24,14 +24,8 @@ pub(super) fn hear(
     feed.survey.deadline.hear(beat, pledge, monitor.limit());
 }
 
-/// The members' part of a survey, once each has had its own. `heads` is what waits first on each topic.
-pub(super) fn survey(
-    now: Instant,
-    feeds: &[Option<Feed>],
-    heads: &[(usize, Waiting)],
-    monitor: &mut Monitor,
-    desk: &mut Desk,
-) {
+/// The members' part of a survey, once each has had its own.
+pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor, desk: &mut Desk) {
     if desk.merger.is_empty() {
         return;
     }
@@ -42,18 +36,12 @@ pub(super) fn survey(
         let topics = names.topics_from(0).take_while(|_| !feed.survey.is_spent());
         for topic in topics.filter(|&it| names.kind(it) != TopicKind::Snapshots) {
             if let Some(lag) = feed.survey.lag_of_stream(now, topic, streams) {
-                desk.merger.note_lag(Carrier { slot, topic }, lag, streams.max_ages.of(topic), names);
+                // A change of state that waits is one member's copy, and counts only in that member's lag.
+                let copy = names.stream_of(topic).filter(|_| names.kind(topic) == TopicKind::State);
+                let waiting = copy.and_then(|stream| desk.inbox.oldest(desk.inbox.author(slot), topic, stream));
+                let lag = waiting.map_or(lag, |stamp| lag.max(feed.survey.clock.age(now, stamp.uptime())));
+                desk.merger.note_lag(Carrier { slot, topic }, lag, names.max_ages.of(topic), names);
             }
-        }
-    }
-    for &(slot, waiting) in heads {
-        // A change of state that waits is one member's copy, and counts only in that member's lag.
-        if let (Some(feed), Waiting::Message(topic, stamp)) = (member(slot), waiting)
-            && feed.directory().kind(topic) == TopicKind::Plain
-            && !feed.streams().has_ended(topic)
-        {
-            let published_at = now - feed.survey.clock.age(now, stamp.uptime());
-            desk.merger.note_waiting(Carrier { slot, topic }, published_at, feed.directory());
         }
     }
     let mut sink = desk.sink();

@@ -1,5 +1,6 @@
 //! The subscriber's state, and ways to go through its feeds.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -14,9 +15,10 @@ use super::freshness::{Hearing, Monitor, Orphans};
 use super::guard::Guard;
 use super::live::Ring;
 use super::mapping::{Groups, Standby};
+use super::names::{Departed, Epochs};
 use super::path::WidthMeter;
 use super::presence::{Blackouts, Dates, Hearsay, Hush, Ration, Reading, UnnamedState};
-use super::streams::{Forgotten, Hold, Inbox, Merger, Subscriptions};
+use super::streams::{Forgotten, Hold, Inbox, Merger, Subscriptions, TooOld};
 use crate::other_formats::OtherFormats;
 use crate::peers::Peers;
 use crate::roll_call::RollCall;
@@ -39,6 +41,8 @@ pub struct Subscriber {
     pub(super) peers: Peers,
     /// Since when a new publisher could have gone unnoticed, for want of both multicast and peers.
     pub(super) blind_since: Option<Instant>,
+    /// While publishers are heard that the table of feeds has no room for.
+    pub(super) turned_away: Option<Range<Instant>>,
     pub(super) feeds: Vec<Option<Feed>>,
     pub(super) slots: FxHashMap<Epoch, usize>,
     pub(super) dormancy: Dormancy,
@@ -69,7 +73,10 @@ pub struct Subscriber {
     pub(super) outside_bytes: usize,
     /// Whether events have been taken since the last survey.
     pub(super) has_moved_on: bool,
-    pub(super) feeds_forgotten: u64,
+    /// When the oldest events will have waited for too long.
+    pub(super) overdue_at: Instant,
+    pub(super) too_old: TooOld,
+    pub(super) departed: Departed,
     pub(super) desk: Desk,
 }
 
@@ -83,6 +90,7 @@ impl Subscriber {
             dates: Dates::new(now, &settings),
             peers: Peers::new(Tag(settings.bus_tag())),
             blind_since: None,
+            turned_away: None,
             feeds: Vec::new(),
             slots: FxHashMap::default(),
             dormancy: Dormancy::default(),
@@ -108,7 +116,9 @@ impl Subscriber {
             window: settings.window,
             outside_bytes: 0,
             has_moved_on: false,
-            feeds_forgotten: 0,
+            overdue_at: Instant::NEVER,
+            too_old: TooOld::default(),
+            departed: Departed::default(),
             desk: Desk {
                 name: settings.desk_name.as_deref().and_then(DeskName::new),
                 started_at: now,
@@ -162,6 +172,10 @@ impl Subscriber {
         self.feeds.iter().flatten().filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name)))
     }
 
+    pub(super) fn epochs(&self) -> Epochs<'_> {
+        Epochs { feeds: &self.feeds, departed: &self.departed }
+    }
+
     pub(super) fn active_feeds(&self) -> impl Iterator<Item = &Feed> + Clone {
         self.dormancy.active(&self.feeds)
     }
@@ -173,7 +187,6 @@ impl Subscriber {
     /// Something may have changed for a publisher that is long dead, so the next survey looks at all of those.
     pub(super) fn unpin(&mut self) {
         self.dormancy.wake_all();
-        self.monitor.unpin_all();
         self.feeds.iter_mut().flatten().for_each(|feed| feed.survey.unpin());
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::desk::Desk;
 use super::parts::Subscriber;
-use super::streams::JoinPoint;
+use super::streams::{GRACE, JoinPoint};
 use crate::time::ms;
 use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic};
 
@@ -61,6 +61,9 @@ impl Subscriber {
                 self.desk.tell_of_missed(Source { publisher: &publisher, epoch });
             }
         }
+        for (author, topic, stream) in self.epochs().topics_matching(pattern, &self.desk.inbox) {
+            self.desk.inbox.reconsider(author, topic, stream, &mut self.monitor);
+        }
         self.monitor.note_subscription(now, pattern);
         self.end_rest(now);
         Ok(id)
@@ -75,20 +78,22 @@ impl Subscriber {
         let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
         self.each_feed(|feed, desk| feed.unsubscribe(now, &pattern, desk));
-        self.desk.inbox.retain(|slot, event, is_lent| {
-            self.feeds[slot].as_mut().is_none_or(|feed| feed.keeps(now, event, is_lent))
-        });
+        if self.feeds.iter().flatten().any(|feed| feed.may_withdraw(now, &pattern, &mut self.desk.inbox)) {
+            self.desk.inbox.retain_since(now - GRACE, |slot, event, is_lent| {
+                self.feeds[slot].as_mut().is_none_or(|feed| feed.keeps(now, event, is_lent))
+            });
+        }
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));
-        self.monitor.forget_unwanted(is_wanted, &mut self.desk.inbox.notices);
+        self.monitor.forget_unwanted(&pattern, is_wanted, &mut self.desk.inbox.notices);
         true
     }
 
     /// Takes only what this list lets each publisher publish, in place of any list before.
     pub fn set_rights(&mut self, now: Instant, rights: std::sync::Arc<Rights>) {
         self.desk.guard.rights = Some(rights);
-        self.unpin();
+        self.feeds.iter_mut().flatten().for_each(|feed| feed.release_pins(&mut self.monitor));
         self.each_feed(|feed, desk| feed.judge(now, desk));
         self.monitor.note_news();
     }

@@ -8,13 +8,13 @@ use crate::{Epoch, Instant, Source, TopicId};
 impl Subscriber {
     /// The epochs that it knows of which keep state.
     pub fn state_sources(&self) -> impl Iterator<Item = StateSource<'_>> {
-        self.feeds.iter().flatten().filter(|feed| feed.state.is_some()).map(StateSource)
+        self.feeds.iter().flatten().filter(|feed| feed.state.is_some()).map(|feed| StateSource(feed, &self.desk.inbox))
     }
 
     /// The lives that have been found, since the last call, to have gone with topics of state whose names never came.
     /// Those are left out whose place a later life has taken, with its whole list of topics.
     pub fn take_unnamed_state(&mut self) -> impl Iterator<Item = Source<'_>> {
-        let sources = || self.feeds.iter().flatten().map(StateSource);
+        let sources = || self.feeds.iter().flatten().map(|feed| StateSource(feed, &self.desk.inbox));
         self.desk.unnamed_state.take_news().filter_map(move |(life, lived)| {
             let namesakes = sources().filter(|it| it.source().publisher == life.publisher && it.source() != life);
             let mut later = namesakes.filter(|it| match lived {

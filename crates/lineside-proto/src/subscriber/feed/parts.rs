@@ -72,14 +72,16 @@ pub(in crate::subscriber) struct Feed {
     pub ends_read: EndsRead,
     /// Something has come during its silence, so it is worth a hello.
     pub(super) has_stirred: bool,
-    /// A heartbeat's later pages are followed up together, since that goes through every stream.
-    pub(super) has_later_pages: bool,
+    /// A heartbeat's later pages, and changes of subscriptions, are followed up together, since that goes through every stream.
+    pub(super) needs_follow_up: bool,
     #[cfg(test)]
     pub follow_ups: usize,
     #[cfg(test)]
     pub reckonings: usize,
     #[cfg(test)]
     pub reviews: usize,
+    #[cfg(test)]
+    pub events_tested: usize,
     /// Whether we want something of it, and it is in a hurry.
     pub is_hurried: bool,
     /// Messages known to exist that have not arrived, as of the last step.
@@ -169,13 +171,15 @@ impl Feed {
             snapshots: SnapshotRequests::new(),
             ends_read: EndsRead::default(),
             has_stirred: false,
-            has_later_pages: false,
+            needs_follow_up: false,
             #[cfg(test)]
             follow_ups: 0,
             #[cfg(test)]
             reckonings: 0,
             #[cfg(test)]
             reviews: 0,
+            #[cfg(test)]
+            events_tested: 0,
             is_hurried: false,
             backlog: 0,
             message_bytes: 0.0,

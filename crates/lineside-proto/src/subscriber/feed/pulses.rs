@@ -107,7 +107,7 @@ impl Feed {
         } else if begins_beat {
             self.follow_up(now, desk);
         } else {
-            (self.has_later_pages, self.wake_at) = (true, now);
+            (self.needs_follow_up, self.wake_at) = (true, now);
         }
     }
 
@@ -120,7 +120,7 @@ impl Feed {
         if self.streams.hear_digest(digest) {
             self.lookup.ask_for_list(now);
         }
-        (self.has_later_pages, self.wake_at) = (true, now);
+        (self.needs_follow_up, self.wake_at) = (true, now);
     }
 
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
@@ -181,7 +181,6 @@ impl Feed {
         if self.contact.token().is_none() {
             self.early_names.keep(page);
         } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
-            self.streams.note_max_ages(|names| names.topics_from(known).collect(), &desk.subscriptions);
             self.look_for_offence(known, desk);
             self.lookup.note_page(now, page, self.contact.answer_time());
             self.follow_up(now, desk);

@@ -24,7 +24,7 @@ impl Feed {
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
-        if std::mem::take(&mut self.has_later_pages) {
+        if std::mem::take(&mut self.needs_follow_up) {
             self.follow_up(now, desk);
         }
         if self.path.reception.is_knock_due() {

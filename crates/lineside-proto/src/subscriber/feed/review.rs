@@ -7,7 +7,6 @@ use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, SILENT_AFTER, Standing};
-use crate::subscriber::streams::Waiting;
 use crate::tuning::{STANDING_QUEUE, STEP};
 
 impl Feed {
@@ -121,32 +120,27 @@ impl Feed {
         self.give_up_unnamed(now, desk);
     }
 
-    /// Must be shown what waits first on each of its topics, in order, before a survey.
-    pub fn note_waiting(&mut self, waiting: Waiting) {
-        self.survey.note_waiting(waiting, &mut self.streams);
+    /// Its topics are current unless the next survey finds them behind.
+    pub fn release_pins(&mut self, monitor: &mut Monitor) {
+        self.survey.release(&mut self.streams, monitor);
     }
 
-    /// Shows the monitor how far the application lags on each of its topics.
+    /// Shows the monitor how far each of its streams lags.
     pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
         if self.is_over() && self.survey.is_spent() {
             return;
         }
-        if self.survey.is_pinned() {
+        if self.survey.is_pinned() && self.is_long_dead(now) {
             return self.survey.pinned_lag(now).into_iter().for_each(|lag| _ = monitor.weigh(lag));
         }
-        self.survey.update(now, self.is_over(), &mut self.streams);
-        self.survey.review_laggards(now, self.is_over(), &mut self.streams, monitor);
+        self.survey.unpin();
+        self.survey.update(now, self.is_over(), &mut self.streams, &desk.inbox, monitor);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
         desk.counters.behind_notices += self.survey.report(now, &mut self.streams, unnamed, (monitor, notices));
-        for (topic, lag) in self.survey.lags_of_ended(now, &self.streams) {
-            let counts = !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some();
-            desk.counters.behind_notices +=
-                u64::from(counts && monitor.weigh(lag) && monitor.mark(topic, lag, notices));
-        }
         if self.is_long_dead(now) && unnamed.is_none() {
             self.reckon_debt(now);
-            self.survey.pin(now, &self.streams, monitor);
+            self.survey.pin();
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::parts::Feed;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
-use crate::subscriber::streams::{Clocks, GRACE, JoinPoint, QueuedEvent, Stream, Subscriptions};
+use crate::subscriber::streams::{Clocks, GRACE, Inbox, JoinPoint, QueuedEvent, Stream, Subscriptions};
 use crate::time::ms;
 use crate::wire::{End, Located};
 use crate::{Instant, TopicId, TopicKind};
@@ -28,9 +28,7 @@ impl Feed {
     /// A subscription with this pattern has begun.
     pub fn subscribe(&mut self, now: Instant, pattern: &str, join: JoinPoint, desk: &mut Desk) {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
-        self.streams.finish_partings(&mut desk.hold);
-        self.streams.subscribe(pattern, join, clocks, &desk.subscriptions);
-        self.streams.note_max_ages(|names| names.topics_matching(pattern), &desk.subscriptions);
+        self.streams.subscribe(pattern, join, clocks, &desk.subscriptions, &mut desk.hold);
         self.look_for_offence(0, desk);
         self.subscribed_at = now;
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
@@ -48,8 +46,14 @@ impl Feed {
         if self.is_over() && self.liveness.is_leaving() && !self.liveness.has_left(now) {
             self.reach_behind_end(now, desk);
         }
+        self.follow_up_calls(now, desk);
+    }
+
+    /// An application may make thousands of calls in a row, so they are followed up together.
+    fn follow_up_calls(&mut self, now: Instant, desk: &mut Desk) {
         if self.streams.needs_tuning || self.lacks_names() {
-            self.follow_up(now, desk);
+            self.tell(desk);
+            (self.needs_follow_up, self.wake_at) = (true, now);
         }
     }
 
@@ -117,11 +121,8 @@ impl Feed {
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
         let is_closed = self.standing == Standing::Closed;
         self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
-        self.streams.note_max_ages(|names| names.topics_matching(pattern), &desk.subscriptions);
         self.look_for_offence(0, desk);
-        if self.streams.needs_tuning || self.lacks_names() {
-            self.follow_up(now, desk);
-        }
+        self.follow_up_calls(now, desk);
     }
 
     /// Gives up all that it lacks of a topic.
@@ -167,8 +168,19 @@ impl Feed {
         self.locator.disbelieve_answers();
     }
 
+    /// Whether a message of a matching topic waits, and is young enough to be withdrawn.
+    pub fn may_withdraw(&self, now: Instant, pattern: &str, inbox: &mut Inbox) -> bool {
+        let dropped = self.directory().names_matching(pattern).filter(|&topic| !self.directory().is_wanted(topic));
+        let mut waiting = dropped.filter_map(|topic| inbox.last_mention(self.streams.slot, topic));
+        waiting.any(|(_, stamp)| self.survey.clock.age(now, stamp.uptime()) <= GRACE)
+    }
+
     /// Whether a waiting event stays after a subscription has ended. A message must be wanted, or old enough to be owed.
     pub fn keeps(&mut self, now: Instant, event: &QueuedEvent, is_spared: bool) -> bool {
+        #[cfg(test)]
+        {
+            self.events_tested += 1;
+        }
         let is_kept = is_spared
             || !matches!(*event, QueuedEvent::Message { topic, stamp, .. }
             if self.directory().kind(topic) != TopicKind::Snapshots

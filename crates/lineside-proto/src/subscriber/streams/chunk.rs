@@ -1,18 +1,20 @@
-//! A stretch of the inbox. Once sealed it never changes, so the application can read it while more is added behind it.
+//! A stretch of the inbox. Once lent it never changes, so the application can read it while more is added behind it.
 
 use std::collections::vec_deque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use super::authors::Author;
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Epoch, Instant, TopicId};
+use crate::{Cause, Epoch, Instant, StreamId, TopicId};
 
 /// An event as numbers. It gets its names when it is read.
 #[derive(Debug, Clone)]
 pub enum QueuedEvent {
     Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
-    // The topic stands for its stream, unless only its own messages are meant.
-    Loss { topic: TopicId, is_of_topic: bool, first: u64, last: Option<u64>, cause: Cause },
+    // None of its messages was published before `since`.
+    Loss { topic: TopicId, scope: Scope, first: u64, last: Option<u64>, cause: Cause, since: Stamp },
     LossOfUnnamed(Cause),
     Retired { topic: TopicId, stamp: Stamp },
     NewEpoch,
@@ -30,6 +32,44 @@ pub enum QueuedEvent {
     SpareLost,
     SpareBack,
     Disagreement { topic: TopicId, seq: u64 },
+}
+
+/// Whose messages a loss notice names.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// Those of its topic, and of no other in the stream.
+    Topic,
+    /// Those of a stream that has only its topic.
+    Stream,
+    SharedStream(StreamId),
+}
+
+/// The date of an event that leaves nothing in doubt while it waits.
+pub const UNDATED: Stamp = Stamp(u64::MAX);
+
+impl QueuedEvent {
+    /// The topic, stamp and payload of a message.
+    #[inline]
+    pub fn as_message(&self) -> Option<(TopicId, Stamp, Range<usize>)> {
+        match *self {
+            Self::Message { topic, stamp, ref payload, .. } => Some((topic, stamp, payload.clone())),
+            Self::FeedMessage { topic, stamp, payload, .. } => Some((topic, stamp, payload.range())),
+            _ => None,
+        }
+    }
+
+    /// Copies a message's payload to the end of another buffer.
+    fn move_payload(&mut self, from: &[u8], to: &mut Vec<u8>) {
+        let mut copy = |range: Range<usize>| {
+            to.extend_from_slice(&from[range.clone()]);
+            to.len() - range.len()..to.len()
+        };
+        match self {
+            Self::Message { payload, .. } => *payload = copy(payload.clone()),
+            Self::FeedMessage { payload, .. } => *payload = Place::new(copy(payload.range())),
+            _ => {}
+        }
+    }
 }
 
 /// A range of a chunk's payloads in seven bytes, which keeps a feed's messages as small as any other event.
@@ -53,30 +93,68 @@ impl Place {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone)]
+pub struct Entry {
+    pub author: Author,
+    /// Events are numbered as they are added. This is its number, less its chunk's `first`.
+    pub offset: u32,
+    pub event: QueuedEvent,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Wait {
+    /// The first review after the chunk was sealed.
+    pub since: Instant,
+    /// How long it takes for the first of its messages to expire. Absent if none will.
+    pub limit: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Default)]
 pub struct Chunk {
-    /// Events are numbered as they are added. A chunk that is rewritten keeps this, so no event's number ever rises.
+    /// The number of the first event that it had.
     pub first: u64,
-    /// Each with the slot of its feed, which is not reused while an entry mentions it.
-    pub entries: Vec<(usize, QueuedEvent)>,
+    pub entries: Vec<Entry>,
     pub payloads: Vec<u8>,
     /// How many of the entries are notices for rewinds.
     pub overtaken: usize,
-    /// The first review after it was sealed.
-    pub waits_from: OnceLock<Instant>,
-    /// It stands for messages that have expired.
-    pub is_summary: bool,
+    pub wait: OnceLock<Wait>,
 }
 
 impl Chunk {
-    pub fn push(&mut self, slot: usize, event: QueuedEvent) {
+    #[inline]
+    pub fn push(&mut self, author: Author, event: QueuedEvent) {
         self.overtaken += usize::from(matches!(event, QueuedEvent::Loss { cause: Cause::Overtaken, .. }));
-        self.entries.push((slot, event));
+        self.entries.push(Entry { author, offset: self.entries.len() as u32, event });
+    }
+
+    #[inline]
+    pub fn number_of(&self, entry: &Entry) -> u64 {
+        self.first + u64::from(entry.offset)
     }
 
     /// The number after its last event's.
+    #[inline]
     pub fn end(&self) -> u64 {
-        self.first + self.entries.len() as u64
+        self.entries.last().map_or(self.first, |last| self.number_of(last) + 1)
+    }
+
+    /// Moves the events of a later chunk to its end, with only the payloads that they need. A number that is out of
+    /// reach is lowered, which makes its event seem to wait for longer.
+    pub fn take_over(&mut self, later: &mut Self) {
+        for mut entry in later.entries.drain(..) {
+            entry.offset = (later.first - self.first + u64::from(entry.offset)).try_into().unwrap_or(u32::MAX);
+            entry.event.move_payload(&later.payloads, &mut self.payloads);
+            self.entries.push(entry);
+        }
+        self.overtaken += later.overtaken;
+    }
+
+    /// Gives up the payloads of messages that have gone. Returns its old buffers.
+    pub fn compact(&mut self) -> Self {
+        let mut old = std::mem::replace(self, Self { first: self.first, wait: self.wait.clone(), ..Self::default() });
+        self.take_over(&mut old);
+        self.shrink_to(0);
+        old
     }
 
     /// What it is charged.
@@ -85,25 +163,25 @@ impl Chunk {
     }
 
     pub fn room_bytes(&self) -> usize {
-        self.payloads.capacity() + self.entries.capacity() * size_of::<(usize, QueuedEvent)>()
+        self.payloads.capacity() + self.entries.capacity() * size_of::<Entry>()
     }
 
     pub fn clear(&mut self) {
         self.entries.clear();
         self.payloads.clear();
-        (self.overtaken, self.waits_from, self.is_summary) = Default::default();
+        (self.overtaken, self.wait) = Default::default();
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {
-        self.entries.shrink_to(bytes / size_of::<(usize, QueuedEvent)>());
+        self.entries.shrink_to(bytes / size_of::<Entry>());
         self.payloads.shrink_to(bytes);
     }
 }
 
-/// The events of a row of chunks, each with its slot and the buffer that its payload lies in.
+/// The events of a row of chunks, each with its author and the buffer that its payload lies in.
 #[derive(Debug, Clone)]
 pub struct Entries<'a> {
-    entries: std::slice::Iter<'a, (usize, QueuedEvent)>,
+    entries: std::slice::Iter<'a, Entry>,
     payloads: &'a [u8],
     sealed: vec_deque::Iter<'a, Arc<Chunk>>,
     open: Option<&'a Chunk>,
@@ -126,14 +204,14 @@ impl<'a> Entries<'a> {
 }
 
 impl<'a> Iterator for Entries<'a> {
-    type Item = (usize, &'a QueuedEvent, &'a [u8]);
+    type Item = (Author, &'a QueuedEvent, &'a [u8]);
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         self.left = self.left.checked_sub(1)?;
         loop {
-            if let Some((slot, event)) = self.entries.next() {
-                return Some((*slot, event, self.payloads));
+            if let Some(Entry { author, event, .. }) = self.entries.next() {
+                return Some((*author, event, self.payloads));
             }
             self.begin_chunk(0)?;
         }

@@ -1,189 +1,126 @@
-//! Turns messages that the application has left waiting for too long into loss notices, one for each stream's run of them.
+//! Turns messages that the application has left waiting for too long into loss notices.
 //!
-//! That is done to shorten the queue, so streams that make up next to none of it keep their messages.
+//! That is done to shorten the queue, so streams that make up next to none of it keep their messages. And it is done in
+//! bouts, or an application that stays too slow would get nothing but notices.
 
-use std::ops::Range;
+use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::chunk::{Chunk, Place, QueuedEvent};
-use crate::subscriber::presence::StreamKey;
-use crate::{Cause, Epoch, TopicId};
+use super::authors::{Author, Authors};
+use super::chunk::{Chunk, Entry, Wait};
+use super::inbox::{CHUNK_BYTES, Inbox};
+use super::sieve::{Sequence, Sieve};
+use super::too_old::age_and_limit;
+use crate::{Cause, Instant, SubscriberCounters, TopicKind};
 
 /// A quiet stream has one in so many of the busiest one's messages at most, and all of them together one in so many of all.
 const QUIET_SHARE: usize = 16;
 /// What is spared is copied at each expiry.
 const MOST_SPARED_BYTES: usize = 16 << 20;
 
-/// What becomes of a topic's messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fate {
-    /// Those of a snapshot, which outlives the window.
-    Kept,
-    /// The notices of a stream of several topics span those that are not wanted, as any of its notices do.
-    Lost { stream: StreamKey, has_other_topics: bool },
+pub struct Expiry<'a> {
+    pub now: Instant,
+    /// The desk's own. A message may wait for this long, or for its publisher's window if that is longer.
+    pub window: Duration,
+    pub authors: &'a dyn Authors,
 }
 
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Expired {
-    pub messages: u64,
-    pub notices: u64,
-}
-
-/// The messages that one loss notice can span.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Sequence {
-    Stream { slot: usize, stream: StreamKey },
-    FeedTopic { epoch: Epoch, id: TopicId },
-}
-
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Tally {
-    messages: usize,
-    bytes: usize,
-}
-
-impl Tally {
-    fn add(&mut self, messages: usize, bytes: usize) {
-        (self.messages, self.bytes) = (self.messages + messages, self.bytes + bytes);
+impl Expiry<'_> {
+    /// Dates the new chunks, and has a bout if one is due. Returns when the next is due. That has passed if lent events are overdue.
+    pub fn review(&self, inbox: &mut Inbox, counters: &mut SubscriberCounters) -> Instant {
+        for chunk in inbox.sealed().iter().rev().take_while(|chunk| chunk.wait.get().is_none()) {
+            let runs = chunk.entries.chunk_by(|a, b| a.author == b.author);
+            let limits =
+                runs.filter(|run| run.iter().any(|it| self.may_expire(it))).map(|run| self.limit(run[0].author));
+            chunk.wait.get_or_init(|| Wait { since: self.now, limit: limits.min() });
+        }
+        let due_from = |inbox: &Inbox, start| {
+            let waits = inbox.sealed().range(start..).filter_map(|chunk| chunk.wait.get());
+            waits
+                .filter_map(|it| Some(it.since + it.limit?.saturating_add(it.limit? / 2)))
+                .min()
+                .unwrap_or(Instant::NEVER)
+        };
+        if self.now > due_from(inbox, inbox.lent_chunks()) {
+            self.expire(inbox, counters);
+        }
+        due_from(inbox, 0)
     }
-}
 
-/// The streams whose messages are spared.
-pub struct QuietStreams(FxHashSet<Sequence>);
+    fn expire(&self, inbox: &mut Inbox, counters: &mut SubscriberCounters) {
+        let is_old = |it: &Wait| it.limit.is_some_and(|limit| self.now - it.since > limit);
+        let Some(last) = inbox.sealed().iter().rposition(|chunk| chunk.wait.get().is_some_and(is_old)) else { return };
+        let start = inbox.lent_chunks();
+        let chunks = inbox.take_out(start..last + 1);
+        let (quiet, mut sieve) = (self.quiet_streams(&chunks), Sieve::new(self.authors, counters));
+        for mut chunk in chunks {
+            let since = self.since(&chunk);
+            let limits = chunk.entries.iter().filter(|it| self.may_expire(it)).map(|it| self.limit(it.author));
+            chunk.wait = Wait { since, limit: limits.filter(|&limit| self.now - since <= limit).min() }.into();
+            sieve.add(chunk, |entry, sequence, _| {
+                self.cause(entry, since).filter(|&cause| cause == Cause::TooOld || !quiet.contains(&sequence))
+            });
+        }
+        let is_done = |chunk: &Chunk| chunk.wait.get().is_some_and(|wait| wait.limit.is_none());
+        sieve.chunks.dedup_by(|later, earlier| {
+            let fits =
+                is_done(earlier) && is_done(later) && earlier.payloads.len() + later.payloads.len() <= CHUNK_BYTES;
+            if fits {
+                earlier.take_over(later);
+                earlier.wait = later.wait.clone();
+            }
+            fits
+        });
+        inbox.put_back(start, sieve);
+    }
 
-impl QuietStreams {
-    /// Chooses them, quietest first, by the events that have waited for too long.
-    pub fn among<'a>(
-        events: impl Iterator<Item = &'a (usize, QueuedEvent)>,
-        fate: impl Fn(usize, TopicId) -> Fate,
-    ) -> Self {
-        let (mut topics, mut sequences) = (FxHashMap::<_, Tally>::default(), FxHashMap::<_, Tally>::default());
-        for (slot, event) in events {
-            match *event {
-                QueuedEvent::Message { topic, ref payload, .. } => {
-                    topics.entry((*slot, topic)).or_default().add(1, payload.len())
+    fn limit(&self, author: Author) -> Duration {
+        self.window.max(self.authors.of(author).window())
+    }
+
+    fn since(&self, chunk: &Chunk) -> Instant {
+        chunk.wait.get().map_or(self.now, |wait| wait.since)
+    }
+
+    /// A snapshot outlives the window.
+    fn may_expire(&self, entry: &Entry) -> bool {
+        let kind = |topic| self.authors.of(entry.author).topic(topic).2;
+        entry.event.as_message().is_some_and(|(topic, ..)| kind(topic) != TopicKind::Snapshots)
+    }
+
+    /// Why an event that has waited since this time would go, unless its stream is quiet.
+    fn cause(&self, entry: &Entry, since: Instant) -> Option<Cause> {
+        if age_and_limit(self.now, entry, self.authors).is_some_and(|(age, limit)| age > limit) {
+            return Some(Cause::TooOld);
+        }
+        (self.may_expire(entry) && self.now - since > self.limit(entry.author)).then_some(Cause::Expired)
+    }
+
+    /// Chooses the streams whose messages are spared, quietest first.
+    fn quiet_streams(&self, chunks: &[Chunk]) -> FxHashSet<Sequence> {
+        let mut tallies = FxHashMap::<Sequence, (usize, usize)>::default();
+        for chunk in chunks {
+            for entry in chunk.entries.iter().filter(|it| self.cause(it, self.since(chunk)) == Some(Cause::Expired)) {
+                if let Some((sequence, (_, _, payload))) =
+                    Sequence::of(entry, self.authors).zip(entry.event.as_message())
+                {
+                    let (messages, bytes) = tallies.entry(sequence).or_default();
+                    (*messages, *bytes) = (*messages + 1, *bytes + payload.len());
                 }
-                QueuedEvent::FeedMessage { epoch, id, ref payload, .. } => {
-                    sequences.entry(Sequence::FeedTopic { epoch, id }).or_default().add(1, payload.range().len())
-                }
-                _ => {}
             }
         }
-        for ((slot, topic), tally) in topics {
-            if let Fate::Lost { stream, .. } = fate(slot, topic) {
-                sequences.entry(Sequence::Stream { slot, stream }).or_default().add(tally.messages, tally.bytes);
-            }
-        }
-        let mut ranking = Vec::from_iter(sequences.into_iter().map(|(sequence, tally)| (tally, sequence)));
+        let mut ranking = Vec::from_iter(tallies.into_iter().map(|(sequence, tally)| (tally, sequence)));
         ranking.sort_unstable();
-        let busiest = ranking.last().map_or(0, |(tally, _)| tally.messages);
-        let all: usize = ranking.iter().map(|(tally, _)| tally.messages).sum();
-        let (mut quiet, mut spared) = (FxHashSet::default(), Tally::default());
-        for (tally, sequence) in ranking {
-            if tally.messages <= busiest / QUIET_SHARE
-                && spared.messages + tally.messages <= all / QUIET_SHARE
-                && spared.bytes + tally.bytes <= MOST_SPARED_BYTES
-            {
-                spared.add(tally.messages, tally.bytes);
+        let busiest = ranking.last().map_or(0, |&((messages, _), _)| messages);
+        let all: usize = ranking.iter().map(|&((messages, _), _)| messages).sum();
+        let (mut quiet, mut room, mut room_bytes) = (FxHashSet::default(), all / QUIET_SHARE, MOST_SPARED_BYTES);
+        for ((messages, bytes), sequence) in ranking {
+            if messages <= room.min(busiest / QUIET_SHARE) && bytes <= room_bytes {
+                (room, room_bytes) = (room - messages, room_bytes - bytes);
                 quiet.insert(sequence);
             }
         }
-        Self(quiet)
-    }
-}
-
-pub struct Summary<'a> {
-    chunk: Chunk,
-    quiet: &'a QuietStreams,
-    /// By slot and stream, the place of the notice that may still grow.
-    growing: FxHashMap<usize, FxHashMap<StreamKey, usize>>,
-    /// The same for the topics of feeds, whichever members brought them.
-    growing_of_feeds: FxHashMap<(Epoch, TopicId), usize>,
-}
-
-impl<'a> Summary<'a> {
-    pub fn new(first: u64, quiet: &'a QuietStreams) -> Self {
-        let (growing, growing_of_feeds) = Default::default();
-        Self { chunk: Chunk { first, is_summary: true, ..Chunk::default() }, quiet, growing, growing_of_feeds }
-    }
-
-    /// `payloads` are those of the event's chunk.
-    pub fn add(
-        &mut self,
-        slot: usize,
-        event: &QueuedEvent,
-        payloads: &[u8],
-        fate: impl Fn(usize, TopicId) -> Fate,
-        sum: &mut Expired,
-    ) {
-        let (growing, place) = (self.growing.entry(slot).or_default(), self.chunk.entries.len());
-        match *event {
-            QueuedEvent::Message { topic, seq, stamp, ref payload } => {
-                let Fate::Lost { stream, has_other_topics } = fate(slot, topic) else { unreachable!("it is kept") };
-                if self.quiet.0.contains(&Sequence::Stream { slot, stream }) {
-                    let payload = self.keep(&payloads[payload.clone()]);
-                    return self.chunk.push(slot, QueuedEvent::Message { topic, seq, stamp, payload });
-                }
-                sum.messages += 1;
-                if let Some(&place) = growing.get(&stream)
-                    && let QueuedEvent::Loss { last: Some(last), .. } = &mut self.chunk.entries[place].1
-                    && (*last + 1 == seq || (has_other_topics && *last < seq))
-                {
-                    return *last = seq;
-                }
-                sum.notices += 1;
-                growing.insert(stream, place);
-                let loss =
-                    QueuedEvent::Loss { topic, is_of_topic: false, first: seq, last: Some(seq), cause: Cause::Expired };
-                return self.chunk.push(slot, loss);
-            }
-            QueuedEvent::Loss { topic, .. } | QueuedEvent::Retired { topic, .. } => {
-                if let Fate::Lost { stream, .. } = fate(slot, topic) {
-                    let may_grow = matches!(
-                        event,
-                        QueuedEvent::Loss { is_of_topic: false, last: Some(_), cause: Cause::Expired, .. }
-                    );
-                    _ = if may_grow { growing.insert(stream, place) } else { growing.remove(&stream) };
-                }
-            }
-            QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, ref payload } => {
-                if self.quiet.0.contains(&Sequence::FeedTopic { epoch, id }) {
-                    let payload = Place::new(self.keep(&payloads[payload.range()]));
-                    return self.chunk.push(slot, QueuedEvent::FeedMessage { epoch, topic, id, seq, stamp, payload });
-                }
-                sum.messages += 1;
-                if let Some(&place) = self.growing_of_feeds.get(&(epoch, id))
-                    && let QueuedEvent::FeedLoss { last: Some(last), .. } = &mut self.chunk.entries[place].1
-                    && *last + 1 == seq
-                {
-                    return *last = seq;
-                }
-                sum.notices += 1;
-                self.growing_of_feeds.insert((epoch, id), place);
-                let (first, last, cause) = (seq, Some(seq), Cause::Expired);
-                return self.chunk.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
-            }
-            QueuedEvent::FeedLoss { epoch, id, last: Some(_), cause: Cause::Expired, .. } => {
-                _ = self.growing_of_feeds.insert((epoch, id), place)
-            }
-            QueuedEvent::FeedLoss { epoch, id, .. } | QueuedEvent::FeedRetired { epoch, id, .. } => {
-                _ = self.growing_of_feeds.remove(&(epoch, id))
-            }
-            // No notice may pass news of its epoch.
-            _ => growing.clear(),
-        }
-        self.chunk.push(slot, event.clone());
-    }
-
-    pub fn finish(self) -> Chunk {
-        self.chunk
-    }
-
-    /// Returns the payload's new place.
-    fn keep(&mut self, payload: &[u8]) -> Range<usize> {
-        let start = self.chunk.payloads.len();
-        self.chunk.payloads.extend_from_slice(payload);
-        start..self.chunk.payloads.len()
+        quiet
     }
 }

@@ -1,82 +1,301 @@
-//! What waits first on each topic, which is what its freshness depends on. Each event is looked at once, however long it waits.
+//! The oldest event that waits on each topic. That is the queue's share of a topic's lag, and says whether its name is in use.
+//!
+//! Nothing here goes through all topics. The events of one form a *line*, which is looked at only when it can have changed:
+//! a young line when it is its epoch's oldest, and one that is too old when the application has read its old events.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::chunk::QueuedEvent;
-use crate::TopicId;
+use super::authors::{Author, Authors};
+use super::chunk::{QueuedEvent, Scope, UNDATED};
+use super::subscriptions::Subscriptions;
+use crate::subscriber::freshness::{Monitor, Notices, Pin};
 use crate::wire::Stamp;
+use crate::{Instant, StreamId, TopicId};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Waiting {
-    Message(TopicId, Stamp),
-    /// On this topic's stream.
-    Loss(TopicId),
-    LossOfUnnamed,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    Topic(TopicId),
+    /// Its loss notices concern all its topics.
+    SharedStream(StreamId),
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Subject {
-    Topic(TopicId),
-    StreamOf(TopicId),
-    Unnamed,
+/// Runs of events, each with the number of its last and the date of its oldest. Both ascend.
+#[derive(Debug, Default)]
+struct Runs(VecDeque<(u64, Stamp)>);
+
+#[derive(Debug, Default)]
+struct Line {
+    runs: Runs,
+    /// Its date in the heap of young lines, if it is there.
+    young_by: Option<Stamp>,
+    /// Tells its place in a heap from those that it has left.
+    ticket: u64,
+    pins: Vec<Pin>,
+}
+
+/// What waits of one epoch.
+#[derive(Debug, Default)]
+struct Backlog {
+    lines: FxHashMap<Subject, Line>,
+    all: Runs,
+    young: BinaryHeap<Reverse<(Stamp, u64, Subject)>>,
+    pins: usize,
 }
 
 #[derive(Debug, Default)]
 pub struct Heads {
-    /// For each slot and subject, its runs of events with one stamp, each with the number of its last.
-    runs: FxHashMap<(usize, Subject), VecDeque<(u64, Stamp)>>,
+    backlogs: FxHashMap<Author, Backlog>,
+    have_young: BTreeSet<Author>,
+    /// The lines that are too old or undated, by the number of the last event that is.
+    old: BinaryHeap<Reverse<(u64, u64, Author, Subject)>>,
+    tickets: u64,
     noted_until: u64,
 }
 
+/// What a [review](Heads::review) needs of the desk.
+pub struct Screen<'a> {
+    pub now: Instant,
+    pub authors: &'a dyn Authors,
+    pub subscriptions: &'a Subscriptions,
+    pub monitor: &'a mut Monitor,
+    pub behind_notices: &'a mut u64,
+}
+
+/// In every call, the events before `position` have been read.
 impl Heads {
     pub fn noted_until(&self) -> u64 {
         self.noted_until
     }
 
-    pub fn note(&mut self, number: u64, slot: usize, event: &QueuedEvent) {
+    pub fn note(&mut self, position: u64, number: u64, author: Author, event: &QueuedEvent) {
         self.noted_until = number + 1;
-        let (subject, stamp) = match *event {
-            QueuedEvent::Message { topic, stamp, .. }
-            | QueuedEvent::FeedMessage { topic, stamp, .. }
-            | QueuedEvent::Retired { topic, stamp }
-            | QueuedEvent::FeedRetired { topic, stamp, .. } => (Subject::Topic(topic), Some(stamp)),
-            QueuedEvent::Loss { topic, .. } => (Subject::StreamOf(topic), None),
-            QueuedEvent::LossOfUnnamed(_) => (Subject::Unnamed, None),
-            _ => return,
-        };
-        let runs = self.runs.entry((slot, subject)).or_default();
-        runs.pop_back_if(|last| Some(last.1) == stamp);
-        runs.push_back((number, stamp.unwrap_or_default()));
-    }
-
-    /// The events before this number have expired, and all count as old as the first.
-    pub fn merge_before(&mut self, end: u64) {
-        for runs in self.runs.values_mut() {
-            let count = runs.partition_point(|run| run.0 < end);
-            if count > 1 {
-                runs[count - 1].1 = runs[0].1;
-                runs.drain(..count - 1);
+        for (subject, date) in subjects(event) {
+            let backlog = self.backlogs.entry(author).or_default();
+            backlog.all.add(position, number, date);
+            let line = backlog.lines.entry(subject).or_default();
+            line.runs.add(position, number, date);
+            if line.runs.0.len() == 1 && line.pins.is_empty() && line.young_by.is_none_or(|by| date < by) {
+                self.tickets += 1;
+                (line.ticket, line.young_by) = (self.tickets, Some(date).filter(|&it| it != UNDATED));
+                if date == UNDATED {
+                    self.old.push(Reverse((number, line.ticket, author, subject)));
+                } else {
+                    backlog.young.push(Reverse((date, line.ticket, subject)));
+                    self.have_young.insert(author);
+                }
             }
         }
     }
 
-    /// Once the events before this number have been taken.
-    pub fn at(&mut self, position: u64) -> Vec<(usize, Waiting)> {
-        let mut heads = Vec::with_capacity(self.runs.len());
-        self.runs.retain(|&(slot, subject), runs| {
-            while runs.pop_front_if(|run| run.0 < position).is_some() {}
-            runs.shrink_to(if runs.capacity() > 8 * runs.len() { 2 * runs.len() } else { usize::MAX });
-            heads.extend(runs.front().map(|&(number, stamp)| match subject {
-                Subject::Topic(topic) => (number, slot, Waiting::Message(topic, stamp)),
-                Subject::StreamOf(topic) => (number, slot, Waiting::Loss(topic)),
-                Subject::Unnamed => (number, slot, Waiting::LossOfUnnamed),
-            }));
-            !runs.is_empty()
-        });
-        self.runs.shrink_to(4 * self.runs.len().max(64));
-        heads.sort_unstable_by_key(|head| head.0);
-        heads.into_iter().map(|(_, slot, waiting)| (slot, waiting)).collect()
+    /// One notice stands for a topic's messages with these numbers.
+    pub fn merge(&mut self, author: Author, topic: TopicId, numbers: RangeInclusive<u64>) {
+        self.line_mut(author, Subject::Topic(topic)).into_iter().for_each(|line| line.runs.merge(numbers.clone()));
     }
+
+    /// An event has been moved back to this number.
+    pub fn postpone(&mut self, position: u64, number: u64, author: Author, event: &QueuedEvent) {
+        for (subject, _) in subjects(event) {
+            self.line_mut(author, subject).into_iter().for_each(|line| line.runs.merge(position..=number));
+        }
+        self.backlogs.get_mut(&author).into_iter().for_each(|backlog| backlog.all.merge(position..=number));
+    }
+
+    /// The date of the oldest event that waits on a subject.
+    pub fn oldest(&self, position: u64, author: Author, subject: Subject) -> Option<Stamp> {
+        self.backlogs.get(&author)?.lines.get(&subject)?.runs.oldest(position)
+    }
+
+    /// The same, on any subject.
+    pub fn oldest_of_all(&self, position: u64, author: Author) -> Option<Stamp> {
+        self.backlogs.get(&author)?.all.oldest(position)
+    }
+
+    /// The number after an author's last event.
+    pub fn end_of(&self, author: Author) -> Option<u64> {
+        Some(self.backlogs.get(&author)?.all.0.back()?.0 + 1)
+    }
+
+    /// The number and the date of the last event that waits and mentions a topic.
+    pub fn last(&self, position: u64, author: Author, topic: TopicId) -> Option<(u64, Stamp)> {
+        let line = self.backlogs.get(&author)?.lines.get(&Subject::Topic(topic))?;
+        line.runs.0.back().copied().filter(|run| run.0 >= position)
+    }
+
+    /// Pins the topics whose events are too old, and takes out the pins of those that have been read. Returns the
+    /// age of the oldest event that is not too old.
+    pub fn review(&mut self, position: u64, screen: &mut Screen<'_>, notices: &mut Notices) -> Option<Duration> {
+        while let Some(&Reverse((number, ticket, author, subject))) = self.old.peek()
+            && number < position
+        {
+            self.old.pop();
+            self.place(position, (author, subject, ticket), screen, notices);
+        }
+        self.old.shrink_to(spare_room(self.old.len(), self.old.capacity()));
+        let mut authors = std::mem::take(&mut self.have_young);
+        let mut oldest = None;
+        authors.retain(|&author| {
+            let age = self.review_young(position, author, screen, notices);
+            oldest = oldest.max(age);
+            age.is_some()
+        });
+        self.have_young = authors;
+        oldest
+    }
+
+    /// The age of the oldest event of the epochs that have a topic pinned.
+    pub fn worst_lag(&self, position: u64, now: Instant, authors: &dyn Authors) -> Option<Duration> {
+        let pinned = self.backlogs.iter().filter(|(_, backlog)| backlog.pins > 0);
+        pinned.filter_map(|(&author, it)| it.all.oldest(position).map(|date| authors.of(author).age(now, date))).max()
+    }
+
+    fn review_young(
+        &mut self,
+        position: u64,
+        author: Author,
+        screen: &mut Screen<'_>,
+        notices: &mut Notices,
+    ) -> Option<Duration> {
+        loop {
+            let backlog = self.backlogs.get_mut(&author)?;
+            let &Reverse((date, ticket, subject)) = backlog.young.peek()?;
+            if backlog
+                .lines
+                .get(&subject)
+                .is_some_and(|it| it.ticket == ticket && it.runs.oldest(position) == Some(date))
+                && let age = screen.authors.of(author).age(screen.now, date)
+                && !screen.monitor.is_too_much(age)
+            {
+                return Some(age);
+            }
+            backlog.young.pop();
+            self.place(position, (author, subject, ticket), screen, notices);
+        }
+    }
+
+    /// Puts a line that has been taken out of a heap into the right one, or drops it if it has been read.
+    fn place(
+        &mut self,
+        position: u64,
+        (author, subject, ticket): (Author, Subject, u64),
+        screen: &mut Screen<'_>,
+        notices: &mut Notices,
+    ) {
+        let Some(backlog) = self.backlogs.get_mut(&author) else { return };
+        let Some(line) = backlog.lines.get_mut(&subject).filter(|line| line.ticket == ticket) else { return };
+        line.runs.drop_read(position);
+        let age = |date| screen.authors.of(author).age(screen.now, date);
+        let old_runs = line.runs.0.partition_point(|run| run.1 != UNDATED && screen.monitor.is_too_much(age(run.1)));
+        backlog.pins -= line.pins.len();
+        if old_runs == 0 {
+            line.pins.drain(..).for_each(|pin| screen.monitor.unpin(pin));
+        } else if line.pins.is_empty() {
+            line.pins = screen.warn(author, subject, line.runs.0[0].1, notices);
+        }
+        backlog.pins += line.pins.len();
+        line.young_by = line.runs.oldest(position).filter(|_| old_runs == 0);
+        if let Some(date) = line.young_by {
+            backlog.young.push(Reverse((date, ticket, subject)));
+            self.have_young.insert(author);
+        } else if let Some(&(number, _)) = line.runs.0.get(old_runs.saturating_sub(1)) {
+            self.old.push(Reverse((number, ticket, author, subject)));
+        } else if backlog.lines.len() > 1 {
+            backlog.lines.remove(&subject);
+            backlog.lines.shrink_to(spare_room(backlog.lines.len(), backlog.lines.capacity()));
+            backlog.young.shrink_to(spare_room(backlog.young.len(), backlog.young.capacity()));
+        } else {
+            self.backlogs.remove(&author);
+        }
+    }
+
+    /// A subscription has begun that may select this subject. The next review judges it afresh.
+    pub fn reconsider(&mut self, author: Author, subject: Subject, monitor: &mut Monitor) {
+        let Some(backlog) = self.backlogs.get_mut(&author) else { return };
+        let Some(line) = backlog.lines.get_mut(&subject).filter(|line| line.young_by.is_none()) else { return };
+        backlog.pins -= line.pins.len();
+        line.pins.drain(..).for_each(|pin| monitor.unpin(pin));
+        self.tickets += 1;
+        (line.ticket, line.young_by) = (self.tickets, Some(Stamp(0)));
+        backlog.young.push(Reverse((Stamp(0), line.ticket, subject)));
+        self.have_young.insert(author);
+    }
+
+    fn line_mut(&mut self, author: Author, subject: Subject) -> Option<&mut Line> {
+        self.backlogs.get_mut(&author)?.lines.get_mut(&subject)
+    }
+}
+
+impl Screen<'_> {
+    /// A topic that has been dropped is on no screen, whatever it is still owed.
+    fn warn(&mut self, author: Author, subject: Subject, date: Stamp, notices: &mut Notices) -> Vec<Pin> {
+        let names = self.authors.of(author);
+        let topics = match subject {
+            Subject::Topic(topic) => vec![topic],
+            Subject::SharedStream(stream) => names.topics_of(stream),
+        };
+        let mut pins = Vec::with_capacity(topics.len());
+        let shown = topics.into_iter().filter_map(|topic| names.shown_as(topic));
+        for name in shown.filter(|name| self.subscriptions.join_point(name).is_some()) {
+            *self.behind_notices += u64::from(self.monitor.mark(name, names.age(self.now, date), notices));
+            pins.push(self.monitor.pin(name));
+        }
+        pins
+    }
+}
+
+impl Runs {
+    fn add(&mut self, position: u64, number: u64, date: Stamp) {
+        self.drop_read(position);
+        while self.0.pop_back_if(|last| last.1 >= date).is_some() {}
+        self.0.push_back((number, date));
+    }
+
+    fn drop_read(&mut self, position: u64) {
+        if self.0.front().is_some_and(|run| run.0 < position) {
+            self.0.drain(..self.0.partition_point(|run| run.0 < position));
+            self.0.shrink_to(spare_room(self.0.len(), self.0.capacity()));
+        }
+    }
+
+    fn oldest(&self, position: u64) -> Option<Stamp> {
+        Some(self.0.get(self.0.partition_point(|run| run.0 < position))?.1).filter(|&date| date != UNDATED)
+    }
+
+    /// Makes one run, with the last of these numbers, of those that end among them.
+    fn merge(&mut self, numbers: RangeInclusive<u64>) {
+        let [first, end] = [*numbers.start(), numbers.end() + 1].map(|it| self.0.partition_point(|run| run.0 < it));
+        if first < end {
+            self.0[first].0 = *numbers.end();
+            self.0.drain(first + 1..end);
+        }
+    }
+}
+
+/// What an event leaves in doubt while it waits, and from when.
+fn subjects(event: &QueuedEvent) -> impl Iterator<Item = (Subject, Stamp)> + use<> {
+    let of_topic = match *event {
+        QueuedEvent::Message { topic, stamp, .. }
+        | QueuedEvent::FeedMessage { topic, stamp, .. }
+        | QueuedEvent::Retired { topic, stamp }
+        | QueuedEvent::FeedRetired { topic, stamp, .. }
+        | QueuedEvent::Loss { topic, since: stamp, .. } => Some((Subject::Topic(topic), stamp)),
+        QueuedEvent::FeedLoss { topic, .. } | QueuedEvent::Disagreement { topic, .. } => {
+            Some((Subject::Topic(topic), UNDATED))
+        }
+        _ => None,
+    };
+    let of_stream = match *event {
+        QueuedEvent::Loss { scope: Scope::SharedStream(id), since, .. } => Some((Subject::SharedStream(id), since)),
+        _ => None,
+    };
+    of_topic.into_iter().chain(of_stream)
+}
+
+/// The capacity to shrink to, so that a backlog's room is given back at little cost.
+fn spare_room(len: usize, capacity: usize) -> usize {
+    if capacity > 8 * (len + 1) { 2 * (len + 1) } else { capacity }
 }

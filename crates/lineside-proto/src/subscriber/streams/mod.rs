@@ -8,6 +8,7 @@
 //! The streams of a feed's members pass through a `merge` on their way.
 
 mod assembly;
+mod authors;
 mod bounds;
 mod chunk;
 mod deadline;
@@ -21,12 +22,12 @@ mod hold;
 mod inbox;
 mod listings;
 mod locator;
-mod max_ages;
 mod merge;
 mod names;
 mod refusals;
 mod reorder_buffer;
 mod set;
+mod sieve;
 mod sink;
 mod skips;
 mod snapshots;
@@ -39,16 +40,16 @@ mod too_old;
 mod turnover;
 mod verdicts;
 
+pub(super) use self::authors::{Author, Authors, Names};
 pub(super) use self::bounds::Clocks;
-pub(super) use self::chunk::{Chunk, Entries, QueuedEvent};
+pub(super) use self::chunk::{Chunk, Entries, QueuedEvent, Scope};
 pub(super) use self::epoch_notices::EpochNotices;
-pub(super) use self::expiry::Fate;
+pub(super) use self::expiry::Expiry;
 pub(super) use self::forgotten::{Forgotten, Remains};
-pub(super) use self::heads::Waiting;
+pub(super) use self::heads::Screen;
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
-pub(super) use self::max_ages::MaxAges;
 pub(super) use self::merge::{Carrier, Merger, Vitals};
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;
@@ -57,4 +58,4 @@ pub(super) use self::stalls::Stalls;
 pub(super) use self::stream::{Interest, Stream};
 pub(super) use self::subscriptions::{GRACE, JoinPoint, Subscriptions};
 pub(super) use self::survey::Survey;
-pub(super) use self::too_old::Ages;
+pub(super) use self::too_old::TooOld;

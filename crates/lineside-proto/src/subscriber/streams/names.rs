@@ -83,10 +83,9 @@ impl Streams {
             self.forget_due(clocks, &mut sink);
         }
         let places = self.directory.places();
-        while let Some(topic) = self.turnover.take_unmentioned(sink.inbox.position()) {
+        while let Some(topic) = self.turnover.take_unmentioned(self.slot, sink.inbox) {
             self.directory.drop_names(topic);
             self.refusals.topics.remove(&topic);
-            self.max_ages.set(topic, Duration::MAX);
         }
         *topic_room += places - self.directory.places();
         let is_believed = self.has_forgotten(turnover.forgotten);
@@ -131,7 +130,8 @@ impl Streams {
         // A subscription can have ended before a name comes, and still be owed something.
         let live = subscriptions.join_point(entry.topic).map(|join| (join, None));
         let ended = subscriptions.ended(entry.topic, |at| clocks.owed_before(at).uptime() > declared_after);
-        for (join, ended_at) in ended.into_iter().map(|(join, at)| (join, Some(at))).chain(live) {
+        self.limit_ages(topic, &ended, clocks, subscriptions);
+        for (join, ended_at) in ended.into_iter().map(|it| (it.join, Some(it.at))).chain(live) {
             if retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact)) {
                 self.name_scan.reconsider();
                 self.streams[id.index()].skip_passed_over();
@@ -175,7 +175,7 @@ impl Streams {
     fn forget(&mut self, topic: TopicId, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
         let Some(id) = self.directory.stream_of(topic) else { return };
         let retired_by =
-            self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.window));
+            self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.directory.window));
         let is_kept = self.refusals.contain(topic)
             && !self.streams[id.index()].has_told_end_of(topic)
             && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
@@ -194,7 +194,7 @@ impl Streams {
         self.directory.forget(topic);
         if !is_kept {
             sink.outlet(&self.directory, self.slot).forget(topic);
-            self.turnover.note_forgotten(sink.inbox.end(), topic);
+            self.turnover.note_forgotten(topic);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Where streams put what they deliver, and what they cannot deliver yet.
 
+use super::chunk::{Scope, UNDATED};
 use super::merge::{Carrier, MemberLoss, Merger, Output};
 use super::{Hold, Inbox, QueuedEvent};
 use crate::subscriber::presence::Directory;
@@ -33,6 +34,8 @@ pub struct Subject {
     pub ends_next: Option<TopicId>,
     /// Present if only this topic's messages are meant.
     pub only: Option<TopicId>,
+    /// Everything that was owed from before this stamp has been told.
+    pub since: Stamp,
 }
 
 impl Sink<'_> {
@@ -79,7 +82,7 @@ impl Outlet<'_> {
     /// Gives a notice that stands for so many `messages`. What a member has lost, another may yet bring.
     pub fn loss(
         &mut self,
-        Subject { stream, ends_next, only }: Subject,
+        Subject { stream, ends_next, only, since }: Subject,
         (first, last): (u64, Option<u64>),
         cause: Cause,
         messages: u64,
@@ -91,8 +94,18 @@ impl Outlet<'_> {
         if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {
             return merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
         }
+        // What has left the window would have been too old, had it come.
+        let is_too_old = || last.is_some() && self.directory.max_age_of_stream(stream, since) <= self.directory.window;
+        let cause = if cause == Cause::Expired && is_too_old() { Cause::TooOld } else { cause };
+        let scope = match only {
+            Some(_) => Scope::Topic,
+            None if self.directory.topics_of(stream).len() > 1 => Scope::SharedStream(stream),
+            None => Scope::Stream,
+        };
+        // It may follow `Retired`, after which a topic is never behind.
+        let since = if cause == Cause::Overtaken && self.directory.is_retired(topic) { UNDATED } else { since };
         self.counters.count_loss(cause, messages);
-        self.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: only.is_some(), first, last, cause });
+        self.inbox.push(self.slot, QueuedEvent::Loss { topic, scope, first, last, cause, since });
     }
 
     /// Tells of a topic's end.
@@ -112,7 +125,8 @@ impl Outlet<'_> {
             merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
         } else {
             self.counters.count_loss(cause, 0);
-            self.inbox.push(self.slot, QueuedEvent::Loss { topic, is_of_topic: true, first, last, cause });
+            self.inbox
+                .push(self.slot, QueuedEvent::Loss { topic, scope: Scope::Topic, first, last, cause, since: stamp });
         }
         self.retired(topic, stamp);
     }

@@ -3,29 +3,43 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Sink, Streams, Subscriptions};
+use super::subscriptions::Ended;
+use super::{Clocks, Sink, Streams, Subscriptions};
 use crate::subscriber::freshness::PublisherClock;
-use crate::subscriber::presence::Directory;
-use crate::{Cause, Instant, StreamId, TopicId, TopicKind};
+use crate::wire::Stamp;
+use crate::{Cause, Instant, StreamId, TopicId};
 
 /// Since when each of an epoch's streams that have a `max_age` has lacked something.
 #[derive(Debug, Default)]
 pub struct Stalls(BTreeMap<StreamId, Instant>);
 
 impl Streams {
-    /// Other subscriptions may now select these topics. One that none selects keeps what it had.
-    pub fn note_max_ages(&mut self, topics: impl FnOnce(&Directory) -> Vec<TopicId>, subscriptions: &Subscriptions) {
-        if !subscriptions.have_max_ages() && self.max_ages.is_empty() {
-            return;
+    /// Gives a topic that has just been named or let in the limits of the live subscriptions, and of these ended ones.
+    pub(super) fn limit_ages(&mut self, topic: TopicId, ended: &[Ended], clocks: Clocks<'_>, live: &Subscriptions) {
+        if live.have_had_max_ages() {
+            let ended = ended.iter().map(|it| (it.join.start(clocks.contact)..clocks.end_at(it.at), it.max_age));
+            let live = live.max_ages(self.directory.names(topic).0);
+            let live = live.map(|(join, max_age)| (join.start(clocks.contact)..Stamp(u64::MAX), max_age));
+            let (spans, from) = (Vec::from_iter(ended.chain(live)), self.undelivered_from(topic));
+            self.directory.max_ages.set_by_spans(topic, from, &spans);
         }
-        for topic in topics(&self.directory) {
-            if self.directory.is_wanted(topic)
-                && self.directory.kind(topic) != TopicKind::Snapshots
-                && let Some(max_age) = subscriptions.max_age(self.directory.names(topic).0)
-            {
-                self.max_ages.set(topic, max_age);
-            }
+    }
+
+    /// A subscription to a topic has begun or ended, and those that are live count from this stamp on.
+    pub(super) fn limit_ages_from(&mut self, topic: TopicId, from: Stamp, live: &Subscriptions) {
+        if live.have_had_max_ages()
+            && let Some(max_age) = live.max_ages(self.directory.names(topic).0).map(|it| it.1).max()
+        {
+            // A start errs early, and what comes before it is for no other subscription.
+            let from = if self.directory.is_wanted(topic) { from } else { from.min(self.undelivered_from(topic)) };
+            self.directory.max_ages.set_from(topic, from, max_age);
         }
+    }
+
+    /// No message of this topic from this stamp on has left its stream.
+    fn undelivered_from(&self, topic: TopicId) -> Stamp {
+        let stream = self.directory.stream_of(topic).map(|id| &self.streams[id.index()]).filter(|it| it.next().seq > 1);
+        Stamp(stream.map_or(0, |it| Stamp::at(it.progress.last_delivered()).0 + 1))
     }
 
     /// The regular look at the streams that have holes.
@@ -36,13 +50,13 @@ impl Streams {
         stalls: &mut Stalls,
         sink: &mut Sink<'_>,
     ) {
-        if self.max_ages.is_empty() {
+        if self.directory.max_ages.is_empty() {
             return;
         }
         let before = std::mem::take(&mut stalls.0);
         for id in Vec::from_iter(self.awake().filter(|(_, it)| it.lacks_a_message()).map(|it| it.0)) {
-            let topics = self.directory.wanted_topics_of(&[id]).into_iter();
-            let max_age = topics.map(|topic| self.max_ages.of(topic)).max().unwrap_or(Duration::MAX);
+            let stream = &self.all()[id.index()];
+            let max_age = self.directory.max_age_of_stream(id, stream.progress.owed_from(stream.next().seq));
             let since = before.get(&id).copied().unwrap_or(now);
             if max_age < Duration::MAX && now - since >= Subscriptions::patience(max_age) {
                 let is_too_old = |uptime| clock.age(now, uptime) > max_age;

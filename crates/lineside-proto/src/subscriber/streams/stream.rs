@@ -203,7 +203,7 @@ impl Stream {
                 .is_some_and(|it| self.interest != Interest::None && (it.needs_review || it.next().is_some()))
     }
 
-    /// The application has had all that was published before this uptime, which ends with this message.
+    /// It has passed all that was published before this uptime, which ends with this message.
     #[cold]
     pub fn end_rest(&mut self, (until, newest): (Duration, u64)) {
         self.progress.note_claim(until, newest, self.next.seq);
@@ -598,7 +598,7 @@ impl Stream {
         }
         if ending.is_none() && !self.has_parted(outlet) {
             let subject =
-                Subject { stream: self.id, ends_next: Some(topic), only: outlet.shares_stream(topic).then_some(topic) };
+                Subject { ends_next: Some(topic), ..self.subject(outlet.shares_stream(topic).then_some(topic)) };
             outlet.loss(subject, (self.next.seq, None), Cause::Expired, 0);
         }
         if ending.is_none_or(|it| !it.is_told) && self.bounds.admit(topic, retired_by) {
@@ -635,8 +635,9 @@ impl Stream {
         self.endings.as_ref()?.next()
     }
 
-    fn subject(&self, only: Option<TopicId>) -> Subject {
-        Subject { stream: self.id, ends_next: self.next_ending().map(|it| it.topic), only }
+    pub(super) fn subject(&self, only: Option<TopicId>) -> Subject {
+        let since = self.progress.owed_from(self.next.seq);
+        Subject { stream: self.id, ends_next: self.next_ending().map(|it| it.topic), only, since }
     }
 
     /// Tells of the retirements that come before `next`.

@@ -1,8 +1,10 @@
 //! The retired topics of one epoch, on their way out: first they are forgotten, and then their names are dropped.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use super::Inbox;
 use crate::TopicId;
 use crate::subscriber::presence::Contact;
 
@@ -16,8 +18,8 @@ pub struct Turnover {
     pub gap_told_at: Option<Duration>,
     /// Those that are not forgotten here, each with the count of items up to its retirement.
     retired: VecDeque<(u32, TopicId)>,
-    /// Those that are, each with the number after the last event that may mention it.
-    mentioned: VecDeque<(u64, TopicId)>,
+    /// Those that are, each with a position that the inbox must reach before its names can go.
+    mentioned: BinaryHeap<Reverse<(u64, TopicId)>>,
 }
 
 impl Turnover {
@@ -35,13 +37,18 @@ impl Turnover {
         self.retired.pop_front_if(|it| it.0 <= self.forgotten).map(|it| it.1)
     }
 
-    pub fn note_forgotten(&mut self, events: u64, topic: TopicId) {
-        self.mentioned.push_back((events, topic));
+    pub fn note_forgotten(&mut self, topic: TopicId) {
+        self.mentioned.push(Reverse((0, topic)));
     }
 
-    /// The next whose names can go, once the events before this number have been taken.
-    pub fn take_unmentioned(&mut self, position: u64) -> Option<TopicId> {
-        self.mentioned.pop_front_if(|it| it.0 <= position).map(|it| it.1)
+    /// The next whose names no waiting event of this slot needs.
+    pub fn take_unmentioned(&mut self, slot: usize, inbox: &mut Inbox) -> Option<TopicId> {
+        loop {
+            let &Reverse((_, topic)) = self.mentioned.peek().filter(|first| first.0.0 <= inbox.position())?;
+            self.mentioned.pop();
+            let Some((number, _)) = inbox.last_mention(slot, topic) else { return Some(topic) };
+            self.mentioned.push(Reverse((number + 1, topic)));
+        }
     }
 
     /// An uptime after which no topic that is forgotten by now has had a message.

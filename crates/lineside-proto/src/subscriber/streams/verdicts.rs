@@ -23,6 +23,7 @@ impl Streams {
         for topic in admitted {
             let first = self.refusals.topics.remove(&topic).filter(|_| is_delivering);
             if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
+                self.limit_ages(topic, &[], clocks, subscriptions);
                 resuming.extend(self.admit((topic, join), first, clocks, sink));
             }
         }
@@ -58,7 +59,7 @@ impl Streams {
             }
             sink.outlet(&self.directory, self.slot).forget(topic);
             self.refusals.topics.remove(&topic);
-            self.turnover.note_forgotten(sink.inbox.end(), topic);
+            self.turnover.note_forgotten(topic);
             true
         });
         admitted
@@ -80,8 +81,8 @@ impl Streams {
         // Its stream has run on for another topic's sake.
         if first < next {
             let range = (first, Some(next - 1));
-            self.with_stream(id, sink, |_, outlet| {
-                outlet.loss(Subject { stream: id, ends_next: None, only: Some(topic) }, range, Cause::Refused, 0)
+            self.with_stream(id, sink, |stream, outlet| {
+                outlet.loss(stream.subject(Some(topic)), range, Cause::Refused, 0)
             });
         }
         may_resume.then_some(id)
@@ -94,8 +95,8 @@ impl Streams {
         self.refusals.topics.insert(topic, next);
         if is_wanted && is_delivering {
             let only = (self.directory.wanted_topics(id) > 1).then_some(topic);
-            self.with_stream(id, sink, |_, outlet| {
-                outlet.loss(Subject { stream: id, ends_next: Some(topic), only }, (next, None), Cause::Refused, 0)
+            self.with_stream(id, sink, |stream, outlet| {
+                outlet.loss(Subject { ends_next: Some(topic), ..stream.subject(only) }, (next, None), Cause::Refused, 0)
             });
         }
         if is_wanted {

@@ -174,7 +174,7 @@ impl Network {
         node
     }
 
-    pub(super) fn change_membership(&mut self, node: Node, change: Membership) {
+    pub fn change_membership(&mut self, node: Node, change: Membership) {
         if let Membership::Join(group) | Membership::Remind(group, _) = change {
             let shares_it = |it: &&Node| it.1 == node.1 && **it != node && self.groups[it.0].contains(&group);
             let neighbour = self.nodes.iter().find(shares_it).filter(|_| self.has_igmp_v2);

@@ -204,11 +204,6 @@ impl Group {
         (track.surveyed, track.is_refused) = (Some(lag), false);
     }
 
-    pub fn note_waiting(&mut self, id: TopicId, published_at: Instant) {
-        let from = self.topic_mut(id).waiting_from.get_or_insert(published_at);
-        *from = published_at.min(*from);
-    }
-
     pub fn review(&mut self, now: Instant, members: &mut Members, out: &mut Output<'_>) {
         self.reviewed_at = now;
         if now - self.alarms.1 >= Duration::from_secs(1) {

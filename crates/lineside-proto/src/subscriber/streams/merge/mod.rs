@@ -132,12 +132,6 @@ impl Merger {
         }
     }
 
-    /// Something that a member brought, and that was published then, waits for the application.
-    pub fn note_waiting(&mut self, carrier: Carrier, published_at: Instant, names: &Directory) {
-        let group = &mut self.groups[self.members[carrier.slot].group];
-        group.find(carrier, names, &mut self.members).into_iter().for_each(|it| group.note_waiting(it, published_at));
-    }
-
     pub fn review(&mut self, now: Instant, out: &mut Output<'_>) {
         self.groups.iter_mut().for_each(|group| group.review(now, &mut self.members, out));
     }

@@ -66,8 +66,6 @@ pub struct Topic {
     pub began_at: Option<u64>,
     /// The last range that a rewind was told of, since each member names it.
     pub overtaken: Option<(u64, u64)>,
-    /// Set by a survey: when the first message that waits for the application was published.
-    pub waiting_from: Option<Instant>,
     /// As of the last review.
     pub lag: Option<Duration>,
     /// The sequence's next number at the last review, and since when it has been that.
@@ -82,12 +80,7 @@ impl Topic {
     }
 
     pub fn forget_numbers(&mut self) {
-        *self = Self {
-            lag: self.lag,
-            waiting_from: self.waiting_from,
-            retired_at: self.retired_at,
-            ..Self::new(&self.name)
-        };
+        *self = Self { lag: self.lag, retired_at: self.retired_at, ..Self::new(&self.name) };
     }
 
     #[inline]
@@ -232,7 +225,7 @@ impl Topic {
             Some(track.lag?.max(trails_for.max(members[track.carrier.slot].vitals.lapse).unwrap_or_default()))
         });
         let (best, held_since) = (of_members.min(), self.sequence.first_early().map(|it| it.2));
-        self.lag = best.max(self.waiting_from.take().map(|at| now - at)).max(held_since.map(|at| now - at));
+        self.lag = best.max(held_since.map(|at| now - at));
     }
 
     pub fn track_of(&self, slot: usize) -> Option<&Track> {

@@ -1,0 +1,125 @@
+//! Rewrites a row of chunks with loss notices in place of messages, one for each stream's run of them.
+
+use std::ops::RangeInclusive;
+
+use rustc_hash::FxHashMap;
+
+use super::authors::{Author, Authors};
+use super::chunk::{Chunk, Entry, QueuedEvent, Scope};
+use crate::subscriber::presence::StreamKey;
+use crate::{Cause, Epoch, SubscriberCounters, TopicId};
+
+/// The events that keep their order, and that one loss notice can span.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Sequence {
+    Stream(Author, StreamKey),
+    /// Whichever members brought them.
+    TopicOfFeed(Epoch, TopicId),
+}
+
+impl Sequence {
+    /// Absent for news of a whole epoch.
+    pub fn of(entry: &Entry, authors: &dyn Authors) -> Option<Self> {
+        match entry.event {
+            QueuedEvent::Message { topic, .. }
+            | QueuedEvent::Loss { topic, .. }
+            | QueuedEvent::Retired { topic, .. } => {
+                Some(Self::Stream(entry.author, authors.of(entry.author).stream(topic)))
+            }
+            QueuedEvent::FeedMessage { epoch, id, .. }
+            | QueuedEvent::FeedLoss { epoch, id, .. }
+            | QueuedEvent::FeedRetired { epoch, id, .. } => Some(Self::TopicOfFeed(epoch, id)),
+            _ => None,
+        }
+    }
+}
+
+/// A chunk of the row, and an entry of that.
+type Spot = (usize, usize);
+
+pub struct Sieve<'a> {
+    pub chunks: Vec<Chunk>,
+    /// Buffers that are no longer needed.
+    pub spent: Vec<Chunk>,
+    /// For each topic, the numbers from a notice to the last message that it has taken in.
+    pub merged: FxHashMap<(Author, TopicId), RangeInclusive<u64>>,
+    /// The notices that may still grow.
+    growing: FxHashMap<Sequence, (Spot, Cause)>,
+    /// The latest news of each epoch, which no notice may pass.
+    news: FxHashMap<Author, Spot>,
+    authors: &'a dyn Authors,
+    counters: &'a mut SubscriberCounters,
+}
+
+impl<'a> Sieve<'a> {
+    pub fn new(authors: &'a dyn Authors, counters: &'a mut SubscriberCounters) -> Self {
+        let (chunks, spent, merged, growing, news) = Default::default();
+        Self { chunks, spent, merged, growing, news, authors, counters }
+    }
+
+    /// `verdict` says why a message must go, if it must. It is told the cause of any notice that could take that in.
+    pub fn add(&mut self, mut chunk: Chunk, mut verdict: impl FnMut(&Entry, Sequence, Option<Cause>) -> Option<Cause>) {
+        let (entries, index, mut has_dropped) = (std::mem::take(&mut chunk.entries), self.chunks.len(), false);
+        chunk.entries.reserve_exact(entries.len());
+        self.chunks.push(chunk);
+        for mut entry in entries {
+            let spot = (index, self.chunks[index].entries.len());
+            let Some(sequence) = Sequence::of(&entry, self.authors) else {
+                self.news.insert(entry.author, spot);
+                self.chunks[index].entries.push(entry);
+                continue;
+            };
+            let is_plain = matches!(sequence, Sequence::Stream(..));
+            let notice = self.growing.get(&sequence).copied();
+            let (notice, earlier) = notice.filter(|it| !is_plain || self.news.get(&entry.author) < Some(&it.0)).unzip();
+            if let Some(cause) = entry.event.as_message().and_then(|_| verdict(&entry, sequence, earlier)) {
+                has_dropped = true;
+                if self.name(&mut entry, cause, notice) {
+                    continue;
+                }
+            }
+            match entry.event {
+                QueuedEvent::Loss { last: Some(_), scope: Scope::Stream | Scope::SharedStream(_), cause, .. }
+                | QueuedEvent::FeedLoss { last: Some(_), cause, .. } => self.growing.insert(sequence, (spot, cause)),
+                _ => self.growing.remove(&sequence),
+            };
+            self.chunks[index].entries.push(entry);
+        }
+        self.spent.extend(has_dropped.then(|| self.chunks[index].compact()));
+    }
+
+    /// Turns a message into a notice. Says whether the earlier notice has taken that in.
+    fn name(&mut self, entry: &mut Entry, cause: Cause, earlier: Option<Spot>) -> bool {
+        let (topic, seq, may_skip) = match entry.event {
+            QueuedEvent::Message { topic, seq, stamp, .. } => {
+                let names = self.authors.of(entry.author);
+                let (name, stream_name, _) = names.topic(topic);
+                // The notices of a stream of several topics span those that are not wanted.
+                let is_shared = name != stream_name;
+                let scope = if is_shared { Scope::SharedStream(names.stream(topic).0) } else { Scope::Stream };
+                entry.event = QueuedEvent::Loss { topic, scope, first: seq, last: Some(seq), cause, since: stamp };
+                (topic, seq, is_shared)
+            }
+            QueuedEvent::FeedMessage { epoch, topic, id, seq, .. } => {
+                entry.event = QueuedEvent::FeedLoss { epoch, topic, id, first: seq, last: Some(seq), cause };
+                (topic, seq, false)
+            }
+            _ => return false,
+        };
+        if let Some((chunk, place)) = earlier
+            && let QueuedEvent::Loss { last: Some(last), cause: its_cause, .. }
+            | QueuedEvent::FeedLoss { last: Some(last), cause: its_cause, .. } =
+                &mut self.chunks[chunk].entries[place].event
+            && *its_cause == cause
+            && (*last + 1 == seq || (may_skip && *last < seq))
+        {
+            *last = seq;
+            let first = self.chunks[chunk].number_of(&self.chunks[chunk].entries[place]);
+            self.merged.insert((entry.author, topic), first..=self.chunks[self.chunks.len() - 1].number_of(entry));
+            self.counters.count_named(cause, 1);
+            return true;
+        }
+        self.counters.count_loss(cause, 1);
+        false
+    }
+}

@@ -1,0 +1,168 @@
+//! Which `max_age` holds for a message that waits, and how those that are over it are told and counted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lineside_proto::{Cause, Grant, Loan, Rights, SubscriptionId};
+
+use super::Reader;
+use crate::harness::{Bus, NOW, Node, ms};
+
+const MAX_AGE: Duration = ms(500);
+
+fn within(bus: &mut Bus, desk: Node, pattern: &str) -> SubscriptionId {
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.subscribe_within(now, pattern, MAX_AGE).unwrap()
+}
+
+fn feed_and_reader() -> (Bus, Node, Reader) {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("unused"));
+    let reader = Reader::of(&mut bus, desk);
+    bus.run(ms(250));
+    (bus, feed, reader)
+}
+
+#[test]
+fn max_age_holds_for_a_publisher_that_a_new_list_lets_in() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    within(&mut bus, reader.desk, "a");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    for name in ["another", "feed"] {
+        let mut rights = Rights::default();
+        rights.add(">", Grant { names: Some(vec![name.to_owned()]), ..Grant::default() }).unwrap();
+        let (subscriber, now) = bus.subscriber(reader.desk);
+        subscriber.set_rights(now, Arc::new(rights));
+        bus.run(ms(2000));
+    }
+    reader.poll_all(&mut bus);
+    assert!((MAX_AGE / 2..=MAX_AGE).contains(&reader.oldest("a")), "{:?}", reader.oldest("a"));
+}
+
+#[test]
+fn max_age_holds_for_a_topic_that_is_first_met_after_its_subscription_has_ended() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    let id = within(&mut bus, reader.desk, "a");
+    bus.net.cut(reader.desk);
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(3000));
+    bus.unsubscribe(reader.desk, id);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    reader.poll_all(&mut bus);
+    assert!(reader.got.is_empty() && reader.named("a", Cause::TooOld) >= 275, "{:?}", reader.lost);
+}
+
+#[test]
+fn a_patient_subscriptions_backlog_is_delivered_though_only_one_with_a_max_age_is_left() {
+    for overlaps in [true, false] {
+        let (mut bus, feed, mut reader) = feed_and_reader();
+        let patient = bus.subscribe(reader.desk, "a", NOW);
+        overlaps.then(|| within(&mut bus, reader.desk, "a"));
+        bus.keep_publishing(feed, "a", 100, ms(1));
+        bus.run(ms(3000));
+        bus.unsubscribe(reader.desk, patient);
+        (!overlaps).then(|| within(&mut bus, reader.desk, "a"));
+        bus.run(ms(2000));
+        reader.poll_all(&mut bus);
+        assert!(reader.got.iter().map(|it| it.seq).take(2750).eq(1..=2750));
+        assert!(reader.got.iter().all(|it| it.seq <= 3002 || it.age <= MAX_AGE));
+    }
+}
+
+#[test]
+fn a_later_patient_subscription_lifts_max_age_only_from_its_own_start() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    within(&mut bus, reader.desk, "a");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(405));
+    bus.subscribe(reader.desk, "a", ms(100));
+    bus.run(ms(2000));
+    reader.poll_all(&mut bus);
+    assert_eq!((reader.named("a", Cause::TooOld), reader.got[0].seq), (30, 31));
+}
+
+#[test]
+fn messages_over_their_max_age_are_too_old_though_they_expire_among_patient_ones() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    within(&mut bus, reader.desk, "a");
+    bus.subscribe(reader.desk, "b", NOW);
+    ["a", "b"].into_iter().for_each(|topic| bus.keep_publishing(feed, topic, 100, ms(1) / 3));
+    bus.run(ms(18_000));
+    bus.stop_publishing();
+    bus.run(ms(10));
+    reader.poll_all(&mut bus);
+    reader.assert_told_of_all(&bus, feed, "a");
+    assert_eq!(reader.named("a", Cause::Expired), 0);
+    let counters = bus.subscriber(reader.desk).0.counters();
+    assert_eq!(counters.messages_lost, reader.named("b", Cause::Expired));
+    assert_eq!(counters.messages_too_old, reader.named("a", Cause::TooOld));
+}
+
+#[test]
+fn messages_over_their_max_age_are_too_old_though_they_left_the_window_in_a_cut() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    within(&mut bus, reader.desk, "a");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(300));
+    bus.net.cut(reader.desk);
+    bus.run(ms(13_000));
+    bus.net.heal();
+    bus.stop_publishing();
+    bus.run(ms(2000));
+    reader.poll_all(&mut bus);
+    reader.assert_told_of_all(&bus, feed, "a");
+    assert_eq!((reader.named("a", Cause::Expired), bus.subscriber(reader.desk).0.counters().messages_lost), (0, 0));
+}
+
+#[test]
+fn messages_that_grow_too_old_in_a_loan_are_counted_once_when_they_are_read() {
+    let (mut bus, feed, reader) = feed_and_reader();
+    within(&mut bus, reader.desk, "a");
+    bus.publish(feed, "a", 10);
+    bus.run(ms(100));
+    let ((subscriber, now), mut loan) = (bus.subscriber(reader.desk), Loan::default());
+    subscriber.lend(now, usize::MAX, &mut loan);
+    let mut lent = loan.events();
+    while lent.next_at(now + MAX_AGE).is_some() {}
+    // `NewEpoch` and four notices are handed over, and the rest goes back.
+    subscriber.consume_lent(5);
+    subscriber.end_loan(now + MAX_AGE, &mut loan, 0);
+    assert_eq!(subscriber.counters().messages_too_old, 4);
+    subscriber.lend(now + MAX_AGE, usize::MAX, &mut loan);
+    assert_eq!(subscriber.counters().messages_too_old, 10);
+}
+
+#[test]
+fn messages_of_an_ended_subscription_are_counted_when_they_grow_too_old() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    let id = within(&mut bus, reader.desk, "a");
+    bus.publish(feed, "a", 100);
+    bus.run(ms(400));
+    bus.unsubscribe(reader.desk, id);
+    bus.run(ms(1000));
+    reader.poll_all(&mut bus);
+    assert_eq!((reader.lost.len(), bus.subscriber(reader.desk).0.counters().messages_too_old), (1, 100));
+}
+
+#[test]
+fn an_application_at_half_the_feeds_speed_gets_messages_between_its_too_old_notices() {
+    for topics in [1, 200, 2000] {
+        let (mut bus, feed, mut reader) = feed_and_reader();
+        within(&mut bus, reader.desk, "t.>");
+        let names = Vec::from_iter((0..topics).map(|n| format!("t.{n}")));
+        let (mut turns, mut early) = (names.iter().cycle(), 0);
+        for millis in 0..8000 {
+            turns.by_ref().take(2).for_each(|topic| bus.publish(feed, topic, 1));
+            bus.run(ms(1));
+            reader.poll(&mut bus, 1);
+            early = if millis == 4000 { reader.got.len() } else { early };
+        }
+        assert!(reader.got.len() - early > 1000, "{} of 4000 events on {topics} topics", reader.got.len() - early);
+        bus.run(ms(10));
+        reader.poll_all(&mut bus);
+        assert!(reader.got.iter().all(|it| it.age <= MAX_AGE));
+        names.iter().step_by(50).for_each(|topic| reader.assert_told_of_all(&bus, feed, topic));
+    }
+}

@@ -1,0 +1,38 @@
+# The queue answers for what waits in it
+
+**Problem.** An outside test of streams on real processes found a dozen bugs around the subscriber's queue. They had two causes.
+
+- Queued events leaned on tables that move on: names, feeds, the subscription's age and today's `max_age`.
+- Work for each event or call went through all topics, or the whole queue. One stall of 1 s left a desk of 10,000 topics behind for good.
+
+## The design
+
+A topic's lag is the greater of two terms. The stream's is capped by its subscription's age, and knows nothing of the queue, so a stream rests while its events wait. The queue's is the date of the topic's oldest unread event (`heads.rs`), and nothing caps it. A loss notice bears the date up to which its stream had been settled.
+Either term *pins* a topic in the monitor, and takes its own pin out. Each queued event keeps its number and names its *author*, which can outlast a slot in the table of feeds.
+
+| What grew | With | Now |
+|---|---|---|
+| Each survey sorted the first event of every topic | Topics | Two heaps. A topic is looked at when it is the oldest, or when its old events have been read |
+| A survey was due whenever any topic could pass the limit | Topics | The queue's times need no survey. One that weighs over 256 streams is followed by a pause, and looks that far ahead |
+| `Behind` and `Current` were searched for, and cancelled, by a pass over all notices | Topics | An index by topic |
+| `subscribe`, `unsubscribe` and `freshness` went through all names. The first two also took out every pin, and followed up every stream | Topics | An index by name. Pins stay, and calls are followed up together |
+| Each lookup of a name tried every wildcard subscription | Subscriptions | They are kept by what precedes the wildcard |
+| `unsubscribe` rewrote the queue | Queue | Only the last 200 ms, and only if the topic has a message there |
+| Each poll rewrote the `TooOld` notices | Topics | Bouts, 2 µs for each queued event apart |
+| A chunk with a snapshot stayed overdue, and drew a bout of expiry at each poll | Queue | Messages are judged one by one |
+| Each new limit copied a loan's table of `max_age` | Topics | It copies one page |
+| Each poll copied from every feed that had events | Feeds | From those that it lends |
+
+## Options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Surveys | Two terms, with the queue's exact and incremental | Only a least time between surveys: simpler, but 100,000 topics would be called behind 100 ms early. Weighed, not built |
+| Where a `max_age` is kept | In a table, from a stamp on | In each event: a later patient rewind could not lift it |
+| A life with unread events in a full table | Its names are copied, and count against `held_bytes` | A larger table: a feed takes kilobytes, and every review passes it |
+| A slow application under a `max_age` | Its notices take in messages down to half the limit, and wait behind other streams' messages | Only the margin: with 1,000 topics the notices alone outlast the limit. The margin for every application: one that was merely away would lose young messages |
+
+## Wrong guesses
+
+- **"Once no step grows with the topics, the desk catches up."** With 40,000 topics of one message a second, a real desk at about half load lost nothing, but stayed 1.24 s behind in both runs. It got some 630,000 `Behind` and 590,000 `Current`: two notices around every message. The profile was flat. So the monitor slows `Current` down while thousands of topics are behind and the queue is too.
+- **"It need only do that while topics keep falling behind."** That cured the real desk, but not one on the fake clock whose notices cost as much as messages. Nor did waiting until no event was too old. Either way 14,000 `Current` came at once, overtook the messages, and took half a second to read. So a survey gives 2,048 at most, and only to an application that has little else to read.
