@@ -37,6 +37,10 @@ impl Grant {
 pub struct Rights {
     root: Node,
     grants: Vec<Grant>,
+    /// Of each grant.
+    patterns: Vec<CompactString>,
+    /// The most tokens that any of them has.
+    depth: usize,
     /// The grants that have each name.
     by_name: FxHashMap<CompactString, Vec<usize>>,
 }
@@ -65,6 +69,8 @@ impl Rights {
         let node = pattern.split('.').fold(&mut self.root, |node, token| node.next.entry(token.into()).or_default());
         node.grants.push(index);
         self.grants.push(grant);
+        self.patterns.push(pattern.into());
+        self.depth = self.depth.max(pattern.split('.').count());
         Ok(())
     }
 
@@ -72,6 +78,16 @@ impl Rights {
     pub fn permit(&self, publisher: &str, host: Ipv4Addr, topic: &str) -> bool {
         let grants = self.root.most_specific(topic.split('.'));
         grants.is_none_or(|grants| grants.iter().any(|&index| self.grants[index].admits(publisher, host)))
+    }
+
+    /// Whether it may publish any topic that a pattern selects.
+    pub(crate) fn permit_any(&self, publisher: &str, host: Ipv4Addr, wanted: &str) -> bool {
+        let admitting = self.patterns.iter().zip(&self.grants).filter(|(_, grant)| grant.admits(publisher, host));
+        let longest = self.depth.max(wanted.split('.').count()) + 1;
+        admitting.map(|it| it.0.as_str()).chain([">"]).any(|pattern| {
+            let mut topics = (1..=longest).map(|tokens| plainest_topic([pattern, wanted], tokens));
+            topics.any(|topic| topic::matches(wanted, &topic) && self.permit(publisher, host, &topic))
+        })
     }
 
     /// Whether rules have this name, and each of them puts it on other hosts.
@@ -82,17 +98,25 @@ impl Rights {
     }
 }
 
+/// Of the topics of so many tokens that both patterns select, if there are any, the one that fewest other patterns do. It has
+/// a space, which no pattern can hold, wherever both have a wildcard.
+fn plainest_topic(patterns: [&str; 2], tokens: usize) -> String {
+    let word = |place| patterns.iter().find_map(|it| it.split('.').nth(place).filter(|it| !topic::has_wildcard(it)));
+    Vec::from_iter((0..tokens).map(|place| word(place).unwrap_or(" "))).join(".")
+}
+
 /// The list, as it applies to one epoch.
 #[derive(Debug)]
 pub(crate) struct Pass {
     pub rights: Arc<Rights>,
     pub publisher: CompactString,
-    pub host: Ipv4Addr,
+    /// Where it is heard from, on each of two LANs or twice on one.
+    pub hosts: [Ipv4Addr; 2],
 }
 
 impl Pass {
     pub fn permits(&self, topic: &str) -> bool {
-        self.rights.permit(&self.publisher, self.host, topic)
+        self.hosts.iter().any(|&host| self.rights.permit(&self.publisher, host, topic))
     }
 }
 
@@ -125,6 +149,26 @@ mod tests {
         assert!(rights.permit("north", HOST, "a.b") && rights.permit("north/spare", HOST, "a.b"));
         assert!(!rights.permit("south", HOST, "a.b") && !rights.permit("northern", HOST, "a.b"));
         assert!(rights.disown("south", HOST) && !rights.disown("north", HOST) && !rights.disown("west", HOST));
+    }
+
+    #[test]
+    fn a_pattern_is_open_to_a_publisher_exactly_if_one_of_its_topics_is() {
+        let patterns = ["a", "*", ">", "a.b", "a.*", "a.>", "*.b", "*.*", "*.>", "a.*.>"];
+        let longer = |all: &Vec<String>| {
+            Some(all.iter().flat_map(|it| ["a", "b", "c"].map(|end| format!("{it}.{end}"))).collect())
+        };
+        let shortest = Vec::from(["a", "b", "c"].map(String::from));
+        let topics = Vec::from_iter(std::iter::successors(Some(shortest), longer).take(4).flatten());
+        for choice in 0..1000 {
+            let mut rights = Rights::default();
+            for (digit, name) in [(1, "ours"), (10, "theirs"), (100, "theirs")] {
+                rights.add(patterns[choice / digit % 10], only(name)).unwrap();
+            }
+            for wanted in patterns {
+                let is_open = topics.iter().any(|it| topic::matches(wanted, it) && rights.permit("ours", HOST, it));
+                assert_eq!(rights.permit_any("ours", HOST, wanted), is_open, "{wanted} in {:?}", rights.patterns);
+            }
+        }
     }
 
     proptest! {

@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use lineside_proto::Group;
+use lineside_proto::{Destination, Group};
 
 /// The organisation-local scope, 239.192.0.0/14 (RFC 2365, section 6.2).
 const SCOPE: Ipv4Addr = Ipv4Addr::new(239, 192, 0, 0);
@@ -24,6 +24,14 @@ pub struct Addresses {
 }
 
 impl Addresses {
+    /// Where the kernel is to send a datagram.
+    pub(crate) fn of(&self, to: Destination) -> SocketAddrV4 {
+        match to {
+            Destination::Group(group) => self.socket_address(group),
+            Destination::Peer(peer) => peer,
+        }
+    }
+
     /// The addresses that a bus's name picks. Two buses that land on the same ones share bandwidth, never messages.
     pub fn of_bus(name: &str) -> Self {
         let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes());

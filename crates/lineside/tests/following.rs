@@ -327,3 +327,71 @@ fn a_process_that_has_heard_nobody_follows_a_route_for_multicast_into_a_tunnel()
         desk.new_address() == Some(Ipv4Addr::new(10, 50, 0, 2))
     });
 }
+
+#[test]
+fn a_publisher_that_started_on_the_wrong_network_fails_once_the_right_one_has_a_desk() {
+    let key = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&key, lineside_seal::Keyring::generate().to_secret_text()).unwrap();
+    for config in [config(&[]), config(&[("key_file", key.path().to_str().unwrap())])] {
+        let Pair { far, near } = Pair::new();
+        near.shell(&format!("{}; ip route add default via 10.50.0.1", dead_end("office", "10.50.0.2/24"))).unwrap();
+        let publisher = near.run(|| Publisher::open(&config, "box")).unwrap();
+        let topic = publisher.declare("signal").unwrap();
+        let mut desk = desk_on(&far, &config);
+        publisher.publish(topic, b"accepted").unwrap();
+        near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}")).unwrap();
+        await_message(&far, &mut desk, "accepted");
+        until("`publish` failed", || matches!(publisher.publish(topic, b"late"), Err(Error::CannotSend { .. })));
+    }
+}
+
+#[test]
+fn an_idle_publisher_still_serves_what_it_accepted_after_its_host_gets_another_address() {
+    let Pair { far, near } = Pair::new();
+    near.shell(ADDRESS).unwrap();
+    let publisher = near.run(|| Publisher::open(&config(&[]), "box")).unwrap();
+    publisher.publish(publisher.declare("signal").unwrap(), b"accepted").unwrap();
+    near.shell("ip address flush dev eth0; ip address add 10.201.0.77/16 dev eth0").unwrap();
+    let mut desk = far.run(|| Subscriber::open(&config(&[]))).unwrap();
+    desk.subscribe_from("signal", PATIENCE).unwrap();
+    await_message(&far, &mut desk, "accepted");
+}
+
+/// The desk has no multicast, and a publisher at this address of `far` in its `peers`.
+fn desk_with_peers_outlives(pair: &Pair, peer: &str, change: impl FnOnce()) {
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
+    pair.near.shell(&format!("nft '{chain}; add rule ip t c ip daddr 224.0.0.0/4 drop'")).unwrap();
+    let mut desk = desk_on(&pair.near, &config(&[("peers", peer)]));
+    let publisher = pair.far.run(|| Publisher::open(&config(&[("interface", peer)]), "box")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    publisher.publish(topic, b"before").unwrap();
+    await_message(&pair.near, &mut desk, "before");
+    // It takes the network for its home within a second.
+    (0..30).for_each(|_| _ = pair.near.run(|| desk.poll(Duration::from_millis(50)).unwrap().count()));
+    change();
+    publisher.publish(topic, b"after").unwrap();
+    await_message(&pair.near, &mut desk, "after");
+}
+
+/// A stale entry of a NAT has the same effect as this rule.
+#[test]
+fn a_desk_with_peers_takes_a_new_port_if_only_that_is_answered() {
+    let pair = Pair::new();
+    pair.near.shell(ADDRESS).unwrap();
+    desk_with_peers_outlives(&pair, "10.201.0.1", || {
+        let ports = "$(ss -Hnua | grep -o '10.201.0.2:[0-9]*' | cut -d: -f2)";
+        pair.near.shell(&format!("for it in {ports}; do nft add rule ip t c udp dport $it drop; done")).unwrap();
+    });
+}
+
+#[test]
+fn a_desk_with_peers_follows_the_route_to_them_when_its_card_goes_down_and_keeps_its_address() {
+    let pair = Pair::new();
+    pair.plug("eth1");
+    pair.far.shell("ip address add 10.202.0.1/16 dev lan; ip address add 10.203.0.1/16 dev lan").unwrap();
+    let routes = "ip route add default via 10.201.0.1 metric 1; ip route add default via 10.202.0.1 metric 2";
+    pair.near.shell(&format!("{ADDRESS}; ip address add 10.202.0.2/16 dev eth1; {routes}")).unwrap();
+    // Both cards are on one switch here, where either could stand in for the other.
+    let unplug = "ip link set eth0 down; nft add rule ip t c ip daddr 10.201.0.2 drop";
+    desk_with_peers_outlives(&pair, "10.203.0.1", || _ = pair.near.shell(unplug).unwrap());
+}

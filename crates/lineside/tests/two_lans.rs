@@ -409,3 +409,55 @@ fn a_close_fails_if_neither_interface_could_send() {
     bus.publisher.publish(bus.topic, b"lost").unwrap();
     assert!(bus.publisher.close().unwrap_err().to_string().contains("eth0 and eth1"));
 }
+
+/// Polls until an event is the one.
+#[track_caller]
+fn await_event(lans: &[Network; 2], desk: &mut Subscriber, is_it: impl Fn(Event<'_>) -> bool + Sync) {
+    let began = Instant::now();
+    while !lans[0].host(DESK).run(|| desk.poll(Duration::from_millis(50)).unwrap().any(&is_it)) {
+        assert!(began.elapsed() < PATIENCE, "it never came");
+    }
+}
+
+#[test]
+fn the_list_of_publishers_goes_by_where_a_host_is_heard_from_and_not_by_its_label() {
+    let (lans, list) = (lans(), tempfile::NamedTempFile::new().unwrap());
+    lans[0].set_loss_everywhere(1.0).unwrap();
+    for (listed, is_let_in) in [("10.201.0.1", false), ("10.202.0.1", true)] {
+        std::fs::write(&list, format!("rules = [{{ pattern = '>', addresses = ['{listed}'] }}]")).unwrap();
+        let config = config(&[("publishers_file", list.path().to_str().unwrap())]);
+        let mut desk = lans[0].host(DESK).run(|| Subscriber::open(&config)).unwrap();
+        desk.subscribe("signal").unwrap();
+        let publisher = lans[0].host(FEED).run(|| Publisher::open(&config, "box")).unwrap();
+        publisher.publish(publisher.declare("signal").unwrap(), b"clear").unwrap();
+        await_event(&lans, &mut desk, |event| {
+            let is_verdict = matches!(event, Event::Message(_) | Event::Refused(_));
+            assert!(!is_verdict || matches!(event, Event::Message(_)) == is_let_in, "{listed}: {event:?}");
+            is_verdict
+        });
+    }
+}
+
+#[test]
+fn a_desk_on_the_second_lan_alone_finds_a_restart_after_its_multicast_has_failed() {
+    let lans = lans();
+    lans[0].set_card_present(DESK, false).unwrap();
+    let mut bus = Bus::open(&lans, &config(&[]), &config(&[("interface", "eth1")]));
+    lans[1].set_filter(Link::Host(DESK), Direction::Down, None, false).unwrap();
+    bus.run_until("copies came", |bus| bus.desk.counters().unicast_feeds == 1);
+    let successor = lans[0].host(FEED).run(|| Publisher::open(&config(&[]), "box")).unwrap();
+    successor.publish(successor.declare("signal").unwrap(), b"new").unwrap();
+    bus.publisher.close().unwrap();
+    await_event(&lans, &mut bus.desk, |event| matches!(event, Event::Message(it) if it.payload == b"new"));
+}
+
+#[test]
+fn a_spare_lan_with_too_small_an_mtu_stops_no_start_and_is_used_once_it_is_mended() {
+    let lans = lans();
+    let set_mtu = |mtu| [FEED, DESK].map(|it| lans[0].host(it).shell(&format!("ip link set eth1 mtu {mtu}")).unwrap());
+    set_mtu(1200);
+    let mut bus = Bus::open(&lans, &config(&[]), &config(&[]));
+    bus.await_verdict(1, Some(PathFault::Inbound));
+    set_mtu(1500);
+    bus.await_verdict(1, None);
+}

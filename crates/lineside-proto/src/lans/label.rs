@@ -24,7 +24,7 @@ pub(super) struct Label {
     pub is_blind: bool,
     /// Counts the sender's datagrams, so that one that is sent again is not taken for a second copy.
     pub number: u32,
-    /// The one address by which the protocol knows the sender, on every host.
+    /// The first address that the sender had. Its datagrams are sealed as from there for life.
     pub identity: SocketAddrV4,
     /// Where it is on each of its LANs.
     pub addresses: [SocketAddrV4; 2],
@@ -44,6 +44,13 @@ impl Label {
             identity: address(6),
             addresses,
         })
+    }
+
+    /// The address by which the sender would be known. It is always one that it has, since another host may be given the rest.
+    #[inline]
+    pub fn name(&self) -> SocketAddrV4 {
+        let [first, second] = self.addresses;
+        if second == self.identity || first == ABSENT { second } else { first }
     }
 
     pub fn to_bytes(self) -> [u8; LABEL_BYTES] {

@@ -2,7 +2,10 @@
 //! of what it carries.
 //!
 //! A process on two LANs labels each datagram and sends the same bytes on both, unicast too. A receiver passes on the
-//! first copy, as from the one address that the label gives. Nothing is ever switched: a path's health is only reported.
+//! first copy, as from one of the sender's addresses, its *name*. Nothing is ever switched: a path's health is only reported.
+//!
+//! A label only claims a name. Whoever is heard from that address has it, and with it says which other address is its own.
+//! A sender that claims a name in use, from an address that the holder does not vouch for, is known by where it is heard.
 //!
 //! An arrival takes two steps. [`Lans::screen`] drops a second copy before any decryption, and [`Lans::admit`] remembers
 //! a first one after it. So a datagram that fails authentication leaves no trace. Either step may release
@@ -50,7 +53,7 @@ const REMEMBERED_UNTIL: u32 = 600;
 /// For so long after a LAN has overtaken a datagram that it lost, its first copies wait for the other.
 const DISTRUSTED_FOR: u32 = 100;
 
-/// With this many, only those that are present are remembered. Unicast to any other goes to its identity.
+/// With this many, only those that are present are remembered. Unicast to any other goes to its name.
 const MAX_PEERS: usize = 16_384;
 /// More questions than this, between two turns to send, go unanswered.
 const MAX_DUE: usize = 1024;
@@ -95,6 +98,8 @@ pub struct Lans {
 pub struct Arrival<'a> {
     /// Its sender, as the protocol knows it.
     pub from: SocketAddrV4,
+    /// The address that it is sealed as from, under a key.
+    pub identity: SocketAddrV4,
     /// The label, or nothing. A key must authenticate it along with the contents.
     pub label_bytes: &'a [u8],
     /// What follows the label.
@@ -124,7 +129,7 @@ pub struct PathState {
 }
 
 impl Lans {
-    /// For a process on one LAN. It sends no labels, and keeps nothing for a peer that sends none.
+    /// For a process on one LAN. It sends no labels. Unless it is a publisher, it keeps nothing for a peer that sends none.
     pub fn one(role: Role) -> Self {
         Self {
             role,
@@ -162,14 +167,43 @@ impl Lans {
         self.label = self.label.map(|label| Label { addresses, ..label });
     }
 
+    /// The address by which others know this process, if it is on two LANs.
+    pub fn name(&self) -> Option<SocketAddrV4> {
+        self.label.as_ref().map(Label::name)
+    }
+
+    /// A silent publisher may have lost the path that it was last heard by. Or its port may be its successor's, which may
+    /// have a LAN that it lacked.
+    #[inline]
+    fn is_there(&self, peer: &Peer) -> bool {
+        self.role == Role::Publisher || peer.quiet_for < SILENT_FROM
+    }
+
+    /// The address to seal for, in a datagram for this one.
+    #[inline]
+    pub fn identity_of(&self, name: SocketAddrV4) -> SocketAddrV4 {
+        self.peers.get(&name).filter(|it| self.is_there(it)).and_then(|it| it.identity).unwrap_or(name)
+    }
+
+    /// Where the datagrams of a peer have really come from, its name first if that is among them.
+    pub(crate) fn heard_from(&self, name: SocketAddrV4) -> Option<[SocketAddrV4; 2]> {
+        let [first, second] = self.peers.get(&name)?.heard_from;
+        Some(if second == Some(name) { [name, first.unwrap_or(name)] } else { [first.or(second)?, second.or(first)?] })
+    }
+
+    /// Whether it keeps anything for any peer.
+    pub(crate) fn has_peers(&self) -> bool {
+        !self.peers.is_empty()
+    }
+
     /// What to put before the next datagram.
     #[inline]
     pub fn next_label(&mut self, to: Destination) -> Option<[u8; LABEL_BYTES]> {
+        let is_there = |name| self.peers.get(&name).is_some_and(|peer| self.is_there(peer));
+        let is_blind = self.are_two() && matches!(to, Destination::Peer(name) if !is_there(name));
         let label = self.label.as_mut()?;
         (label.number, label.is_multicast) = (label.number.wrapping_add(1), matches!(to, Destination::Group(_)));
-        // A silent publisher's port may be its successor's, which may have a LAN that it lacked.
-        let is_there = |peer: &Peer| self.role == Role::Publisher || peer.quiet_for < SILENT_FROM;
-        label.is_blind = matches!(to, Destination::Peer(peer) if !self.peers.get(&peer).is_some_and(is_there));
+        label.is_blind = is_blind;
         Some(label.to_bytes())
     }
 
@@ -177,13 +211,19 @@ impl Lans {
     #[inline]
     pub fn routes(&self, to: Destination) -> [Option<Destination>; 2] {
         let peer = match to {
-            Destination::Peer(identity) => self.peers.get(&identity),
+            Destination::Peer(name) => self.peers.get(&name),
             Destination::Group(_) => None,
         };
         let on = |lan: usize| match peer {
             Some(peer) if self.role == Role::Publisher => peer.heard_from[lan].map(Destination::Peer),
-            Some(peer) => peer.heard_from[lan].or(peer.claim(lan)).map(Destination::Peer),
-            None => Some(to),
+            // Either address may be routed to. They take turns, since a second copy would pass for a replay.
+            Some(peer) if !self.are_two() && !self.is_there(peer) && peer.quiet_for % 2 == 1 => {
+                Some(peer.claim(1).or(peer.heard_from[0]).map_or(to, Destination::Peer))
+            }
+            Some(peer) if peer.claims.is_some() || self.is_there(peer) => {
+                peer.heard_from[lan].or(peer.claim(lan)).map(Destination::Peer)
+            }
+            _ => Some(to),
         };
         [on(0), on(1).filter(|_| self.are_two())]
     }
@@ -201,7 +241,7 @@ impl Lans {
         let (label_bytes, contents) = datagram.split_at(if label.is_some() { LABEL_BYTES } else { 0 });
         // Otherwise it has come through NAT, or from a stranger. Either is known only by where it is seen.
         let label = label.filter(|it| it.addresses.contains(&source));
-        let (from, mut hash) = (label.map_or(source, |it| it.identity), 0);
+        let (from, mut hash) = (label.map_or(source, |it| self.name_of(source, &it)), 0);
         if let Some(label) = label.as_ref().filter(|_| self.are_two()) {
             hash = xxh3_64_with_seed(datagram, self.seed);
             if let Some(first) = self.copies.pair(hash, lan) {
@@ -212,13 +252,26 @@ impl Lans {
                 return None;
             }
         }
-        Some(Arrival { from, label_bytes, contents, lan, source, label, hash, arrived_at })
+        let identity = label.map_or(source, |it| it.identity);
+        Some(Arrival { from, identity, label_bytes, contents, lan, source, label, hash, arrived_at })
+    }
+
+    #[inline]
+    fn name_of(&self, source: SocketAddrV4, label: &Label) -> SocketAddrV4 {
+        let name = label.name();
+        if name == source || self.peers.get(&name).is_none_or(|holder| holder.vouches_for(source)) {
+            name
+        } else {
+            source
+        }
     }
 
     /// It has the same bytes as the first, and so is as authentic.
     fn note_second_copy(&mut self, first: FirstCopy, at: Instant, lan: usize, source: SocketAddrV4, label: &Label) {
-        let Some(peer) = self.peers.get_mut(&label.identity).filter(|_| usize::from(first.lan) != lan) else { return };
-        peer.heard_from[lan] = Some(source);
+        let name = self.name_of(source, label);
+        let Some(peer) = self.peers.get_mut(&name).filter(|_| usize::from(first.lan) != lan) else { return };
+        // The first may have come from a new address, which only this one vouches for.
+        peer.hear(lan, source, Some(label));
         peer.paths[lan].has_answered |= !first.is_measured;
         peer.orders[usize::from(label.is_multicast)].reach(lan, label.number, &mut self.ready);
         let (slower, lag) = first.lag(at);
@@ -231,10 +284,11 @@ impl Lans {
     /// Takes in an arrival that has proved authentic, with its contents in the clear. Says whether to pass them on now.
     #[inline]
     pub fn admit(&mut self, now: Instant, arrival: &Arrival<'_>, contents: &[u8]) -> bool {
-        if arrival.label_bytes.is_empty() && !self.are_two() {
+        // A publisher must know which names are in use, or a label could take a desk's answers.
+        if arrival.label_bytes.is_empty() && !self.are_two() && self.role != Role::Publisher {
             // The address may have been that of a process on two.
-            if !self.peers.is_empty() {
-                self.peers.remove(&arrival.from);
+            if let Some(peer) = self.peers.get_mut(&arrival.from) {
+                peer.hear(arrival.lan, arrival.source, None);
             }
             return true;
         }
@@ -280,8 +334,8 @@ impl Lans {
     pub fn end_read(&mut self, began_at: Instant, is_drained: bool) {
         let due_by = if is_drained { began_at } else { began_at - LONGEST_WAIT };
         self.release_at = Instant::NEVER;
-        self.holding.retain(|identity| {
-            let peer = self.peers.get_mut(identity).expect("a peer is remembered while it is holding");
+        self.holding.retain(|name| {
+            let peer = self.peers.get_mut(name).expect("a peer is remembered while it is holding");
             peer.orders.iter_mut().for_each(|order| order.release(|it| it.until <= due_by, &mut self.ready));
             let next = peer.orders.iter().filter_map(|order| Some(order.held.front()?.until)).min();
             (self.release_at, peer.is_holding) = (self.release_at.min(next.unwrap_or(Instant::NEVER)), next.is_some());
@@ -372,8 +426,8 @@ impl Lans {
     /// Names the publishers whose paths the application is told of. A subscriber asks one of those if it can.
     pub(crate) fn follow(&mut self, publishers: impl Iterator<Item = SocketAddrV4>) {
         self.peers.values_mut().for_each(|peer| peer.is_followed = false);
-        for identity in publishers {
-            self.peers.entry(identity).and_modify(|peer| peer.is_followed = true);
+        for name in publishers {
+            self.peers.entry(name).and_modify(|peer| peer.is_followed = true);
         }
     }
 
@@ -389,15 +443,15 @@ impl Lans {
             )
         };
         let chosen = self.peers.iter().filter(|it| can_answer(it.1)).map(|it| *it.0).min_by_key(rank);
-        for (&identity, peer) in &mut self.peers {
+        for (&name, peer) in &mut self.peers {
             let is_asked = match self.role {
                 Role::Publisher => false,
-                Role::Subscriber => chosen == Some(identity),
+                Role::Subscriber => chosen == Some(name),
                 Role::Observer => can_answer(peer),
             };
             peer.reports = is_asked.then(|| peer.reports.unwrap_or_default());
             if is_asked && self.due.len() < MAX_DUE {
-                self.due.push((identity, Frame::Question));
+                self.due.push((name, Frame::Question));
             }
         }
     }
@@ -413,9 +467,9 @@ impl Lans {
     /// The paths to the peers that have been heard in the last three seconds.
     pub fn paths(&self) -> impl Iterator<Item = PathState> {
         let is_watched = |peer: &Peer| self.are_two() && peer.claims.is_some() && peer.quiet_for <= PRESENT_UNTIL;
-        self.peers.iter().filter(move |it| is_watched(it.1)).flat_map(|(&identity, peer)| {
+        self.peers.iter().filter(move |it| is_watched(it.1)).flat_map(|(&name, peer)| {
             [0, 1].map(|lan| PathState {
-                peer: identity,
+                peer: name,
                 lan,
                 fault: peer.fault(lan),
                 is_judged: peer.age >= JUDGED_AFTER && peer.quiet_for <= ASKED_UNTIL,

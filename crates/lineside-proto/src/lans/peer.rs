@@ -14,6 +14,8 @@ pub(super) struct Peer {
     pub heard_from: [Option<SocketAddrV4>; 2],
     /// Where its label says that it is, in the order of our LANs. A process on one LAN has none.
     pub claims: Option<[SocketAddrV4; 2]>,
+    /// The identity in that label.
+    pub identity: Option<SocketAddrV4>,
     /// Whether it lists the LANs in the other order.
     pub is_crossed: bool,
     pub paths: [Health; 2],
@@ -38,9 +40,16 @@ impl Peer {
     pub fn hear(&mut self, lan: usize, from: SocketAddrV4, label: Option<&Label>) {
         self.is_crossed = label.is_some_and(|it| it.addresses[lan] != from);
         self.claims = label.map(|it| self.in_other_order(it.addresses));
+        self.identity = label.map(|it| it.identity);
         // A copy that is played on one LAN, from the wrong one of the two, must not close the way by the other.
         self.heard_from[1 - lan].take_if(|at| label.is_none_or(|it| !it.addresses.contains(at)));
         (self.heard_from[lan], self.quiet_for) = (Some(from), 0);
+    }
+
+    /// Whether it has said that this address is its own.
+    #[inline]
+    pub fn vouches_for(&self, address: SocketAddrV4) -> bool {
+        self.claims.is_some_and(|it| it.contains(&address))
     }
 
     /// From the order of its LANs to that of ours, or back.

@@ -201,3 +201,46 @@ fn loss_of_30_percent_is_a_fault_and_loss_of_1_percent_or_one_burst_is_not() {
         assert_eq!(verdicts(5, every_ms, &mut |time, lan, _, _| (!burst(time, lan)).then_some(0)), []);
     }
 }
+
+#[test]
+fn a_label_that_claims_another_desks_address_takes_none_of_its_answers() {
+    let (desk, stranger, now) = (address(0, 2), address(1, 9), Instant::default());
+    for addresses in [[stranger, ABSENT], [desk, stranger]] {
+        let (mut feed, mut forger) =
+            (on_both(Role::Publisher, 1), Lans::two(Role::Subscriber, desk, addresses, [9; 32]));
+        take(&mut feed, now, 0, desk, b"hello");
+        let claim = labelled(&mut forger, Destination::Peer(address(0, 1)), b"hello");
+        assert_eq!(take(&mut feed, now, 1, stranger, &claim), Some(stranger));
+        assert_eq!(feed.routes(Destination::Peer(desk)), [Some(Destination::Peer(desk)), None]);
+    }
+}
+
+#[test]
+fn an_address_that_a_process_has_given_up_belongs_to_the_next_host_that_has_it() {
+    let (mut feed, mut desk, now) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2), Instant::default());
+    from_feed(&mut desk, 0, &labelled(&mut feed, LANE, b"beat"));
+    feed.move_to([address(0, 11), address(1, 1)]);
+    assert_eq!(from_feed(&mut desk, 0, b"the next host"), Some(address(0, 1)));
+    assert_eq!(take(&mut desk, now, 1, address(1, 1), &labelled(&mut feed, LANE, b"beat")), Some(address(0, 11)));
+    assert_eq!(desk.routes(Destination::Peer(address(0, 1))), [Some(Destination::Peer(address(0, 1))), None]);
+}
+
+/// Each LAN and address that is tried in the next second, if the publisher is not heard again.
+fn paths_tried(desk: &mut Lans) -> std::collections::HashSet<(usize, Destination)> {
+    let routes = (0..10).flat_map(|review| {
+        desk.review(Instant::default() + REVIEW_EVERY * review);
+        desk.routes(Destination::Peer(address(0, 1))).into_iter().enumerate()
+    });
+    routes.filter_map(|(lan, to)| Some((lan, to?))).collect()
+}
+
+#[test]
+fn a_desk_tries_every_path_to_a_publisher_that_has_gone_quiet() {
+    let to = |lan| Destination::Peer(address(lan, 1));
+    let (mut desk, mut remote) = (on_both(Role::Subscriber, 2), Lans::one(Role::Subscriber));
+    from_feed(&mut desk, 0, b"from a publisher with one card");
+    assert_eq!(paths_tried(&mut desk), [(0, to(0)), (1, to(0))].into());
+    let beat = labelled(&mut on_both(Role::Publisher, 1), LANE, b"beat");
+    take(&mut remote, Instant::default(), 0, address(1, 1), &beat);
+    assert_eq!(paths_tried(&mut remote), [(0, to(0)), (0, to(1))].into());
+}

@@ -99,6 +99,7 @@ impl Publisher {
             Body::Hello(hello) => {
                 if hello.token != token {
                     self.audience.count_newcomer(now, from);
+                    self.roster.note_other_token(from, hello.token);
                 }
                 if hello.token == token {
                     self.audience.take_report(now, from, &hello);

@@ -190,7 +190,7 @@ impl Publisher {
             is_merged: self.map.is_merged,
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
             foreigner: Rare(self.other_formats.first()),
-            born_on: Rare(self.settings.is_keyed.then(|| self.settings.wall_time(self.born_at).as_secs())),
+            born_on: Rare(self.is_dated(now).then(|| self.settings.wall_time(self.born_at).as_secs())),
             stopped_for: Rare(None),
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
@@ -229,5 +229,11 @@ impl Publisher {
             }
         }
         writer.finish()
+    }
+
+    /// With no key a desk needs the date only to order a closed life after one that it has followed, so most heartbeats spare it.
+    fn is_dated(&self, now: Instant) -> bool {
+        let begins_a_second = (now - self.born_at).subsec_nanos() < HEARTBEAT_INTERVAL.subsec_nanos();
+        self.settings.is_keyed || self.life != Life::Open || begins_a_second
     }
 }

@@ -98,7 +98,7 @@ impl Subscriber {
             if !wire::is_copy(bytes) {
                 self.roll_call.hear(now, *from.ip(), beat);
                 self.roll_call.hear_of(now, beat);
-                self.peers.hear_multicast(*from.ip());
+                feed.contact.heard_from(from).iter().for_each(|it| self.peers.hear_multicast(*it.ip()));
                 self.standby.hear(now, slot, beat);
             }
             if let Some(host) = beat.neighbour.filter(|_| self.blind_since.is_some())

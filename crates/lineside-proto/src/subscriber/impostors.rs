@@ -10,7 +10,7 @@ use super::presence::Standing;
 
 /// Divides the epochs of one name into those that may publish the same of each other's topics. Only such succeed each other.
 pub(super) fn for_each_lineage(namesakes: &mut [&mut Feed], mut act: impl FnMut(&mut [&mut Feed])) {
-    let host = |feed: &Feed| feed.streams().refusals.pass.as_ref().map(|it| it.host);
+    let host = |feed: &Feed| feed.streams().refusals.pass.as_ref().map(|it| it.hosts[0]);
     if namesakes.iter().all(|it| host(it) == host(namesakes[0])) {
         namesakes.iter_mut().for_each(|it| it.is_outranked = false);
         return act(namesakes);

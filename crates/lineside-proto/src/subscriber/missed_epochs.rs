@@ -23,8 +23,13 @@ impl Subscriber {
     /// Takes in what a heartbeat says of other lives, if its sender has answered and it is not an old one.
     pub(super) fn hear_of_others(&mut self, now: Instant, slot: usize, beat: &Heartbeat<'_>, is_copy: bool) {
         let Some(feed) = self.feeds[slot].as_ref().filter(|feed| feed.contact.token().is_some()) else { return };
-        // One that was told where its publishers are looks on no other hosts.
-        let may_seek = |host: Ipv4Addr| !(is_copy && self.peers.are_given()) || self.peers.covers(host);
+        // One that has a publisher only through its `peers` may have no way to that publisher's neighbours.
+        let may_seek = |host: Ipv4Addr| {
+            let is_remote = is_copy && !feed.path.reception.has_had_multicast();
+            !(is_remote && self.peers.lead_to(feed.contact.proven_addresses()))
+                || self.peers.covers(host)
+                || self.peers.has_known(host)
+        };
         let is_new = beat.uptime + OLD_SIGHTING > feed.contact.uptime_at(now);
         if let Some(life) = beat.sighting.filter(|life| is_new && may_seek(*life.address.ip())) {
             let epoch = Epoch(life.epoch.0);
@@ -141,7 +146,7 @@ impl Subscriber {
     /// Whether a life has ever answered, or has had its notice without.
     fn knows_of(&self, epoch: Epoch) -> bool {
         let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
-        feed.is_some_and(|feed| feed.contact.token().is_some())
+        feed.is_some_and(|feed| feed.contact.token().is_some() || feed.is_of_no_concern())
             || self.forgotten.get(epoch).is_some()
             || self.hearsay.is_told(epoch)
     }

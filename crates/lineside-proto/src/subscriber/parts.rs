@@ -209,7 +209,7 @@ pub(super) fn is_found(
     forgotten: &Forgotten,
 ) -> bool {
     match slots.get(&epoch) {
-        Some(&slot) => feeds[slot].as_ref().is_some_and(Feed::is_found),
+        Some(&slot) => feeds[slot].as_ref().is_some_and(|feed| feed.is_found() || feed.is_of_no_concern()),
         None => forgotten.get(epoch).is_some_and(|remains| remains.is_closed),
     }
 }

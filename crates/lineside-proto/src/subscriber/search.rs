@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::feed::Feed;
 use super::freshness::DEAF_AFTER;
 use super::mapping::Doubt;
 use super::parts::{Subscriber, is_found};
@@ -63,6 +64,32 @@ impl Subscriber {
         told.update(lans, &self.feeds, &mut self.desk.inbox.notices);
     }
 
+    /// Learns where publishers on two LANs are really heard from. Call it after each read.
+    pub fn note_addresses(&mut self, now: Instant, lans: &Lans) {
+        if !lans.has_peers() {
+            return;
+        }
+        for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
+            let name = feed.contact.address;
+            if let Some(addresses) = lans.heard_from(name).filter(|&it| it != feed.contact.heard_from(name)) {
+                feed.contact.aliases = Some((name, addresses));
+                if feed.contact.answered_from == Some(name) {
+                    feed.judge_if_moved(now, &mut self.desk);
+                    self.timers.set(slot, feed.deadline());
+                }
+            }
+        }
+    }
+
+    /// Publishers know it by another address, for which it needs new tokens.
+    pub fn note_own_move(&mut self, now: Instant) {
+        self.each_feed(|feed, _| {
+            if feed.should_be_heard(now) {
+                feed.report_soon(now);
+            }
+        });
+    }
+
     pub(super) fn urgency_of_search(&self) -> Urgency {
         if self.peers.are_given() { Urgency::Owed } else { Urgency::Optional }
     }
@@ -93,19 +120,20 @@ impl Subscriber {
         // One that has never answered may be forged, and must neither draw knocks nor say where they go.
         let proven = || present().filter(|feed| feed.contact.token().is_some());
         let doubts_multicast = proven().next().is_none() || proven().any(|it| it.path.reception.lacks_multicast());
-        self.peers.review(now, proven().filter_map(|feed| feed.contact.answered_from), doubts_multicast);
+        self.peers.review(now, proven().flat_map(|feed| feed.contact.proven_addresses()), doubts_multicast);
         let without_multicast = all().filter_map(|feed| Some((feed, feed.lacks_multicast_for(now)?)));
         let mut blind_for = None;
         for (feed, time) in without_multicast {
-            self.peers.seek(now, feed.contact.address);
+            feed.contact.heard_from(feed.contact.address).into_iter().for_each(|it| self.peers.seek(now, it));
             // One that has died says nothing more about multicast.
             let is_there = now - feed.contact.heard_at() < feed.liveness.window().max(LONGEST_BETWEEN_WELCOMES);
-            if is_there && time >= DEAF_AFTER && !self.peers.are_given() {
+            if is_there && time >= DEAF_AFTER && !self.peers.lead_to(feed.contact.proven_addresses()) {
                 blind_for = blind_for.max(Some(time));
-                feed.contact.answered_from.into_iter().for_each(|address| self.peers.lack_multicast(address));
+                feed.contact.proven_addresses().for_each(|address| self.peers.lack_multicast(address));
             }
         }
-        let is_found = |host: &Ipv4Addr| proven().any(|feed| feed.contact.address.ip() == host);
+        let is_found =
+            |host: &Ipv4Addr| proven().flat_map(|feed| feed.contact.proven_addresses()).any(|it| it.ip() == host);
         if self.hearsay.review(now, |epoch| self::is_found(epoch, &self.slots, &self.feeds, &self.forgotten))
             || all().any(|feed| feed.lives_on_unheard(now) && !self.hearsay.is_told(feed.epoch))
         {
@@ -117,14 +145,15 @@ impl Subscriber {
             let namesakes = all().filter(|feed| feed.name_hash == seeker.name_hash);
             // No elder can be where another has been since its birth.
             let later = all().filter(|feed| feed.contact.alive_until() > seeker.contact.born_by());
-            let hosts = namesakes.filter_map(|feed| Some(*feed.contact.answered_from?.ip())).collect();
-            self.peers.sweep(hosts, later.filter_map(|feed| feed.contact.answered_from).collect());
+            let hosts = namesakes.flat_map(|feed| feed.contact.proven_addresses()).map(|it| *it.ip()).collect();
+            self.peers.sweep(hosts, later.flat_map(|feed| feed.contact.proven_addresses()).collect());
         }
         self.blind_since = blind_for.map(|time| self.blind_since.unwrap_or(now - time));
         // With no publisher left to show it, multicast may have failed unnoticed.
-        let is_alone = now - self.beat_heard_at >= DEAF_AFTER
-            && !self.peers.are_given()
-            && !all().any(|feed| feed.should_be_heard(now) && !feed.liveness.has_expired(now));
+        let is_by_peers =
+            |feed: &Feed| feed.path.reception.lacks_multicast() && self.peers.lead_to(feed.contact.proven_addresses());
+        let is_alone = (now - self.beat_heard_at >= DEAF_AFTER || proven().any(is_by_peers))
+            && all().filter(|feed| feed.should_be_heard(now) && !feed.liveness.has_expired(now)).all(is_by_peers);
         self.peers.search(now, self.blind_since.is_some() || is_alone);
         // A full link may lose a few heartbeats of any publisher, but seldom those of all.
         let are_all_missing = proven().all(|feed| feed.path.reception.misses_heartbeats());

@@ -206,9 +206,13 @@ fn under_a_key_no_publisher_vouches_for_a_recording() {
     bus.run(ms(62_000));
     let (newcomer, desk) = (bus.start_publisher("newcomer"), bus.start_subscriber("a"));
     let tape = tape.take();
-    [witness, newcomer, desk].into_iter().for_each(|to| play(&mut bus, &tape, to));
+    [witness, newcomer].into_iter().for_each(|to| play(&mut bus, &tape, to));
     bus.run(ms(3000));
     assert_eq!(bus.story(desk), []);
+    // A desk that hears it cannot tell it from a life with a slow clock.
+    (0..3).for_each(|_| play(&mut bus, &tape, desk));
+    bus.run(ms(3000));
+    assert_eq!(bus.story(desk), [unnamed(dead)]);
     assert!(!bus.screen(desk).is_behind(">"));
 }
 
@@ -229,17 +233,22 @@ fn under_a_key_a_recording_under_a_minute_old_causes_one_notice_however_often_it
 
 #[test]
 fn under_a_key_an_old_recording_of_a_close_does_not_replace_a_silent_publisher() {
-    assert_recorded_close_leaves_a_silent_publisher_behind(ms(62_000));
+    assert_recorded_close_leaves_a_silent_publisher_behind(true, ms(62_000));
 }
 
 #[test]
 fn under_a_key_a_young_recording_of_a_close_does_not_replace_a_silent_publisher() {
-    assert_recorded_close_leaves_a_silent_publisher_behind(ms(3000));
+    assert_recorded_close_leaves_a_silent_publisher_behind(true, ms(3000));
 }
 
-fn assert_recorded_close_leaves_a_silent_publisher_behind(age: Duration) {
+#[test]
+fn with_no_key_a_recording_of_a_close_does_not_replace_a_silent_publisher() {
+    assert_recorded_close_leaves_a_silent_publisher_behind(false, ms(3000));
+}
+
+fn assert_recorded_close_leaves_a_silent_publisher_behind(is_keyed: bool, age: Duration) {
     let mut bus = Bus::closing_briefly();
-    bus.settings.is_keyed = true;
+    bus.settings.is_keyed = is_keyed;
     let (witness, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
     let tape = bus.net.record(move |it| it.to == witness);
     bus.run(ms(100));
@@ -295,4 +304,27 @@ fn recordings_of_a_crowds_start_do_not_make_a_lone_routed_publisher_wait_its_tur
     play(&mut bus, &tape.take(), feed);
     bus.run(ms(8000));
     assert!(bus.worst_latency(desk) < ms(1300), "a message took {:?}", bus.worst_latency(desk));
+}
+
+#[test]
+fn under_a_key_a_lone_publisher_with_a_slow_clock_that_crashes_before_it_answers_is_named() {
+    for is_paused in [true, false] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = true;
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(100));
+        if is_paused {
+            bus.pause(desk)
+        } else {
+            bus.net.lose(move |it| it.from == desk)
+        }
+        bus.wall_clock -= ms(120_000);
+        let feed = bus.start_publisher("feed");
+        bus.publish(feed, "a", 5);
+        bus.run(ms(1500));
+        bus.crash(feed);
+        bus.resume(desk);
+        bus.run(ms(5000));
+        assert_eq!(bus.story(desk), [unnamed(feed)]);
+    }
 }

@@ -178,3 +178,26 @@ fn a_list_that_keeps_changing_through_loss_and_cuts_leaves_no_silent_gap_and_let
         assert!(!bus.screen(desk).is_warned("a"), "seed {seed}");
     }
 }
+
+#[test]
+fn a_publisher_that_never_answers_casts_doubt_only_on_what_the_list_lets_it_publish() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[1])), ("chat.>", on_hosts(&[3]))]);
+    start_on(&mut bus, 1);
+    bus.net.host = 3;
+    let trainee = bus.start_publisher("trainee");
+    bus.net.lose(move |it| it.to == trainee);
+    bus.keep_publishing(trainee, "a", 100, ms(10));
+    bus.run(ms(15_000));
+    assert_eq!(bus.screen(desk).signs, []);
+    bus.subscribe(desk, "*.north", NOW);
+    bus.run(ms(500));
+    assert!(bus.screen(desk).is_behind(">"));
+    set_grants(&mut bus, desk, [(">", on_hosts(&[1]))]);
+    bus.run(ms(500));
+    assert!(!bus.screen(desk).is_behind(">"));
+    bus.crash(trainee);
+    bus.run(ms(15_000));
+    assert_eq!(bus.story_of(desk, trainee), []);
+}

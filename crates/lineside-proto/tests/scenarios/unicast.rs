@@ -941,3 +941,44 @@ fn a_new_desk_with_many_peers_that_rewinds_gets_the_earlier_life_first_though_th
     bus.run(ms(2000));
     [old, new].into_iter().for_each(|feed| bus.assert_got_all(desk, feed, "a"));
 }
+
+#[test]
+fn a_desk_with_another_host_in_its_peers_finds_a_successor_after_its_multicast_fails() {
+    for (far_has_multicast, pause) in [(true, 200), (false, 200), (true, 30_000), (false, 30_000)] {
+        let (mut bus, feed, desk) = busy_pair(true);
+        bus.net.host = 3;
+        let far = bus.start_publisher("far");
+        bus.net.host = 1;
+        bus.net.lose(move |it| it.is_multicast && [it.from, it.to].contains(&far) && !far_has_multicast);
+        bus.subscriber(desk).0.set_publisher_ports(0..=15);
+        bus.subscriber(desk).0.set_peers(&[far.address()]);
+        bus.run(ms(1000));
+        assert!(!bus.screen(desk).is_behind(">"));
+        bus.net.lose(move |it| it.is_multicast && it.to == desk);
+        bus.run(ms(1000));
+        assert!(bus.screen(desk).is_behind(">"), "a new publisher could go unheard");
+        bus.close(feed);
+        bus.run(ms(pause));
+        assert_finds_a_successor(bus, desk);
+    }
+}
+
+#[test]
+fn a_desk_that_is_paused_for_half_a_window_keeps_its_copies_from_a_later_one() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 900_000;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    let first = start_peer(&mut bus, &[feed]);
+    bus.keep_publishing(feed, "a", 900, ms(2));
+    bus.run(ms(3000));
+    let later = start_peer(&mut bus, &[feed]);
+    bus.run(ms(2000));
+    assert!(notices(&bus, later).contains(&OverBudget(feed)));
+    bus.pause(first);
+    bus.run(ms(5000));
+    bus.resume(first);
+    bus.run(ms(20_000));
+    assert!(!notices(&bus, first).contains(&OverBudget(feed)));
+    finish(&mut bus, feed, &[first]);
+}

@@ -221,6 +221,7 @@ impl Engine {
             self.protocol.note_paths(&mut self.link.lans, &mut self.path_notices);
         }
         if self.link.tend(now) {
+            self.protocol.note_own_move(now);
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
             self.page = CounterPage::new(&self.bus, None, self.link.identity(), counters);
         }
@@ -313,6 +314,7 @@ impl Sockets for Turn<'_> {
             protocol.note_other_key();
         }
         self.now = clock::now();
+        protocol.note_addresses(self.now, &self.link.lans);
         let overflowed = self.link.transport.overflow_drops() - overflow_drops;
         Ok(Received { drained_at: (self.received < BATCH).then_some(self.looked_at), overflowed })
     }

@@ -34,6 +34,8 @@ pub(super) struct Follower {
     routed_to: Option<u32>,
     /// Whether anything has come since the last review, if only from this host.
     is_in_use: bool,
+    /// Whether any of that was from another address.
+    hears_others: bool,
     /// The other host that it heard there.
     first_heard: Option<Ipv4Addr>,
     /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
@@ -63,6 +65,7 @@ impl Follower {
             rival: None,
             routed_to: is_routed.then_some(current.index),
             is_in_use: false,
+            hears_others: false,
             senders: Vec::new(),
             first_heard: None,
             home_lost_at: None,
@@ -94,6 +97,15 @@ impl Follower {
         self.current.prefix_len
     }
 
+    pub(super) fn hears_others(&self) -> bool {
+        self.hears_others
+    }
+
+    /// The bus answers by the routes, and not where it was first heard.
+    pub(super) fn forget_home(&mut self) {
+        (self.home, self.home_lost_at) = (None, None);
+    }
+
     /// Whether a host is on the current subnet.
     pub(super) fn is_near(&self, host: Ipv4Addr) -> bool {
         is_on_subnet(host, &self.current)
@@ -113,6 +125,7 @@ impl Follower {
     #[inline]
     pub(super) fn hear(&mut self, from: Ipv4Addr) {
         self.is_in_use = true;
+        self.hears_others |= from != self.current.ip;
         let has_room = self.home.is_none() && self.senders.len() < MOST_SENDERS;
         if has_room && from != self.current.ip && !self.senders.contains(&from) && self.is_another_host(from) {
             self.senders.push(from);
@@ -147,6 +160,7 @@ impl Follower {
     /// Looks at the host, and sets the destination. It must be called in the bus's network namespace.
     pub(super) fn review(&mut self, now: Instant) {
         self.host.refresh();
+        self.hears_others = false;
         if let Some(host) = std::mem::take(&mut self.senders).into_iter().find(|&it| self.is_another_host(it)) {
             (self.home, self.first_heard) = (Some(self.current.clone()), Some(host));
         }

@@ -1,6 +1,6 @@
 //! The parts that deal with one epoch, and what can be read from them.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -50,10 +50,14 @@ pub(in crate::subscriber) struct Feed {
     pub(super) leaves_open_at: Instant,
     /// How old its first heartbeat was, by its own date.
     pub apparent_age: Duration,
-    /// Under a key, the second of its birth by its own wall clock.
+    /// The second of its birth by its own wall clock, once a heartbeat has given that.
     pub born_on: Option<u64>,
     /// The birth of the latest life of its name that closed and left without answering.
     pub name_taken_at: Instant,
+    /// It has gone without answering, and its date is old. It gets its notice, but no watch waits for its name.
+    pub seems_recorded: bool,
+    /// Until it answers: whether the list denies it all that is wanted, and for which hosts and how many subscriptions.
+    pub(super) forecast: Option<(bool, [Ipv4Addr; 2], u64)>,
     pub ended_at: Instant,
     /// Once it is over, subscriptions from then on have been told nothing of it.
     pub(super) untold_since: Instant,
@@ -155,8 +159,10 @@ impl Feed {
             closed_at: None,
             leaves_open_at: now,
             apparent_age: Duration::ZERO,
-            born_on: beat.born_on.0,
+            born_on: None,
             name_taken_at: Instant::default(),
+            seems_recorded: false,
+            forecast: None,
             ended_at: Instant::NEVER,
             untold_since: Instant::NEVER,
             forgoes_at: None,

@@ -18,9 +18,13 @@ const SIGHTED_FOR: Duration = ms(2000);
 impl Feed {
     pub(super) fn report_needs(&mut self, now: Instant) {
         if self.path.needs().call_for_service() {
-            self.contact.report_soon(now);
-            (self.has_stirred, self.wake_at) = (true, now);
+            self.report_soon(now);
         }
+    }
+
+    pub fn report_soon(&mut self, now: Instant) {
+        self.contact.report_soon(now);
+        (self.has_stirred, self.wake_at) = (true, now);
     }
 
     pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {

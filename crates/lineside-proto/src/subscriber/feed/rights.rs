@@ -1,6 +1,6 @@
 //! Holds a feed against the list of who may publish what, by its name and the address from which it has answered.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::parts::Feed;
 use crate::rights::Pass;
@@ -11,16 +11,40 @@ use crate::{Instant, TopicId};
 
 impl Feed {
     /// It has answered, perhaps from another host than before.
-    pub(super) fn judge_if_moved(&mut self, now: Instant, desk: &mut Desk) {
-        if self.streams.refusals.pass.as_ref().map(|it| it.host) != self.contact.answered_from.map(|it| *it.ip()) {
+    pub fn judge_if_moved(&mut self, now: Instant, desk: &mut Desk) {
+        if self.streams.refusals.pass.as_ref().map(|it| it.hosts) != self.contact.answered_from.map(|it| self.hosts(it))
+        {
             self.judge(now, desk);
         }
     }
 
+    /// A label can claim any address, so only those that it is heard from count.
+    fn hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
+        self.contact.heard_from(name).map(|it| *it.ip())
+    }
+
+    /// Works out, for one that has yet to answer, whether an answer could bring anything.
+    pub fn forecast_verdict(&mut self, desk: &Desk) {
+        let Some(rights) = desk.guard.rights.as_ref().filter(|_| self.contact.token().is_none()) else { return };
+        let (hosts, subscriptions) = (self.hosts(self.contact.address), desk.subscriptions.issued());
+        if self.forecast.is_none_or(|it| (it.1, it.2) != (hosts, subscriptions)) {
+            let is_open = |pattern| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern));
+            self.forecast =
+                Some((subscriptions > 0 && !desk.subscriptions.patterns().any(is_open), hosts, subscriptions));
+        }
+    }
+
+    /// Whether it has not answered, and would be refused every topic that is wanted if it did.
+    pub fn is_of_no_concern(&self) -> bool {
+        self.forecast.is_some_and(|it| it.0) && self.contact.token().is_none()
+    }
+
     /// Applies the desk's list to all its topics, and to those to come.
     pub fn judge(&mut self, now: Instant, desk: &mut Desk) {
+        self.forecast = None;
+        self.forecast_verdict(desk);
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
-        self.streams.refusals.pass = Some(Pass { rights, publisher: self.name.clone(), host: *address.ip() });
+        self.streams.refusals.pass = Some(Pass { rights, publisher: self.name.clone(), hosts: self.hosts(address) });
         desk.guard.verdicts += 1;
         if self.standing == Standing::Current && self.gains_a_topic(desk) {
             self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);
@@ -45,7 +69,7 @@ impl Feed {
         let has_offended = self.offends;
         self.look_for_offence(0, desk);
         if has_offended && !self.offends {
-            desk.guard.pardon(&self.name, *address.ip());
+            self.hosts(address).into_iter().for_each(|host| desk.guard.pardon(&self.name, host));
         }
         if self.streams.needs_tuning {
             self.leaves_open_at = self.leaves_open_at.min(now + self.liveness.window());
@@ -69,19 +93,13 @@ impl Feed {
         self.offends = offence.is_some() || (self.offends && first_topic > 0);
         guard.may_be_fed = true;
         if let Some(topic) = offence.filter(|_| !self.is_over()) {
-            guard.report(self.source(), pass.host, topic, &mut counters.offenders, &mut inbox.notices);
+            guard.report(self.source(), pass.hosts[0], topic, &mut counters.offenders, &mut inbox.notices);
         }
-    }
-
-    /// Whether a life of its name on that host could publish all that is taken from it.
-    pub fn may_move_to(&self, host: Ipv4Addr) -> bool {
-        let Some(pass) = &self.streams.refusals.pass else { return true };
-        self.directory().wanted_names().all(|topic| pass.rights.permit(&self.name, host, topic))
     }
 
     /// Whether the list casts doubt on its being who its name says.
     pub fn is_suspect(&self) -> bool {
-        let is_disowned = |pass: &Pass| pass.rights.disown(&pass.publisher, pass.host);
+        let is_disowned = |pass: &Pass| pass.hosts.iter().all(|&host| pass.rights.disown(&pass.publisher, host));
         self.offends || self.is_outranked || self.streams.refusals.pass.as_ref().is_some_and(is_disowned)
     }
 

@@ -31,6 +31,7 @@ impl Feed {
         self.streams.subscribe(pattern, join, clocks, &desk.subscriptions, &mut desk.hold);
         self.look_for_offence(0, desk);
         self.subscribed_at = now;
+        self.forecast_verdict(desk);
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
         let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
         if !self.liveness.has_closed() || (!join.rewind.is_zero() && reaches() && has_match()) {

@@ -16,6 +16,9 @@ impl Feed {
 
     /// The same, or it may have declared one unheard that has been wanted at some time since `since`.
     fn may_have_unnamed(&self, now: Instant, since: Instant, subscriptions: &Subscriptions) -> bool {
+        if self.is_of_no_concern() {
+            return false;
+        }
         // One that can declare no more counts until it is taken for dead, since its silence may be a cut.
         let is_in_doubt = self.directory().may_grow() || !self.liveness.has_expired(now);
         self.may_owe_unnamed(now, subscriptions)
@@ -44,7 +47,7 @@ impl Feed {
     }
 
     fn list_unnamed_state(&self, desk: &mut Desk) {
-        if self.state_topics > 0 && self.may_lack_wanted_names() {
+        if self.state_topics > 0 && !self.seems_recorded && self.may_lack_wanted_names() {
             desk.unnamed_state.add(self.source(), Lived::BornBy(self.contact.born_by()));
         }
     }

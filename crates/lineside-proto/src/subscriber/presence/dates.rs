@@ -1,7 +1,7 @@
-//! Tells an old recording from a life that crashed before it could answer, on a bus with a key.
+//! Guesses whether a life that never answered was an old recording, on a bus with a key.
 //!
-//! Nothing in such a life's datagrams depends on what the subscriber chose, so only their date can differ. A wrong clock
-//! must not cost a loss notice, so a date counts as old only beside every clock that is known to be running.
+//! Nothing in such a life's datagrams depends on what the subscriber chose, so only their date can differ. A clock may be
+//! wrong, so the guess never costs a loss notice. It only keeps watches from waiting for a publisher that is long gone.
 
 use std::time::Duration;
 

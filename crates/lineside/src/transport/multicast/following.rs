@@ -8,6 +8,7 @@ use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 use socket2::Socket;
 
 use super::Multicast;
+use super::fresh_port::FreshPort;
 use super::scout::Scout;
 use super::sockets::{open_group_sender, open_own_port, size_buffers, udp_socket, while_shared};
 use crate::sys::{self, Uninherited};
@@ -27,16 +28,41 @@ impl Multicast {
             self.follower.set_peer(peer);
         }
         self.scout.iter().flat_map(Scout::senders).for_each(|sender| self.follower.hear_on_rival(sender));
+        let needs_new_port = self.try_fresh_port();
         self.follower.review(clock::now());
+        if needs_new_port && self.follower.destination().is_none() && self.reopen(self.interface.clone(), 0).is_ok() {
+            log::info(format!("a publisher answers only a new port, so this desk has moved to {}", self.local_address));
+        }
         let rival = self.follower.rival();
         if self.scout.as_ref().map(|it| &it.interface) != rival.as_ref() {
-            self.scout = rival.and_then(|it| Scout::open(self.follower.config(), it).ok());
+            self.scout = rival.and_then(|it| Scout::open(self.follower.config(), it, self.is_publishers).ok());
         }
         if let Some(interface) = self.follower.destination().filter(|it| it.address == self.interface.address)
             && sys::send_multicast_through(&self.to_groups, &interface).is_ok()
         {
             self.arrive_at(interface);
             self.announce_hardware_address();
+        }
+    }
+
+    /// Says whether a new socket is answered where the present one is not. Only a desk that hears nobody tries another network.
+    fn try_fresh_port(&mut self) -> bool {
+        let config = self.follower.config();
+        if self.is_publishers || self.is_one_of_two || config.peers.is_empty() {
+            return false;
+        }
+        let may_leave = config.interface.is_none() && !self.follower.hears_others();
+        let is_better = self.fresh_port.tend(if may_leave { Ipv4Addr::UNSPECIFIED } else { self.interface.address });
+        if is_better && may_leave {
+            self.follower.forget_home();
+        }
+        is_better
+    }
+
+    pub(super) fn trial_socket(&self) -> Option<(&Socket, SocketAddrV4)> {
+        match &self.fresh_port {
+            FreshPort::Knocking(socket, address) => Some((socket, *address)),
+            _ => self.scout.as_ref()?.voice.as_ref().map(|(socket, address)| (socket, *address)),
         }
     }
 
@@ -50,9 +76,13 @@ impl Multicast {
 
     pub(super) fn move_sockets_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
         let interface = self.follower.destination().filter(|it| it.address == address && self.is_in_own_namespace());
-        let interface = interface.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        self.reopen(interface.ok_or(io::ErrorKind::AddrNotAvailable)?, self.local_address.port())
+    }
+
+    /// Sends and receives on this interface from now on, at this port if it is free.
+    fn reopen(&mut self, interface: Interface, port: u16) -> io::Result<()> {
         let (peers, local_address) =
-            open_own_port(address, self.local_address.port()).or_else(|_| open_own_port(address, 0))?;
+            open_own_port(interface.address, port).or_else(|_| open_own_port(interface.address, 0))?;
         let shared_port = SocketAddrV4::new(self.addresses.first_group, local_address.port());
         let to_groups = open_group_sender(shared_port, self.to_groups.multicast_ttl_v4()? as u8)?;
         sys::send_multicast_through(&to_groups, &interface)?;

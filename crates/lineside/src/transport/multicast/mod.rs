@@ -2,6 +2,7 @@
 
 mod beacons;
 mod following;
+mod fresh_port;
 pub(super) mod pair;
 mod receiving;
 mod scout;
@@ -21,6 +22,7 @@ use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
+use self::fresh_port::FreshPort;
 use self::scout::Scout;
 use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
@@ -35,7 +37,7 @@ use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
-use super::{Datagram, Group, Interface, SocketCounters, Transport};
+use super::{Datagram, Destination, Group, Interface, SocketCounters, Transport};
 use crate::error::Doing;
 use crate::peers::LookUp;
 use crate::sys::{self, Inbox, Outbox, Uninherited};
@@ -50,6 +52,8 @@ pub struct Multicast {
     follower: Follower,
     /// Present while the follower has a rival network.
     scout: Option<Scout>,
+    fresh_port: FreshPort,
+    is_publishers: bool,
     /// Present while the name of a peer may yet decide the interface.
     second_choice: Option<SecondChoice>,
     namespace: Option<u64>,
@@ -156,6 +160,8 @@ impl Multicast {
             namespace: sys::network_namespace(),
             follower,
             scout: None,
+            fresh_port: FreshPort::default(),
+            is_publishers: ports.is_some(),
             addresses,
             interface,
             local_address,
@@ -196,6 +202,15 @@ impl Transport for Multicast {
 
     fn prefix_len(&self) -> u8 {
         self.follower.prefix_len()
+    }
+
+    fn trial_address(&self) -> Option<SocketAddrV4> {
+        self.trial_socket().map(|it| it.1)
+    }
+
+    fn send_trial(&mut self, to: Destination, bytes: &[u8]) {
+        let to = self.addresses.of(to).into();
+        self.trial_socket().into_iter().for_each(|(socket, _)| _ = socket.send_to(bytes, &to));
     }
 
     fn send(&mut self, batch: &[Datagram<'_>]) {

@@ -56,20 +56,20 @@ impl Pair {
                 return Err(Error::bad_setting("interfaces", names.join(","), problem));
             }
             [Ok(first), Ok(second)] => ([Some(first), Some(second)], None),
-            [Ok(first), Err(Error::NoInterface { .. })] => ([Some(first), None], Some(1)),
-            [Err(Error::NoInterface { .. }), Ok(second)] => ([None, Some(second)], Some(0)),
+            [Ok(first), Err(error)] if is_of_one_lan(&error) => ([Some(first), None], Some((1, error))),
+            [Err(error), Ok(second)] if is_of_one_lan(&error) => ([None, Some(second)], Some((0, error))),
             [Ok(_) | Err(Error::NoInterface { .. }), Err(error)] | [Err(error), _] => return Err(error),
         };
         let readable = sys::any_readable([]).doing("watch the sockets")?;
         for side in sides.iter_mut().flatten() {
             side.become_one_of_two(&readable).doing("choose the interface")?;
         }
-        if let Some(lan) = absent {
-            let (absent, other) = (names[lan], names[1 - lan]);
-            tracing::warn!("there is no interface `{absent}` with an IPv4 address; using only {other} until there is");
+        if let Some((lan, error)) = &absent {
+            let problem = if let Error::NoInterface { problem, .. } = error { problem } else { &error.to_string() };
+            tracing::warn!("{problem}; using only {} meanwhile", names[1 - lan]);
         }
         Ok(Self {
-            latecomer: absent.map(|lan| await_interface(configs[lan].clone(), open)).transpose()?,
+            latecomer: absent.map(|(lan, _)| await_interface(configs[lan].clone(), open)).transpose()?,
             joined: BTreeSet::new(),
             refusals: Refusals::new(configs[0].window),
             names: names.join(" and "),
@@ -145,6 +145,14 @@ impl Pair {
         let (Some(side), Some(other)) = (&self.sides[lan], &self.sides[1 - lan]) else { return false };
         let least = if side.egress.is_full(clock::now()) { 0 } else { sys::unsent_bytes(&other.to_groups) / 2 };
         sys::unsent_bytes(&side.to_groups) > least
+    }
+}
+
+/// Whether an interface or its address is at fault, as with too small an MTU. A limit on the whole process is no such thing.
+fn is_of_one_lan(error: &Error) -> bool {
+    match error {
+        Error::Io { cause, .. } => matches!(cause.raw_os_error(), Some(libc::EADDRNOTAVAIL | libc::ENODEV)),
+        _ => matches!(error, Error::NoInterface { .. } | Error::BadSetting { .. }),
     }
 }
 

@@ -30,6 +30,7 @@ impl Multicast {
                     Some((from, bytes, waited)) => {
                         let Some(bytes) = unlabelled(bytes, self.addresses.first_group) else { continue };
                         self.follower.hear(*from.ip());
+                        self.fresh_port.hear(from);
                         deliver(from, bytes, waited);
                     }
                     None => {

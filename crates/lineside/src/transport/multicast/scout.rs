@@ -1,34 +1,39 @@
 //! Listening for the bus on a second network, while routes leave it in doubt which is the right one.
 
 use std::io;
-use std::mem::MaybeUninit;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use socket2::Socket;
 
-use super::sockets::open_receiver;
-use crate::Config;
+use super::sockets::{open_own_port, open_receiver, senders};
 use crate::transport::joiner::{Change, Joiner};
 use crate::transport::memberships::{Channel, Memberships};
-use crate::transport::{BATCH, Group, Interface};
+use crate::transport::{Group, Interface};
+use crate::{Config, sys};
 
-/// It sends nothing.
 pub(super) struct Scout {
     pub(super) interface: Interface,
     socket: Socket,
+    /// Desks speak only to a publisher that they hear, so a publisher's scout sends trials from here.
+    pub(super) voice: Option<(Socket, SocketAddrV4)>,
     _membership: Joiner,
 }
 
 impl Scout {
-    pub(super) fn open(config: &Config, interface: Interface) -> io::Result<Self> {
+    pub(super) fn open(config: &Config, interface: Interface, is_publishers: bool) -> io::Result<Self> {
         let (addresses, mut joiner) = (config.addresses(), Joiner::new(Memberships::new(&interface, &config.sources)));
         joiner.change_soon(Change::Join(Channel { group: addresses.address(Group::CONTROL), source: None }))?;
-        Ok(Self { socket: open_receiver(addresses.port, &interface)?, interface, _membership: joiner })
+        let voice = is_publishers.then(|| open_own_port(interface.address, 0)).transpose()?;
+        if let Some((socket, _)) = &voice {
+            socket.set_multicast_ttl_v4(config.ttl.into())?;
+            sys::send_multicast_through(socket, &interface)?;
+        }
+        Ok(Self { socket: open_receiver(addresses.port, &interface)?, voice, interface, _membership: joiner })
     }
 
-    /// Some of those that have sent to the bus's port there since the last call.
+    /// Some of those that have sent to the bus's port there, or answered a trial, since the last call.
     pub(super) fn senders(&self) -> impl Iterator<Item = Ipv4Addr> {
-        let arrivals = std::iter::from_fn(|| self.socket.recv_from(&mut [MaybeUninit::uninit()]).ok());
-        arrivals.take(BATCH).filter_map(|(_, from)| Some(*from.as_socket_ipv4()?.ip()))
+        let all = senders(&self.socket).chain(self.voice.iter().flat_map(|it| senders(&it.0)));
+        all.filter(|&from| self.voice.as_ref().is_none_or(|it| it.1 != from)).map(|from| *from.ip())
     }
 }

@@ -87,10 +87,7 @@ impl Multicast {
         let (mut may_bypass, mut bypass) = (self.may_bypass && !multicast, None);
         let mut wait = None;
         while let Some(first) = rest.first() {
-            let addressed = rest.iter().map(|datagram| match datagram.to {
-                Destination::Group(group) => (self.addresses.socket_address(group), datagram.bytes),
-                Destination::Peer(peer) => (peer, datagram.bytes),
-            });
+            let addressed = rest.iter().map(|datagram| (self.addresses.of(datagram.to), datagram.bytes));
             self.counters.send_calls += 1;
             let may_make_trains = rest.len() > 1
                 && self

@@ -1,6 +1,7 @@
 //! Opening one socket of each kind.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Once;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::error::Doing;
 use crate::ports::is_leaving;
-use crate::transport::{Interface, filter};
+use crate::transport::{BATCH, Interface, filter};
 use crate::{Config, Error, Ports, Result, clock, log, sys};
 
 /// From the end of a close until its port is free.
@@ -86,6 +87,12 @@ pub(super) fn open_own_port(address: Ipv4Addr, port: u16) -> io::Result<(Socket,
     socket.bind(&SocketAddrV4::new(address, port).into())?;
     let bound = socket.local_addr()?.as_socket_ipv4().expect("the socket is IPv4");
     Ok((socket, bound))
+}
+
+/// Reads a batch only for who sent it.
+pub(super) fn senders(socket: &Socket) -> impl Iterator<Item = SocketAddrV4> {
+    let arrivals = std::iter::from_fn(|| socket.recv_from(&mut [MaybeUninit::uninit()]).ok());
+    arrivals.take(BATCH).filter_map(|(_, from)| from.as_socket_ipv4())
 }
 
 /// A second socket on this process's port. Being bound to a group's address, it never gets a peer's reply.
