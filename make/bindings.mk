@@ -2,9 +2,9 @@
 
 BINDINGS := target/bindings
 PYTHON_BIN := $(BINDINGS)/python/bin
-PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks)
+PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks tests/scenes)
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
-C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/peers/*.c)
+C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/*/*.c)
 
 # $(call install-wheel,FLAGS) builds the wheel with these flags for maturin, and installs it where the tests' Python finds it.
 define install-wheel

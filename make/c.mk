@@ -18,9 +18,5 @@ test-c: tools
 	$(CARGO) build --locked -p lineside-c
 	$(C_TEST) crates/lineside-c/tests/api.c -o target/debug/api-shared $$($(CHECKOUT_PKG_CONFIG) --cflags --libs "lineside = $(VERSION)")
 	$(C_TEST) crates/lineside-c/tests/api.c -o target/debug/api-static -I$(C_INCLUDE) target/debug/liblineside.a $(STATIC_NEEDS)
-	for way in -DALREADY_BUILT -UALREADY_BUILT; do \
-		$(C_TEST) $$way crates/lineside-c/tests/first_header.c -o target/debug/first-header \
-			$$($(CHECKOUT_PKG_CONFIG) --cflags --libs lineside) && $(ALONE) target/debug/first-header || exit; \
-	done
 	$(ALONE) target/debug/api-shared
 	$(ALONE) target/debug/api-static

@@ -1,6 +1,6 @@
 # In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late
 
-Status: a limit
+Status: fixed, [after first being closed as a limit](python-loses-the-last-messages-at-exit.md)
 
 **Found by:** a tester of the clients, on real processes.
 

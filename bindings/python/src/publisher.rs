@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lineside::{Role, Seq, TopicId};
@@ -14,10 +15,10 @@ use crate::error::exception;
 use crate::handle::Handle;
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct Publisher(Handle<Open>);
+pub struct Publisher(pub Arc<Handle<Open>>);
 
-struct Open {
-    publisher: lineside::Publisher,
+pub struct Open {
+    pub publisher: lineside::Publisher,
     topics: HashMap<String, TopicId>,
 }
 
@@ -34,7 +35,7 @@ impl Publisher {
     ) -> PyResult<Self> {
         let role = Role::new(member, alive_within).map_err(exception)?;
         let publisher = py.detach(|| lineside::Publisher::open_as(&crate::load_config(file, settings)?, name, role));
-        Ok(Self(Handle::new(Open { publisher: publisher.map_err(exception)?, topics: HashMap::new() })))
+        Ok(Self(Handle::new(Open { publisher: publisher.map_err(exception)?, topics: HashMap::new() }).into()))
     }
 
     fn declare_stream(&self, py: Python<'_>, stream: &str, topics: Vec<String>) -> PyResult<()> {
@@ -49,7 +50,7 @@ impl Publisher {
     /// It keeps the interpreter lock, since getting that back would cost more than the copy. So it never waits.
     fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>, number: Option<u64>) -> PyResult<u64> {
         let payload = bytes_of(payload)?;
-        self.0.lock(py)?.publish(topic, &payload, number).map_err(exception)
+        self.0.with(py, |open| open.publish(topic, &payload, number))?.map_err(exception)
     }
 
     fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
@@ -73,21 +74,23 @@ impl Publisher {
         number: Option<u64>,
     ) -> PyResult<u64> {
         let value = bytes_of(value)?;
-        let open = &mut *self.0.lock(py)?;
-        let outcome = open.state_topic(topic).and_then(|id| match number {
-            Some(it) => open.publisher.numbered(it).try_put(id, key, &value).map(|()| Seq(it)),
-            None => open.publisher.try_put(id, key, &value),
-        });
-        Ok(outcome.map_err(exception)?.0)
+        let change = |open: &mut Open| {
+            open.state_topic(topic).and_then(|id| match number {
+                Some(it) => open.publisher.numbered(it).try_put(id, key, &value).map(|()| Seq(it)),
+                None => open.publisher.try_put(id, key, &value),
+            })
+        };
+        Ok(self.0.with(py, change)?.map_err(exception)?.0)
     }
 
     fn delete(&self, py: Python<'_>, topic: &str, key: &str, number: Option<u64>) -> PyResult<u64> {
-        let open = &mut *self.0.lock(py)?;
-        let outcome = open.state_topic(topic).and_then(|id| match number {
-            Some(it) => open.publisher.numbered(it).try_delete(id, key).map(|()| Seq(it)),
-            None => open.publisher.try_delete(id, key),
-        });
-        Ok(outcome.map_err(exception)?.0)
+        let change = |open: &mut Open| {
+            open.state_topic(topic).and_then(|id| match number {
+                Some(it) => open.publisher.numbered(it).try_delete(id, key).map(|()| Seq(it)),
+                None => open.publisher.try_delete(id, key),
+            })
+        };
+        Ok(self.0.with(py, change)?.map_err(exception)?.0)
     }
 
     fn alive(&self, py: Python<'_>) -> PyResult<()> {
@@ -99,7 +102,7 @@ impl Publisher {
     }
 
     fn mark_complete(&self, py: Python<'_>) -> PyResult<()> {
-        self.0.lock(py).map(|open| open.publisher.mark_complete())
+        self.0.with(py, |open| open.publisher.mark_complete())
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {

@@ -1,134 +1,148 @@
 //! Keyed state: a watcher and a live map. No call to the map waits, so no thread holds up another's look-ups.
 
-use std::collections::BTreeMap;
-use std::os::fd::{AsFd, AsRawFd};
+use std::collections::{BTreeMap, VecDeque};
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
-use std::sync::OnceLock;
 use std::time::Duration;
 
-use lineside::{Record, Status, WatchId};
-use parking_lot::MappedMutexGuard;
+use lineside::{Readiness, Record, Status, Update, WatchId};
 use pyo3::prelude::*;
-use pyo3::types::PyList;
 
+use crate::collector::Collector;
 use crate::error::exception;
 use crate::events::fit;
 use crate::handle::Handle;
-use crate::judge::{Judge, Source, Unread};
+use crate::reading::{Item, Part, Source};
+use crate::receiver::Receiver;
 use crate::updates::UpdateMaker;
 
 type StatusFields = (bool, bool, Duration, Vec<String>, Vec<String>);
 type EntryFields = (String, String, String, Vec<u8>, bool, bool);
 
-#[pyclass(frozen, module = "lineside._native")]
-pub struct Watcher(Handle<lineside::Watcher>, UpdateMaker, OnceLock<Py<PyAny>>, Unread);
+#[pyclass(frozen, extends = Receiver, module = "lineside._native")]
+pub struct Watcher;
 
-impl Watcher {
-    /// Empties the queue that polls fill. The next poll has those updates again.
-    fn end_batch(&self, py: Python<'_>) -> PyResult<MappedMutexGuard<'_, lineside::Watcher>> {
-        let mut watcher = self.0.lock(py)?;
-        self.3.forget();
-        if let Some(queue) = self.2.get().map(|queue| queue.bind(py)) {
-            watcher.give_back(queue.len()?);
-            queue.call_method0("clear")?;
-        }
-        Ok(watcher)
-    }
-
-    /// Ends the list from the last poll here if a `Stale` is due, so that the next poll has that and the rest. Otherwise it
-    /// returns the time after which to ask again.
-    pub fn end_before_stale(&self, judge: &Judge, list: &Bound<'_, PyList>, index: usize) -> PyResult<Duration> {
-        let Some(mut watcher) = self.0.lock(list.py()).ok().filter(|_| judge.is_latest()) else {
-            return Ok(Duration::MAX);
-        };
-        let unread = list.len().saturating_sub(index);
-        let time = watcher.time_left_for(unread);
-        if !time.is_zero() {
-            return Ok(time);
-        }
-        // A program that always pauses between a poll and its loop would otherwise never get an update.
-        if index > 0 {
-            watcher.give_back(unread);
-            drop(watcher);
-            list.del_slice(index, list.len())?;
-        }
-        Ok(Duration::MAX)
-    }
+struct Open {
+    watcher: lineside::Watcher,
+    maker: UpdateMaker,
 }
 
 #[pymethods]
 impl Watcher {
     #[new]
-    fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        file: Option<PathBuf>,
+        settings: BTreeMap<String, String>,
+    ) -> PyResult<PyClassInitializer<Self>> {
         let watcher = py.detach(|| lineside::Watcher::open(&crate::load_config(file, settings)?));
-        Ok(Self(Handle::new(watcher.map_err(exception)?), UpdateMaker::new(py)?, OnceLock::new(), Unread::default()))
+        let open = Open { watcher: watcher.map_err(exception)?, maker: UpdateMaker::new(py)? };
+        Ok(PyClassInitializer::from(Receiver::new(py, open)?).add_subclass(Self))
     }
 
-    fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
-        let watcher = &mut *self.end_batch(py)?;
-        Ok(py.detach(|| watcher.watch_expecting(pattern, &borrowed(&expected))).map_err(exception)?.0)
+    fn watch(this: &Bound<'_, Self>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
+        call(this, |watcher| Ok(watcher.watch_expecting(pattern, &borrowed(&expected))?.0))
     }
 
-    fn unwatch(&self, py: Python<'_>, id: u64) -> PyResult<bool> {
-        let watcher = &mut *self.end_batch(py)?;
-        Ok(py.detach(|| watcher.unwatch(WatchId(id))))
+    /// A list that has been returned and not yet read keeps that watch's updates.
+    fn unwatch(this: &Bound<'_, Self>, id: u64) -> PyResult<bool> {
+        let (py, watch) = (this.py(), WatchId(id));
+        this.as_super().get().read(py, |reading| {
+            let owed = reading.claim().filter(|it| it.is_unread()).map_or(0, |it| it.len());
+            let has_drawn = reading.drawn.iter().take(owed).any(|it| it.watch == Some(watch));
+            if has_drawn
+                || reading
+                    .source::<Open>()
+                    .watcher
+                    .unread()
+                    .filter(|it| !overtakes(it))
+                    .take(owed)
+                    .any(|it| it.watch() == watch)
+            {
+                reading.end_list(py)?;
+            }
+            reading.drawn.retain(|it| it.watch != Some(watch));
+            Ok(())
+        })?;
+        call(this, |watcher| Ok(watcher.unwatch(watch)))
     }
 
-    /// Copies the queue to the list that a poll will return.
-    fn copy_batch(
-        this: &Bound<'_, Self>,
-        queue: &Bound<'_, PyAny>,
-        list: &Bound<'_, PyList>,
-        holds_for_s: f64,
-    ) -> PyResult<Judge> {
-        this.get().1.1.copy(queue, list)?;
-        Ok(this.get().3.judge(Source::Watcher(this.clone().unbind()), list.len(), holds_for_s))
+    fn forget(this: &Bound<'_, Self>, publisher: &str) -> PyResult<()> {
+        call(this, |watcher| {
+            watcher.forget(publisher);
+            Ok(())
+        })
     }
 
-    fn take_back(&self, py: Python<'_>) -> PyResult<()> {
-        self.end_batch(py).map(drop)
+    fn status(this: &Bound<'_, Self>, id: u64) -> PyResult<Option<StatusFields>> {
+        call(this, |watcher| Ok(watcher.status(WatchId(id)).map(status_fields)))
     }
 
-    fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
-        self.0.lock(py).map(|mut watcher| watcher.forget(publisher))
+    fn fileno(this: &Bound<'_, Self>) -> PyResult<i32> {
+        call(this, |watcher| Ok(watcher.as_raw_fd()))
     }
 
-    fn status(&self, py: Python<'_>, id: u64) -> PyResult<Option<StatusFields>> {
-        self.0.call(py, |watcher| Ok(watcher.status(WatchId(id)).map(status_fields)))
+    fn counters(this: &Bound<'_, Self>) -> PyResult<BTreeMap<&'static str, u64>> {
+        call(this, |watcher| Ok(crate::by_name(watcher.counters().entries())))
+    }
+}
+
+fn call<R: Send>(
+    this: &Bound<'_, Watcher>,
+    call: impl FnOnce(&mut lineside::Watcher) -> lineside::Result<R> + Send,
+) -> PyResult<R> {
+    this.as_super().get().call(this.py(), |open: &mut Open| call(&mut open.watcher))
+}
+
+fn overtakes(update: &Update<'_>) -> bool {
+    matches!(update, Update::Stale { .. } | Update::Fresh { .. })
+}
+
+impl Source for Open {
+    fn poll(&mut self, _: usize) -> lineside::Result<bool> {
+        drop(self.watcher.poll(Duration::ZERO)?);
+        Ok(self.left() > 0)
     }
 
-    fn poll_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>, timeout_s: f64, limit: usize) -> PyResult<f64> {
-        let timeout = Duration::try_from_secs_f64(timeout_s).unwrap_or_default();
-        // Another reader may have begun a batch meanwhile, and only the last can be given back.
-        let watcher = &mut *self.end_batch(py)?;
-        self.2.get_or_init(|| queue.clone().unbind());
-        py.detach(|| watcher.poll(timeout).map(drop)).map_err(exception)?;
-        let time = watcher.time_left();
-        self.1.extend(queue, watcher.updates().take(limit)).map(|()| time.as_secs_f64())
+    fn left(&mut self) -> usize {
+        self.watcher.unread().len()
     }
 
-    fn fileno(&self, py: Python<'_>) -> PyResult<i32> {
-        Ok(self.0.lock(py)?.as_fd().as_raw_fd())
+    fn take(&mut self, py: Python<'_>, part: Part, most: usize, into: &mut VecDeque<Item>) -> PyResult<()> {
+        let Self { watcher, maker } = self;
+        let take = |update: Update<'_>| {
+            let object = maker.make(py, update).transpose()?.map(Bound::unbind);
+            into.extend(object.map(|object| Item {
+                object,
+                overtakes: overtakes(&update),
+                watch: Some(update.watch()),
+            }));
+            Ok(())
+        };
+        match part {
+            Part::Judged => watcher.rest().take(most).try_for_each(take),
+            Part::Overtaking => {
+                let count = watcher.unread().take(most).take_while(overtakes).count();
+                watcher.take_unjudged(count).try_for_each(take)
+            }
+            Part::Overtaken => watcher.take_unjudged(most).try_for_each(take),
+        }
     }
 
-    fn counters(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
-        self.0.call(py, |watcher| Ok(crate::by_name(watcher.counters().entries())))
-    }
-
-    fn close(&self, py: Python<'_>) {
-        self.0.close(py);
+    fn readiness(&self) -> lineside::Result<Readiness> {
+        self.watcher.readiness()
     }
 }
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct LiveMap(Handle<lineside::LiveMap>, UpdateMaker);
+pub struct LiveMap(Handle<lineside::LiveMap>, UpdateMaker, Collector);
 
 #[pymethods]
 impl LiveMap {
     #[new]
     fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
         let map = py.detach(|| lineside::LiveMap::open(&crate::load_config(file, settings)?));
-        Ok(Self(Handle::new(map.map_err(exception)?), UpdateMaker::new(py)?))
+        Ok(Self(Handle::new(map.map_err(exception)?), UpdateMaker::new(py)?, Collector::new(py)?))
     }
 
     fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
@@ -140,7 +154,7 @@ impl LiveMap {
     }
 
     fn forget(&self, py: Python<'_>, publisher: &str) -> PyResult<()> {
-        self.0.lock(py).map(|map| map.forget(publisher))
+        self.0.with(py, |map| map.forget(publisher))
     }
 
     fn status(&self, py: Python<'_>, id: u64) -> PyResult<Option<StatusFields>> {
@@ -157,9 +171,11 @@ impl LiveMap {
         self.0.call(py, |map| Ok(map.entries(pattern).into_iter().map(entry_fields).collect()))
     }
 
+    /// They are not returned, since a KeyboardInterrupt on the way out would discard them.
     fn changes_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>) -> PyResult<()> {
         let changes = self.0.call(py, |map| Ok(map.changes(Duration::ZERO)))?;
-        self.1.extend(queue, changes.iter())
+        let objects = changes.iter().filter_map(|update| self.1.make(py, update));
+        self.2.without(py, || queue.call_method1("extend", (objects.collect::<PyResult<Vec<_>>>()?,)).map(drop))
     }
 
     fn close(&self, py: Python<'_>) {

@@ -5,20 +5,15 @@ use pyo3::prelude::*;
 use pyo3::types::{PyModule, PyTuple};
 
 use crate::events::WithField;
-use crate::queue::Filler;
 
-pub struct UpdateMaker(Py<PyModule>, pub Filler);
+pub struct UpdateMaker(Py<PyModule>);
 
 impl UpdateMaker {
     pub fn new(py: Python<'_>) -> PyResult<Self> {
-        Ok(Self(py.import("lineside.updates")?.unbind(), Filler::new(py)?))
+        Ok(Self(py.import("lineside.updates")?.unbind()))
     }
 
-    pub fn extend<'a>(&self, queue: &Bound<'_, PyAny>, updates: impl Iterator<Item = Update<'a>>) -> PyResult<()> {
-        self.1.fill(queue, updates.filter_map(|update| self.make(queue.py(), update)))
-    }
-
-    fn make<'py>(&self, py: Python<'py>, update: Update<'_>) -> Option<PyResult<Bound<'py, PyAny>>> {
+    pub fn make<'py>(&self, py: Python<'py>, update: Update<'_>) -> Option<PyResult<Bound<'py, PyAny>>> {
         Some(match update {
             Update::Put { origin, key, value, seq } => {
                 self.about(py, "Put", origin).with("key", key).with("value", value).with("seq", seq.map(|it| it.0))

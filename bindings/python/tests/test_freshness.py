@@ -44,7 +44,7 @@ def turn_slow(subscriber: Subscriber, publisher: Publisher, meanwhile: Callable[
             payloads += event.payload
             if len(payloads) == 200:
                 break
-            if subscriber._received and not is_behind and not has_dawdled:
+            if not is_behind and not has_dawdled:
                 time.sleep(0.3)
                 meanwhile()
                 has_dawdled = True
@@ -65,7 +65,7 @@ def test_a_loop_that_has_waited_for_the_lock_is_told_before_its_second_message(
     subscriber: Subscriber, publisher: Publisher
 ) -> None:
     def wait_after_a_poll(_: object, event: str, function: object) -> None:
-        if event == "c_return" and getattr(function, "__name__", "") == "poll_into":
+        if event == "c_return" and getattr(function, "__name__", "") == "receive":
             sys.setprofile(None)
             time.sleep(0.3)
             since.append("the wait")
@@ -87,14 +87,16 @@ def test_a_loop_that_has_waited_for_the_lock_is_told_before_its_second_message(
 
 def burst_in_one_list(subscriber: Subscriber, publisher: Publisher) -> list[Event]:
     """Fifty messages, on a topic that is current."""
-    give_up = time.monotonic() + 60
+    give_up, calm_rounds, warnings = time.monotonic() + 60, 0, 0
     while time.monotonic() < give_up:
         published = [publisher.publish("signal.17", b"") for _ in range(50)]
         time.sleep(0.05)
-        batch, freshness = subscriber.poll(0), subscriber.freshness("signal.17")
-        # The list's own iterator would count as its first loop.
-        seqs = [getattr(event, "seq", None) for event in list.__iter__(batch)]
-        if seqs == published and freshness and not freshness.is_behind:
+        batch, freshness, counters = subscriber.poll(0), subscriber.freshness("signal.17"), subscriber.counters()
+        # To look into the list would be to read it. The lists of two calm rounds before it have had any notices.
+        is_calm = (counters["messages_delivered"], counters["behind_notices"]) == (published[-1], warnings)
+        calm_rounds = calm_rounds + 1 if is_calm and freshness and not freshness.is_behind else 0
+        warnings = counters["behind_notices"]
+        if calm_rounds == 3:
             return batch
     raise TimeoutError
 

@@ -1,6 +1,5 @@
 /* See peer.rs. */
 
-#define LINESIDE_ALL_EVENTS
 #include <inttypes.h>
 #include <lineside.h>
 #include <stdio.h>

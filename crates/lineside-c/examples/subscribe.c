@@ -2,7 +2,6 @@
  * With the package installed:   cc subscribe.c $(pkg-config --cflags --libs lineside)
  * In a checkout, after `make`:  cc subscribe.c $(PKG_CONFIG_PATH=$PWD/.. pkg-config --cflags --libs lineside) */
 
-#define LINESIDE_ALL_EVENTS
 #include <lineside.h>
 #include <stdio.h>
 

@@ -6,8 +6,7 @@
  * Threads    Threads may share a publisher or a map. A subscriber, a watcher or a config is for one thread at a time.
  *            A handle must not be used while or after it is released. In the child of a fork(), open another:
  *            an inherited publisher gives LINESIDE_SYSTEM_ERROR.
- * Events     Define LINESIDE_ALL_EVENTS before including this, and pass over any kind of event that you do not know.
- *            Without it you get only the first seven kinds, and so are never told that you are behind or deaf.
+ * Events     Later versions add kinds of event and of update, so pass over any that you do not know.
  * Warnings   go to standard error, unless lineside_on_warning() says otherwise. */
 
 #ifndef LINESIDE_H
@@ -114,7 +113,7 @@ typedef struct lineside_subscriber lineside_subscriber;
 typedef struct lineside_watcher lineside_watcher;
 
 /**
- * What an event says. Kinds after the seventh, to which later versions add, need LINESIDE_ALL_EVENTS.
+ * What an event says. Later versions add kinds, so pass over any that you do not know.
  */
 typedef uint32_t lineside_event_kind;
 
@@ -909,12 +908,12 @@ enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber
 
 /**
  * What lineside_poll() calls. Use it directly only from another language, with the size of your own lineside_event,
- * and UINT32_MAX as the newest kind of event that you can take.
+ * and UINT32_MAX for `reserved`.
  */
 enum lineside_status lineside_poll_sized(struct lineside_subscriber *subscriber,
                                          struct lineside_event *events,
                                          size_t event_size,
-                                         lineside_event_kind newest_kind,
+                                         uint32_t reserved,
                                          size_t capacity,
                                          int64_t timeout_ns,
                                          size_t *count);
@@ -1014,43 +1013,23 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 #ifndef LINESIDE_POLL_H
 #define LINESIDE_POLL_H
 
-#ifdef LINESIDE_ALL_EVENTS
-#define LINESIDE_NEWEST_KIND UINT32_MAX
-#else
-/* These kinds will not come, so a program that waits for them must not compile: define LINESIDE_ALL_EVENTS. */
-#define LINESIDE_NEWEST_KIND LINESIDE_NAME_CONFLICT
-#undef LINESIDE_BEHIND
-#undef LINESIDE_CURRENT
-#undef LINESIDE_DEAF
-#undef LINESIDE_HEARING
-#undef LINESIDE_UNICAST
-#undef LINESIDE_OVER_BUDGET
-#undef LINESIDE_MULTICAST
-#undef LINESIDE_OTHER_FORMAT
-#undef LINESIDE_BLACKOUT
-#undef LINESIDE_PATH_DOWN
-#undef LINESIDE_PATH_UP
-#undef LINESIDE_SPARE_LOST
-#undef LINESIDE_SPARE_BACK
-#undef LINESIDE_DISAGREEMENT
-#undef LINESIDE_REFUSED
-#undef LINESIDE_RETIRED
-#endif
-
 /**
- * Stores the events that wait, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is
- * negative). `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this
- * subscriber next polls, subscribes, unsubscribes or closes. Freshness is judged as the array is filled, so batches
- * begin with one event and grow if you are quick. More may wait even if `count` is less than `capacity`.
+ * Stores the next events, at most `capacity`, or waits up to `timeout_ns` for the first (for ever, if it is negative).
+ * `count` is 0 if the time ran out or a signal arrived. What the events point to lasts until this subscriber next
+ * polls, subscribes, unsubscribes or closes.
+ *
+ * More may wait even if `count` is less than `capacity`, so poll until it is 0 before you draw or sleep. No
+ * LINESIDE_BEHIND can be put into an array while you read it, so a message that could yet grow too old comes only as the
+ * first event. Notices, and messages that have had their LINESIDE_BEHIND, come in any number.
  */
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {
-    return lineside_poll_sized(subscriber, events, sizeof *events, LINESIDE_NEWEST_KIND, capacity, timeout_ns, count);
+    return lineside_poll_sized(subscriber, events, sizeof *events, UINT32_MAX, capacity, timeout_ns, count);
 }
 
 /**
- * Like lineside_poll(), for one event. Freshness is judged at each call, so LINESIDE_BEHIND comes before the first
- * message that is too old. It makes no system call while events wait, but to keep the sockets from filling.
+ * Like lineside_poll(), for one event. Neither makes a system call while events wait, but to keep the sockets from
+ * filling.
  */
 static inline lineside_status lineside_next(lineside_subscriber *subscriber, lineside_event *event, int64_t timeout_ns,
                                             size_t *count) {

@@ -10,7 +10,7 @@ use bus::{Moment, SubscriptionId};
 use crate::arguments::{give, required, room, text, timeout};
 use crate::config::{self, Config};
 use crate::counters::{self, Counter};
-use crate::event::{Event, EventKind, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, nanos};
+use crate::event::{Event, LEAST_EVENT_SIZE, nanos};
 use crate::status::{Failure, Status, guard};
 
 /// A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
@@ -87,73 +87,36 @@ pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber
 }
 
 /// What lineside_poll() calls. Use it directly only from another language, with the size of your own lineside_event,
-/// and UINT32_MAX as the newest kind of event that you can take.
+/// and UINT32_MAX for `reserved`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_poll_sized(
     subscriber: Option<&mut Subscriber>,
     events: *mut Event,
     event_size: usize,
-    newest_kind: EventKind,
+    #[allow(unused_variables)] reserved: u32,
     capacity: usize,
     timeout_ns: i64,
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Status {
-    // SAFETY: the header's contract.
-    guard(|| unsafe { poll(subscriber, events, event_size, newest_kind, capacity, timeout_ns, count) })
-}
-
-/// For programs that were built with the first header. Their events are smaller, and they were not told to expect new
-/// kinds, so they get none.
-/// cbindgen:ignore
-#[unsafe(no_mangle)]
-unsafe extern "C" fn lineside_poll(
-    subscriber: Option<&mut Subscriber>,
-    events: *mut Event,
-    capacity: usize,
-    timeout_ns: i64,
-    count: Option<&mut MaybeUninit<usize>>,
-) -> Status {
-    // SAFETY: the header's contract.
-    unsafe {
-        lineside_poll_sized(subscriber, events, FIRST_EVENT_SIZE, LINESIDE_NAME_CONFLICT, capacity, timeout_ns, count)
-    }
-}
-
-/// `events` must be null, or have room for `capacity` of `event_size` bytes each.
-unsafe fn poll(
-    subscriber: Option<&mut Subscriber>,
-    events: *mut Event,
-    event_size: usize,
-    newest_kind: EventKind,
-    capacity: usize,
-    timeout_ns: i64,
-    count: Option<&mut MaybeUninit<usize>>,
-) -> Result<(), Failure> {
-    let count = required("count", count)?.write(0);
-    if event_size < FIRST_EVENT_SIZE {
-        return Err(Failure::bad_argument(format!("no lineside_event has {event_size} bytes")));
-    }
-    // SAFETY: the caller vouches for it.
-    let places = unsafe { room("events", events.cast::<u8>(), capacity.saturating_mul(event_size)) }?;
-    if places.is_empty() {
-        return Err(Failure::bad_argument("`capacity` is 0"));
-    }
-    let subscriber = &mut required("subscriber", subscriber)?.0;
-    let (mut since, mut timeout) = (Moment::now(), timeout(timeout_ns));
-    loop {
-        let batch = subscriber.poll_at_most(capacity, timeout)?;
-        let (now, is_empty) = (Moment::now(), batch.is_empty());
-        let known = batch.all_at_once().filter_map(|event| Event::of(event, now)).filter(|it| it.kind <= newest_kind);
-        for (place, event) in places.chunks_exact_mut(event_size).zip(known) {
-            event.write_to(place);
-            *count += 1;
+    guard(|| {
+        let count = required("count", count)?.write(0);
+        if event_size < LEAST_EVENT_SIZE {
+            return Err(Failure::bad_argument(format!("no lineside_event has {event_size} bytes")));
         }
-        // A batch of which the caller knows nothing must not pass for the end of its wait.
-        if is_empty || *count > 0 {
-            return Ok(());
+        // SAFETY: the header's contract.
+        let places = unsafe { room("events", events.cast::<u8>(), capacity.saturating_mul(event_size)) }?;
+        if places.is_empty() {
+            return Err(Failure::bad_argument("`capacity` is 0"));
         }
-        timeout = timeout.saturating_sub(std::mem::replace(&mut since, now).elapsed());
-    }
+        required("subscriber", subscriber)?.0.go_on(capacity, timeout(timeout_ns), |batch| {
+            // Before the ages are read, so that a delay between the two errs old.
+            let now = Moment::now();
+            let known = batch.at_once(capacity).filter_map(|event| Event::of(event, now));
+            *count = known.zip(places.chunks_exact_mut(event_size)).map(|(event, place)| event.write_to(place)).count();
+            (*count > 0).then_some(())
+        })?;
+        Ok(())
+    })
 }
 
 /// Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up

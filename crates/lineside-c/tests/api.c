@@ -1,5 +1,4 @@
 /* The C API as a C program sees it. `make test-c` runs this in a network namespace of its own. */
-#define LINESIDE_ALL_EVENTS
 #include <lineside.h>
 #include <poll.h>
 #include <stdio.h>

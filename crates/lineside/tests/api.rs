@@ -316,28 +316,40 @@ fn a_slow_application_that_takes_batches_whole_is_told_behind_during_a_burst() {
     });
 }
 
-/// As a screen in C does.
+/// Being quick over earlier batches says nothing of the next.
 #[test]
-fn an_application_that_takes_one_whole_batch_a_frame_soon_gets_a_burst_within_two_frames() {
-    on_two_hosts(0.0, |publisher, mut subscriber| {
-        subscriber.subscribe("a").unwrap();
-        let (topic, began) = (publisher.declare("a").unwrap(), Instant::now());
-        let mut frame = || {
-            thread::sleep(Duration::from_millis(50));
-            subscriber.poll(Duration::ZERO).unwrap().all_at_once().filter_map(message_of).count()
-        };
-        let frames = [(); 5].map(|()| {
-            assert_eq!((0..10).map(|_| frame()).sum::<usize>(), 0);
-            (0..1000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
-            let (mut left, mut frames) = (1000, 0);
+fn a_batch_taken_whole_has_a_message_that_could_grow_too_old_only_as_its_first_event() {
+    for max_age in [None, Some(PATIENCE)] {
+        on_two_hosts(0.0, |publisher, mut subscriber| {
+            match max_age {
+                Some(max_age) => subscriber.subscribe_within("a", max_age).unwrap(),
+                None => subscriber.subscribe("a").unwrap(),
+            };
+            let (topic, began, mut left) = (publisher.declare("a").unwrap(), Instant::now(), 1000);
+            (0..left).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
             while left > 0 {
                 assert!(began.elapsed() < PATIENCE);
-                let taken = frame();
-                (left, frames) = (left - taken, frames + usize::from(taken > 0));
+                for (place, event) in subscriber.poll(PATIENCE).unwrap().all_at_once().enumerate() {
+                    let Event::Message(message) = event else { continue };
+                    assert!(place == 0 || (max_age.is_none() && message.age >= config().behind_after));
+                    left -= 1;
+                    thread::sleep(10 * SLOWLY * (left == 500).into());
+                }
             }
-            frames
         });
-        assert!(frames.iter().filter(|&&it| it <= 2).count() >= 3, "{frames:?}");
+    }
+}
+
+/// As a screen in C may.
+#[test]
+fn an_application_that_takes_one_whole_batch_a_frame_gets_all_that_has_had_its_behind_in_one() {
+    with_a_backlog(|mut subscriber| {
+        let began = Instant::now();
+        while subscriber.poll_at_most(0, PATIENCE).is_ok() && subscriber.counters().messages_delivered < 201 {
+            assert!(began.elapsed() < PATIENCE);
+        }
+        thread::sleep(10 * SLOWLY);
+        assert_eq!(subscriber.poll(Duration::ZERO).unwrap().all_at_once().filter_map(message_of).count(), 200);
     });
 }
 
@@ -391,20 +403,24 @@ fn wait_in_each_batch(peeks: bool) {
     });
 }
 
-/// As when a signal's handler raises in Python, just after the poll.
+/// As the bindings do.
 #[test]
-fn an_application_can_give_back_the_whole_of_a_batch_that_has_grown_old() {
-    let next_seq = |subscriber: &mut Subscriber| loop {
-        let mut events = subscriber.poll(Duration::from_secs(1)).unwrap().to_copy().0;
-        if let Some(Event::Message(message)) = events.find(|it| matches!(it, Event::Message(_))) {
-            break message.seq;
-        }
-    };
+fn a_batch_that_is_read_in_separate_calls_has_behind_put_in_and_each_message_once() {
     with_a_backlog(|mut subscriber| {
-        let seq = next_seq(&mut subscriber);
-        thread::sleep(Duration::from_millis(600));
-        subscriber.give_back(1);
-        assert_eq!(next_seq(&mut subscriber), seq);
+        let (mut payloads, mut is_behind) = (Vec::new(), false);
+        while payloads.len() < 200 {
+            let mut take = |event: Event<'_>| match event {
+                Event::Behind(_) | Event::Current(_) => is_behind = matches!(event, Event::Behind(_)),
+                Event::Message(message) => {
+                    assert!(is_behind || payloads.is_empty(), "{message:?}");
+                    thread::sleep(10 * SLOWLY * payloads.is_empty().into());
+                    payloads.push(message.payload[0]);
+                }
+                _ => {}
+            };
+            subscriber.go_on(1, PATIENCE, |mut batch| batch.next().map(&mut take)).unwrap().unwrap();
+        }
+        assert!(payloads.into_iter().eq(0..200));
     });
 }
 

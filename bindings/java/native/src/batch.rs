@@ -1,4 +1,4 @@
-//! Writes a poll's events as bytes, so that they reach Java in one copy. `Batch.java` reads them.
+//! Writes events as bytes, so that each reaches Java in one copy. `Batch.java` reads them.
 //!
 //! Numbers are little-endian, and `bytes` is an `i32` length and the bytes. Each record starts with its [`Tag`]:
 //!
@@ -65,11 +65,6 @@ pub struct BatchWriter {
 }
 
 impl BatchWriter {
-    /// Java has not read all that was written, and has emptied its slots.
-    pub fn forget_names(&mut self) {
-        self.slots.clear();
-    }
-
     /// Ages are as of `now`.
     #[inline]
     pub fn write(&mut self, event: Event<'_>, now: Moment) {

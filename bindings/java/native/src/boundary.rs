@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::marker::PhantomData;
 
-use jni::errors::{ErrorPolicy, ThrowRuntimeExAndDefault};
+use jni::errors::{ErrorPolicy, JniError, ThrowRuntimeExAndDefault};
 use jni::strings::JNIString;
 use jni::sys::jlong;
 use jni::{Env, EnvUnowned, jni_str};
@@ -65,6 +65,11 @@ impl<T: Default> ErrorPolicy<T, Failure> for Throw {
     fn on_error<'local: 'method, 'method>(env: &mut Env<'local>, _: &mut (), failure: Failure) -> JniResult<T> {
         let error = match failure {
             Failure::Bus(error) => error,
+            Failure::Jvm(jni::errors::Error::JniCall(JniError::NoMemory)) => {
+                let _exception_is_pending =
+                    env.throw_new(jni_str!("java/lang/OutOfMemoryError"), jni_str!("Java heap space"));
+                return Ok(T::default());
+            }
             Failure::Jvm(error) => return ThrowRuntimeExAndDefault::on_error(env, &mut (), error),
         };
         let class = match error {

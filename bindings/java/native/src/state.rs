@@ -24,14 +24,20 @@ use std::time::Duration;
 
 use jni::EnvUnowned;
 use jni::objects::{JByteArray, JClass, JString};
-use jni::sys::{jboolean, jint, jlong};
+use jni::sys::{jboolean, jlong};
 use lineside::{Lapse, LiveMap, Origin, Record, Update, WatchId, Watcher};
 
 use crate::batch::nanos;
 use crate::boundary::{Handle, guard};
 use crate::{Strings, load_config, read_strings};
 
-enum Open {
+struct Open {
+    source: Source,
+    /// The last updates. Java may have had no memory for them, so they are kept until it says that it has read them.
+    last: Writer,
+}
+
+enum Source {
     Watcher(Box<Watcher>),
     Map(LiveMap),
 }
@@ -39,9 +45,9 @@ enum Open {
 /// Makes a call that both have.
 macro_rules! either {
     ($open:expr, $($call:tt)*) => {
-        match $open.get() {
-            Open::Watcher(watcher) => watcher.$($call)*,
-            Open::Map(map) => map.$($call)*,
+        match &mut $open.get().source {
+            Source::Watcher(watcher) => watcher.$($call)*,
+            Source::Map(map) => map.$($call)*,
         }
     };
 }
@@ -50,9 +56,9 @@ macro_rules! either {
 extern "system" fn open(env: EnvUnowned, _: JClass, is_map: jboolean, file: JString, settings: Strings) -> jlong {
     guard(env, |env| {
         let config = load_config(env, &file, &settings)?;
-        let open =
-            if is_map { Open::Map(LiveMap::open(&config)?) } else { Open::Watcher(Watcher::open(&config)?.into()) };
-        Ok(Handle::create(open))
+        let source =
+            if is_map { Source::Map(LiveMap::open(&config)?) } else { Source::Watcher(Watcher::open(&config)?.into()) };
+        Ok(Handle::create(Open { source, last: Writer::default() }))
     })
 }
 
@@ -107,7 +113,7 @@ extern "system" fn entries<'a>(
     key: JString,
 ) -> JByteArray<'a> {
     guard(env, |env| {
-        let Open::Map(map) = open.get() else { unreachable!("only a LiveMap has the method") };
+        let Source::Map(map) = &open.get().source else { unreachable!("only a LiveMap has the method") };
         let topic = topic.try_to_string(env)?;
         let check = if key.is_null() { lineside::check_pattern } else { lineside::check_topic };
         check(&topic).map_err(lineside::Error::from)?;
@@ -121,36 +127,36 @@ extern "system" fn entries<'a>(
     })
 }
 
+/// A map's changes, or a watcher's next update. With a negative timeout there is none once a batch has been finished.
 #[unsafe(export_name = "Java_org_lineside_Native_updates")]
-extern "system" fn updates<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle<Open>, ns: jlong) -> JByteArray<'a> {
+extern "system" fn updates<'a>(
+    env: EnvUnowned<'a>,
+    _: JClass,
+    mut open: Handle<Open>,
+    ns: jlong,
+    has_read_last: jboolean,
+) -> JByteArray<'a> {
+    let Open { source, last } = open.get();
     guard(env, |env| {
-        let (mut out, timeout) = (Writer::default(), Duration::from_nanos(ns as u64));
-        match open.get() {
-            Open::Watcher(watcher) => watcher.poll(timeout)?.take(PART_UPDATES).for_each(|update| out.update(update)),
-            Open::Map(map) => map.changes(timeout).iter().for_each(|update| out.update(update)),
+        if has_read_last {
+            *last = Writer::default();
         }
-        Ok(env.byte_array_from_slice(&out.0)?)
+        match source {
+            Source::Watcher(watcher) if last.0.is_empty() => {
+                watcher.rest().take(1).for_each(|update| last.update(update));
+                // A batch ends early for a `Stale` to be put in.
+                if last.0.is_empty() && (ns >= 0 || watcher.unread().len() > 0) {
+                    watcher
+                        .poll(Duration::from_nanos(ns.max(0) as u64))?
+                        .take(1)
+                        .for_each(|update| last.update(update));
+                }
+            }
+            Source::Watcher(_) => {}
+            Source::Map(map) => map.changes(Duration::ZERO).iter().for_each(|update| last.update(update)),
+        }
+        Ok(env.byte_array_from_slice(&last.0)?)
     })
-}
-
-/// So many of a watcher's updates cross into Java at a time. `Watcher.java` has the same number.
-const PART_UPDATES: usize = 1024;
-
-#[unsafe(export_name = "Java_org_lineside_Native_nanosLeft")]
-extern "system" fn nanos_left(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jlong {
-    guard(env, |_| {
-        let Open::Watcher(watcher) = open.get() else { unreachable!("only a Watcher has the method") };
-        Ok(crate::batch::nanos(watcher.time_left()))
-    })
-}
-
-#[unsafe(export_name = "Java_org_lineside_Native_giveBack")]
-extern "system" fn give_back(env: EnvUnowned, _: JClass, mut open: Handle<Open>, updates: jint) {
-    guard(env, |_| {
-        let Open::Watcher(watcher) = open.get() else { unreachable!("only a Watcher has the method") };
-        watcher.give_back(updates as usize);
-        Ok(())
-    });
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_closeWatching")]

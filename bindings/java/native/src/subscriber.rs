@@ -1,4 +1,4 @@
-//! Subscribing. A poll crosses into Rust once for hundreds of events.
+//! Subscribing. Each event is taken in a call of its own, and so is judged just before the handler gets it.
 
 use std::time::Duration;
 
@@ -10,9 +10,6 @@ use lineside::{Moment, Subscriber, SubscriptionId};
 use crate::batch::{BatchWriter, nanos};
 use crate::boundary::{Handle, guard};
 use crate::{Strings, counters_as_text, load_config};
-
-/// About how much crosses into Java at a time.
-const PART_BYTES: usize = 128 << 10;
 
 struct Open {
     subscriber: Subscriber,
@@ -41,35 +38,20 @@ extern "system" fn within(env: EnvUnowned, _: JClass, mut open: Handle<Open>, pa
 
 #[unsafe(export_name = "Java_org_lineside_Native_unsubscribe")]
 extern "system" fn unsubscribe(env: EnvUnowned, _: JClass, mut open: Handle<Open>, id: jlong) -> jboolean {
-    guard(env, |_| Ok(open.get().subscriber.unsubscribe(SubscriptionId(id as u64))?))
+    guard(env, |_| Ok(open.get().subscriber.unsubscribe_after_batch(SubscriptionId(id as u64))?))
 }
 
-/// Returns the size of a part of what waits. One that does not fit in `into` is kept for the next call. `counts` gets its
-/// events, all that waited, and the nanoseconds after which any that are left must be given back.
-#[unsafe(export_name = "Java_org_lineside_Native_poll")]
-extern "system" fn poll(
-    env: EnvUnowned,
-    _: JClass,
-    mut open: Handle<Open>,
-    ns: jlong,
-    into: JByteArray,
-    counts: JLongArray,
-) -> jint {
+/// Returns the size of the next event, or 0 if there is none. One that does not fit in `into` is kept for the next call.
+#[unsafe(export_name = "Java_org_lineside_Native_nextEvent")]
+extern "system" fn next(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: jlong, into: JByteArray) -> jint {
     let Open { subscriber, batch } = open.get();
     guard(env, |env| {
         if batch.bytes.is_empty() {
-            let polled = subscriber.poll(Duration::from_nanos(ns as u64))?;
-            // Before the ages are read, so that a delay between the two errs old.
-            let now = Moment::now();
-            let (mut events, time) = polled.to_copy();
-            let (waiting, mut count) = (events.len(), 0);
-            while batch.bytes.len() < PART_BYTES
-                && let Some(event) = events.next()
-            {
-                batch.write(event, now);
-                count += 1;
-            }
-            counts.set_region(env, 0, &[count, waiting as jlong, nanos(time)])?;
+            subscriber.go_on(1, Duration::from_nanos(ns as u64), |mut events| {
+                // Before its age is read, so that a delay between the two errs old.
+                let now = Moment::now();
+                events.next().map(|event| batch.write(event, now))
+            })?;
         }
         let size = batch.bytes.len();
         if size <= into.len(env)? {
@@ -80,15 +62,9 @@ extern "system" fn poll(
     })
 }
 
-/// The next poll has the last so many events again.
-#[unsafe(export_name = "Java_org_lineside_Native_giveBackEvents")]
-extern "system" fn give_back(env: EnvUnowned, _: JClass, mut open: Handle<Open>, events: jint) {
-    let Open { subscriber, batch } = open.get();
-    guard(env, |_| {
-        subscriber.give_back(events as usize);
-        batch.forget_names();
-        Ok(())
-    });
+#[unsafe(export_name = "Java_org_lineside_Native_eventsWaiting")]
+extern "system" fn waiting(env: EnvUnowned, _: JClass, mut open: Handle<Open>) -> jlong {
+    guard(env, |_| Ok(open.get().subscriber.waiting() as jlong))
 }
 
 /// Says whether the topic is known. If so, `into` gets its lag in nanoseconds, and 1 if that is too much.
@@ -98,13 +74,11 @@ extern "system" fn freshness(
     _: JClass,
     mut open: Handle<Open>,
     pattern: JString,
-    unread: jint,
     into: JLongArray,
 ) -> jboolean {
     guard(env, |env| {
         let pattern = pattern.try_to_string(env)?;
         lineside::check_pattern(&pattern).map_err(lineside::Error::from)?;
-        open.get().subscriber.note_handed_over(unread as usize);
         let Some(found) = open.get().subscriber.freshness(&pattern) else { return Ok(false) };
         into.set_region(env, 0, &[nanos(found.lag), found.is_behind.into()])?;
         Ok(true)

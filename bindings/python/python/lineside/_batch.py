@@ -1,6 +1,8 @@
 """The list that a poll returns."""
 
 from collections.abc import Callable
+from functools import partial
+from types import MethodType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _native
@@ -8,33 +10,41 @@ from . import _native
 Item = TypeVar("Item")
 
 
-def _ending_judgement(method: Callable[..., Any]) -> Callable[..., Any]:
-    def call(batch: "Batch[Any]", *arguments: Any, **options: Any) -> Any:
-        batch._judge = None
-        return method(batch, *arguments, **options)
+class Batch(list[Item]):
+    """A list that is filled as it is read, so that each item is judged when the program reaches it.
+
+    A loop takes one item at a time. Any other use, but for `len` and `bool`, takes all the rest at once.
+    """
+
+    # While that owes it items.
+    _receiver: "_native.Receiver[Item] | None" = None
+
+    if not TYPE_CHECKING:
+        # These run no Python code, in which an interrupt would lose the events of `kept += poll()`. They are properties,
+        # since a native callable is not bound to its instance.
+        __iter__ = property(partial(MethodType, _native.Pass))
+        __len__ = property(partial(MethodType, _native.length))
+        __radd__ = property(partial(MethodType, _native.complete))
+
+    def __bool__(self) -> bool:
+        return self._receiver is not None or len(self) > 0
+
+    def __reduce__(self) -> tuple[type[list[Item]], tuple[list[Item]]]:
+        return list, (self.copy(),)
+
+
+def _on_complete_lists(method: Callable[..., Any]) -> Callable[..., Any]:
+    def call(*arguments: Any, **options: Any) -> Any:
+        for argument in arguments:
+            if isinstance(argument, Batch):
+                _native.complete(argument)
+        return method(*arguments, **options)
 
     return call
 
 
-class Batch(list[Item]):
-    """A list whose first loop has freshness judged before each item, until the next poll.
+_NEED_NO_ITEMS = {"__class_getitem__", "__getattribute__", "__init__", "__new__", "__sizeof__"}
 
-    Once it has been read in any other way it stays as it is, or the program could miss a notice that was put in later.
-    """
-
-    _judge: _native.Judge | None = None
-
-    if not TYPE_CHECKING:
-        # A property, since a native callable is not bound to its instance.
-        __iter__ = property(_native.Pass)
-        __getitem__ = _ending_judgement(list.__getitem__)
-        __reversed__ = _ending_judgement(list.__reversed__)
-        __add__ = _ending_judgement(list.__add__)
-        # Native too, since an interrupt in Python code here would lose the events of `kept += poll()`.
-        __radd__ = property(_native.Pass)
-        copy = _ending_judgement(list.copy)
-        sort = _ending_judgement(list.sort)
-        reverse = _ending_judgement(list.reverse)
-
-    def __reduce__(self) -> tuple[type[list[Item]], tuple[list[Item]]]:
-        return list, (self.copy(),)
+for _name, _method in vars(list).items():
+    if callable(_method) and _name not in _NEED_NO_ITEMS | vars(Batch).keys():
+        setattr(Batch, _name, _on_complete_lists(_method))

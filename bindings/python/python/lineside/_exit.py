@@ -2,12 +2,14 @@
 
 import atexit
 import multiprocessing.util
+import os
+import signal
 import threading
 import traceback
 import weakref
 from collections.abc import Callable
 
-from ._native import Publisher
+from ._native import Publisher, close_on_sigterm, die_on_sigterm
 
 # Each with its finalizer, until that has run and the close is over.
 _publishers: dict[Publisher, "weakref.finalize[[], object]"] = {}
@@ -19,6 +21,9 @@ def close_at_the_end(owner: object, publisher: Publisher) -> None:
         if not finalizer.alive and not former.is_closing() and _publishers.pop(former, None) is not None:
             _close(former)
     _publishers[publisher] = weakref.finalize(owner, publisher.begin_close)
+    _publishers[publisher].atexit = False
+    if multiprocessing.parent_process() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+        close_on_sigterm(publisher)
 
 
 def _close(publisher: Publisher) -> None:
@@ -53,7 +58,18 @@ def _close_all_if_worker_ends(flush: Callable[[], None]) -> Callable[[], None]:
     return close_and_flush
 
 
-atexit.register(_close_all)
+class _AfterExitHandlers:
+    """Any exit handler may publish, even one that was registered before this. They are released once all have run."""
+
+    def __call__(self) -> None:
+        pass
+
+    def __del__(self) -> None:
+        _close_all()
+
+
+atexit.register(_AfterExitHandlers())
+os.register_at_fork(after_in_child=die_on_sigterm)
 vars(multiprocessing.util)["_flush_std_streams"] = _close_all_if_worker_ends(
     vars(multiprocessing.util)["_flush_std_streams"]
 )

@@ -63,8 +63,5 @@ class Subscriber(Receiver[Event]):
 
         It is None if no publisher is known to have such a topic, or none is subscribed to. Any thread may ask.
         """
-        found = self._native.freshness(pattern, self._received)
+        found = self._native.freshness(pattern)
         return None if found is None else Freshness(*found)
-
-    def _give_back(self) -> None:
-        self._native.take_back(self._received)

@@ -67,6 +67,23 @@ pub enum Update<'a> {
     LanUp { watch: WatchId, publisher: &'a str, interface: &'a str },
 }
 
+impl Update<'_> {
+    /// For bindings: which watch it is for.
+    #[doc(hidden)]
+    pub fn watch(&self) -> WatchId {
+        use Update::*;
+        match *self {
+            Put { origin, .. } | Delete { origin, .. } | InStep { origin, .. } | OutOfDate { origin, .. } => {
+                origin.watch
+            }
+            Removed { origin } | Stale { origin } | Fresh { origin } => origin.watch,
+            Synced { watch, .. } | Unsynced { watch } | Unreadable { watch, .. } | Offender { watch, .. } => watch,
+            MemberLost { watch, .. } | MemberBack { watch, .. } | MemberDiffers { watch, .. } => watch,
+            LanDown { watch, .. } | LanUp { watch, .. } => watch,
+        }
+    }
+}
+
 /// Why a stream is out of date.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[non_exhaustive]

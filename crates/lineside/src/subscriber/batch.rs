@@ -3,10 +3,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lineside_proto::{Event, Instant, Lent};
+use lineside_proto::{Cause, Event, Instant, Lent, Loss};
 
 use super::standby::Shared;
-use super::stride::Stride;
 use crate::clock;
 
 /// An application that is too slow gets longer batches each time, and draws nothing, not even `Behind`, until one ends.
@@ -23,102 +22,128 @@ pub(crate) const LONGEST_BATCH: Duration = Duration::from_secs(1);
 pub struct Batch<'a> {
     pub(super) lent: Lent<'a>,
     pub(super) shared: &'a Shared,
+    pub(super) progress: &'a mut Progress,
+}
+
+/// How far the last poll's events have been read. It outlasts a `Batch`, since other languages take each in a call of its own.
+#[derive(Default)]
+pub(super) struct Progress {
     /// How many more the caller will take.
     pub(super) room: usize,
     /// The notices that overtake: how many waited at the last look, and how many more may come once the rest has been read.
     pub(super) notices: usize,
     pub(super) own_notices: usize,
-    /// Notices aside.
+    /// Those that were drawn all at once, and go back if they stay unread.
+    pub(super) unread_notices: usize,
+    /// Notices aside: how many have been taken, and how many of those the loan has passed.
     pub(super) taken: usize,
-    pub(super) returns: &'a mut Returns,
-    pub(super) stride: &'a mut Stride,
+    pub(super) passed: usize,
     /// No topic can fall behind before this.
     pub(super) holds_until: Instant,
-    /// Never, until the first event is taken.
-    pub(super) ends_at: Instant,
-}
-
-/// What the next poll must know of a batch that was taken whole.
-#[derive(Default)]
-pub(super) struct Returns {
-    /// How many events a binding has copied, and not given back. Notices aside.
-    pub(super) copied: usize,
-    pub(super) unread_notices: usize,
+    /// It is set when the first event is taken.
+    pub(super) ends_at: Option<Instant>,
+    pub(super) behind_after: Duration,
 }
 
 impl<'a> Batch<'a> {
-    /// The same events, with every age, and freshness, as of this call. It spares a reading of the clock for each message.
+    /// As many of the events as can be put by and read later, with every age, and freshness, as of this call.
     ///
-    /// No `Behind` can follow among these, so there are only as many as the application has shown that it can take in time,
-    /// and at first one. The rest stays queued. Messages that are too old already have had their `Behind`, and are never
-    /// held back.
+    /// No `Behind` can be put among them, however slowly they are read. So a message that could yet grow too old comes only
+    /// as the first, and the rest stays queued. Notices, and messages that have had their `Behind`, come in any number.
     pub fn all_at_once(self) -> impl ExactSizeIterator<Item = Event<'a>> {
-        let now = clock::now();
-        let most = self.lent.before_young(now, self.stride.limit(), self.stride.behind_after);
-        let mark = move |batch: &mut Self| {
-            batch.shared.taken.store(batch.taken, Relaxed);
-            batch.stride.note_batch(now, batch.taken);
-        };
-        self.whole(now, most, mark).0
+        self.at_once(usize::MAX)
     }
 
-    /// For bindings, which copy a batch and hand it over piece by piece. What they copy counts as read at the next poll,
-    /// but for what they [give back](crate::Subscriber::give_back). They must do that after the time that is returned.
+    /// For C's array: the same, but no more than so many.
     #[doc(hidden)]
-    pub fn to_copy(self) -> (impl ExactSizeIterator<Item = Event<'a>>, Duration) {
-        self.whole(clock::now(), usize::MAX, |batch| batch.returns.copied = batch.taken)
+    pub fn at_once(mut self, most: usize) -> impl ExactSizeIterator<Item = Event<'a>> {
+        let now = clock::now();
+        let mut notices = Vec::from_iter(std::iter::from_fn(|| self.next_notice(now)).take(most)).into_iter();
+        self.progress.unread_notices = notices.len();
+        let (first, room) = (usize::from(notices.len() == 0), self.room_at(now).min(most - notices.len()));
+        let safe = if room > first {
+            self.lent.before_young(now, first, self.progress.behind_after)
+        } else {
+            self.lent.left()
+        };
+        (0..notices.len() + room.min(safe)).map(move |_| {
+            let notice = notices.next();
+            self.progress.unread_notices = notices.len();
+            notice.or_else(|| self.next_lent(now)).expect("it was counted")
+        })
     }
 
     /// Whether no events are left.
     pub fn is_empty(&self) -> bool {
-        self.room == 0 || self.lent.left() + self.notices.min(self.own_notices) == 0
+        self.left() == 0
     }
 
-    /// The thread may withdraw a notice at any moment, so those are taken before their number is given.
-    fn whole(
-        mut self,
-        now: Instant,
-        most: usize,
-        mark: impl Fn(&mut Self),
-    ) -> (impl ExactSizeIterator<Item = Event<'a>>, Duration) {
-        let notices = Vec::from_iter(std::iter::from_fn(|| self.next_notice(now)));
-        let (len, time) = (notices.len() + self.room.min(self.lent.left()).min(most), self.holds_until - now);
-        let mut notices = notices.into_iter();
-        self.returns.unread_notices = notices.len();
-        let next = move |_| {
-            let notice = notices.next();
-            self.returns.unread_notices = notices.len();
-            notice.unwrap_or_else(|| {
-                self.taken += 1;
-                mark(&mut self);
-                self.lent.next_at(now).expect("it was counted")
-            })
-        };
-        ((0..len).map(next), time)
+    /// For bindings: how many events are left, unless a notice is put in or withdrawn.
+    #[doc(hidden)]
+    #[inline]
+    pub fn left(&self) -> usize {
+        self.progress.room.min(self.lent.left() + self.progress.notices.min(self.progress.own_notices))
+    }
+
+    /// For bindings: the notices that overtake the rest at this moment.
+    #[doc(hidden)]
+    pub fn overtaking(mut self) -> impl Iterator<Item = Event<'a>> {
+        let now = clock::now();
+        std::iter::from_fn(move || self.next_notice(now))
+    }
+
+    /// For bindings: the rest, however long it has waited.
+    #[doc(hidden)]
+    pub fn overtaken(mut self) -> impl Iterator<Item = Event<'a>> {
+        std::iter::from_fn(move || self.next_lent(clock::now()))
+    }
+
+    /// Whether a new poll would serve better, by naming a run of messages that have grown too old in one notice.
+    pub(super) fn has_spoilt(&self) -> bool {
+        let next = || self.lent.clone().next_at(clock::now());
+        self.progress.taken > 0 && matches!(next(), Some(Event::Loss(Loss { cause: Cause::TooOld, .. })))
     }
 
     #[inline]
     fn next_notice(&mut self, now: Instant) -> Option<Event<'a>> {
-        if (self.notices > 0 || now >= self.holds_until) && !self.is_empty() { self.judge(now) } else { None }
+        let is_due = self.progress.notices > 0 || now >= self.progress.holds_until;
+        if is_due && !self.is_empty() { self.judge(now) } else { None }
     }
 
     /// Judges freshness on what has been read so far, and takes the first notice.
     #[cold]
     fn judge(&mut self, now: Instant) -> Option<Event<'a>> {
+        let progress = &mut *self.progress;
         let Ok(mut engine) = self.shared.lock() else {
-            self.room = 0;
+            progress.room = 0;
             return None;
         };
         engine.protocol.check_freshness(now);
         engine.update_page(now);
         let notice = engine.protocol.take_notice(&mut self.lent);
-        (self.notices, self.holds_until) = (engine.protocol.notices(), engine.protocol.freshness_holds_until());
+        (progress.notices, progress.holds_until) = (engine.protocol.notices(), engine.protocol.freshness_holds_until());
         if notice.is_some() {
-            (self.room, self.own_notices) = (self.room - 1, self.own_notices.saturating_sub(1));
-        } else if self.taken > 0 && engine.protocol.has_overdue_events(now) {
-            self.room = 0;
+            (progress.room, progress.own_notices) = (progress.room - 1, progress.own_notices.saturating_sub(1));
+        } else if progress.taken > 0 && engine.protocol.has_overdue_events(now) {
+            progress.room = 0;
         }
         notice
+    }
+
+    #[inline]
+    fn room_at(&mut self, now: Instant) -> usize {
+        if now >= *self.progress.ends_at.get_or_insert(now + LONGEST_BATCH) {
+            self.progress.room = 0;
+        }
+        self.progress.room
+    }
+
+    #[inline]
+    fn next_lent(&mut self, now: Instant) -> Option<Event<'a>> {
+        let (event, progress) = (self.lent.next_at(now)?, &mut *self.progress);
+        (progress.room, progress.taken) = (progress.room.saturating_sub(1), progress.taken + 1);
+        self.shared.taken.store(progress.taken, Relaxed);
+        Some(event)
     }
 }
 
@@ -131,22 +156,10 @@ impl<'a> Iterator for Batch<'a> {
             return None;
         }
         let now = clock::now();
-        if let Some(notice) = self.next_notice(now) {
-            return Some(notice);
-        }
-        if self.taken == 0 {
-            self.ends_at = now + LONGEST_BATCH;
-        } else if now >= self.ends_at {
-            self.room = 0;
-        }
-        self.room = self.room.checked_sub(1)?;
-        let event = self.lent.next_at(now)?;
-        self.taken += 1;
-        self.shared.taken.store(self.taken, Relaxed);
-        Some(event)
+        self.next_notice(now).or_else(|| if self.room_at(now) > 0 { self.next_lent(now) } else { None })
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
-        (0, Some(self.room))
+        (0, Some(self.progress.room))
     }
 }

@@ -1,7 +1,9 @@
 //! One descriptor for a foreign event loop, readable when a datagram has come, events wait or a timer is due.
 
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
 use lineside_proto::Instant;
 use nix::sys::epoll::Epoll;
@@ -10,6 +12,32 @@ use crate::clock::{self, Alarm};
 use crate::error::Doing;
 use crate::sync::Mutex;
 use crate::{Result, sys};
+
+/// Waits for a subscriber or a watcher to be worth a poll, without borrowing it.
+pub struct Readiness {
+    descriptor: Arc<Descriptor>,
+    /// For datagrams to gather, as in a poll.
+    nap: Duration,
+}
+
+impl Readiness {
+    pub(super) fn new(descriptor: &Arc<Descriptor>, nap: Duration) -> Self {
+        descriptor.watch();
+        Self { descriptor: Arc::clone(descriptor), nap }
+    }
+
+    /// Says false if a signal ended the wait.
+    pub fn wait(&self, timeout: Duration) -> bool {
+        let (Descriptor { readable, alarm, .. }, nap) = (&*self.descriptor, self.nap.min(timeout));
+        (nap.is_zero() || sys::wait_readable([alarm.as_fd()], nap).is_ok())
+            && sys::wait_readable([readable.0.as_fd()], timeout - nap).is_ok()
+    }
+
+    /// Makes the descriptor readable until the next poll, for events that a binding holds.
+    pub fn announce(&self) {
+        self.descriptor.wake_at(Instant::default());
+    }
+}
 
 pub(super) struct Descriptor {
     readable: Epoll,

@@ -228,7 +228,7 @@ impl Engine {
         Ok(now)
     }
 
-    /// An application may pass over the notice, and in C gets it only by asking for all kinds.
+    /// An application may pass over the notice.
     fn log_other_format(&mut self) {
         let other = self.protocol.other_formats().next();
         let was_heard = std::mem::replace(&mut self.hears_other_format, other.is_some());

@@ -8,7 +8,6 @@ mod batch;
 mod descriptor;
 mod engine;
 mod standby;
-mod stride;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,11 +17,11 @@ use lineside_proto::{self as proto, Freshness, Instant, Loan, SubscriberCounters
 
 pub use self::batch::Batch;
 pub(crate) use self::batch::LONGEST_BATCH;
-use self::batch::Returns;
+use self::batch::Progress;
+pub use self::descriptor::Readiness;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
 use self::standby::Standby;
-use self::stride::Stride;
 use crate::transport::{self, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
@@ -39,12 +38,16 @@ use crate::{Config, Result, SocketCounters, clock};
 pub struct Subscriber {
     standby: Standby,
     loan: Loan,
-    returns: Returns,
-    stride: Stride,
+    progress: Progress,
+    has_had_max_age: bool,
     counters: SubscriberCounters,
 }
 
 impl Subscriber {
+    /// For bindings: so many events are lent at a time to a program that takes them singly. What is lent cannot expire.
+    #[doc(hidden)]
+    pub const PART: usize = 256;
+
     /// Joins the bus.
     pub fn open(config: &Config) -> Result<Self> {
         Self::with_transport(config, transport::open_for_subscriber(config)?)
@@ -56,8 +59,8 @@ impl Subscriber {
         Ok(Self {
             standby,
             loan: Loan::default(),
-            returns: Returns::default(),
-            stride: Stride::new(config.behind_after),
+            progress: Progress::default(),
+            has_had_max_age: false,
             counters: SubscriberCounters::default(),
         })
     }
@@ -79,6 +82,7 @@ impl Subscriber {
     /// older than `max_age`, which is at least 10 ms. What cannot come within it is named in a notice, as
     /// [too old](crate::Cause::TooOld), and is not fetched. Of the subscriptions that select a topic, the most patient counts.
     pub fn subscribe_within(&mut self, pattern: &str, max_age: Duration) -> Result<SubscriptionId> {
+        self.has_had_max_age = true;
         Ok(self.change(|now, protocol| protocol.subscribe_within(now, pattern, max_age))??)
     }
 
@@ -86,12 +90,17 @@ impl Subscriber {
     ///
     /// A subscriber that is behind still gets what was published before the call, or notices for it.
     pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
-        let copied = self.returns.copied.saturating_sub(self.standby.shared.taken.load(Relaxed));
+        self.progress.room = 0;
         self.change(|now, protocol| {
-            // A binding may still be handing those over.
-            protocol.shorten_loan(copied);
+            protocol.shorten_loan(0);
             protocol.unsubscribe(now, id)
         })
+    }
+
+    /// For bindings, in which it may be called in the middle of a batch: the same, but the [`rest`](Self::rest) still comes.
+    #[doc(hidden)]
+    pub fn unsubscribe_after_batch(&mut self, id: SubscriptionId) -> Result<bool> {
+        self.change(|now, protocol| protocol.unsubscribe(now, id))
     }
 
     /// Returns all the events that wait, or waits up to `timeout` for the first. The batch is empty if the time ran out,
@@ -102,61 +111,78 @@ impl Subscriber {
 
     /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
     pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
-        let Self { standby, loan, returns, stride, counters } = self;
-        let (notices, holds_until) = standby.attend(|engine, attendance| {
+        let Self { standby, loan, progress, counters, .. } = self;
+        standby.attend(|engine, attendance| {
             let now = clock::now();
-            stride.note_return(now);
-            let Returns { copied, unread_notices } = std::mem::take(returns);
-            engine.note_taken(copied);
             attendance.taken().store(0, Relaxed);
-            engine.end_loan(now, loan, unread_notices);
+            engine.end_loan(now, loan, std::mem::take(progress).unread_notices);
             let now = engine.work(now, timeout, attendance)?;
             engine.protocol.lend(now, limit, loan);
             counters.clone_from(engine.protocol.counters());
             // The application may leave any of them unread.
             attendance.wake_at(if engine.waiting() > 0 { Instant::default() } else { engine.next_turn(now) });
-            Ok((engine.protocol.notices(), engine.protocol.freshness_holds_until()))
+            *progress = Progress {
+                room: limit,
+                notices: engine.protocol.notices(),
+                own_notices: engine.protocol.notices(),
+                holds_until: engine.protocol.freshness_holds_until(),
+                behind_after: engine.protocol.behind_after(),
+                ..Progress::default()
+            };
+            Ok(())
         })?;
-        let (lent, shared) = (loan.events(), &*standby.shared);
-        Ok(Batch {
-            lent,
-            shared,
-            room: limit,
-            notices,
-            own_notices: notices,
-            taken: 0,
-            returns,
-            stride,
-            holds_until,
-            ends_at: Instant::NEVER,
-        })
+        Ok(Batch { lent: loan.events(), shared: &standby.shared, progress })
     }
 
-    /// For bindings: the next poll has the last so many [copied](Batch::to_copy) events again, behind any `Behind`.
+    /// For bindings, which hand over each event in a call of its own: what is left of the last poll's batch.
     #[doc(hidden)]
-    pub fn give_back(&mut self, events: usize) {
-        self.returns.unread_notices += events.saturating_sub(self.returns.copied);
-        self.returns.copied = self.returns.copied.saturating_sub(events);
-    }
-
-    /// For bindings: all that was copied has been handed over, but for so many events.
-    #[doc(hidden)]
-    pub fn note_handed_over(&mut self, unread: usize) {
-        self.standby.shared.taken.fetch_max(self.returns.copied.saturating_sub(unread), Relaxed);
-    }
-
-    /// For bindings: the same, and then the notices that must come before those events. Ask again after the time returned.
-    #[doc(hidden)]
-    pub fn notices_before(&mut self, unread: usize) -> Result<(Vec<proto::Event<'_>>, Duration)> {
-        // New notices must not overtake the batch's own.
-        if unread > self.returns.copied {
-            return Ok(Default::default());
+    pub fn rest(&mut self) -> Batch<'_> {
+        let Self { standby, loan, progress, has_had_max_age, .. } = self;
+        let goes_on = progress.unread_notices == 0 && standby.shared.is_here();
+        if goes_on {
+            loan.pass(progress.taken - std::mem::replace(&mut progress.passed, progress.taken));
         }
-        self.note_handed_over(unread);
-        let (mut engine, mut lent, now) = (self.standby.shared.lock()?, self.loan.events(), clock::now());
-        engine.protocol.check_freshness(now);
-        let notices = Vec::from_iter(std::iter::from_fn(|| engine.protocol.take_notice(&mut lent)));
-        Ok((notices, engine.protocol.freshness_holds_until() - now))
+        let batch = Batch { lent: loan.events(), shared: &standby.shared, progress };
+        if !goes_on || (*has_had_max_age && batch.has_spoilt()) {
+            batch.progress.room = 0;
+        }
+        batch
+    }
+
+    /// For bindings: lets `take` have the rest, or if that gives it nothing, a new batch. It is `None` as a poll is empty.
+    #[doc(hidden)]
+    pub fn go_on<T>(
+        &mut self,
+        wanted: usize,
+        mut timeout: Duration,
+        mut take: impl FnMut(Batch<'_>) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let mut taken = take(self.rest());
+        while taken.is_none() {
+            let (began_at, batch) = (clock::now(), self.poll_at_most(wanted.max(Self::PART), timeout)?);
+            if batch.is_empty() {
+                break;
+            }
+            // It may have had only a notice, which has been withdrawn since.
+            taken = take(batch);
+            timeout = timeout.saturating_sub(clock::now() - began_at);
+        }
+        Ok(taken)
+    }
+
+    /// For bindings: how many events wait.
+    #[doc(hidden)]
+    pub fn waiting(&self) -> usize {
+        self.standby.shared.lock().map_or(0, |engine| engine.waiting())
+    }
+
+    /// For bindings in which other threads may call while one waits.
+    #[doc(hidden)]
+    pub fn readiness(&self) -> Result<Readiness> {
+        let shared = &self.standby.shared;
+        let engine = shared.lock()?;
+        let now = clock::now();
+        Ok(Readiness::new(&shared.descriptor, engine.nap(now).min(engine.next_turn(now) - now)))
     }
 
     /// How live the application's picture is of a topic, or of the worst that matches a pattern. It is `None` if no

@@ -38,7 +38,7 @@ pub(super) struct Shared {
     engine: Mutex<Engine>,
     /// How many events of the present loan the application has read.
     pub(super) taken: AtomicUsize,
-    pub(super) descriptor: Descriptor,
+    pub(super) descriptor: Arc<Descriptor>,
     /// When the thread takes over. That is never, while the application is in a poll.
     away_from: AtomicU64,
     timer: Alarm,
@@ -53,7 +53,7 @@ impl Standby {
     pub(super) fn start(engine: Engine) -> Result<Self> {
         let sockets = engine.sockets().try_clone_to_owned().doing("watch the sockets")?;
         let shared = Arc::new(Shared {
-            descriptor: Descriptor::new(engine.sockets())?,
+            descriptor: Descriptor::new(engine.sockets())?.into(),
             engine: Mutex::new(engine),
             taken: AtomicUsize::new(0),
             away_from: AtomicU64::new(0),

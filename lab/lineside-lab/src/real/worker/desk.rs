@@ -119,13 +119,11 @@ impl Desk<'_> {
     fn take_events(&mut self, limit: usize, give_up_at: Nanos) -> anyhow::Result<usize> {
         let began = self.clock.now();
         let batch = self.bus.poll_at_most(limit, self.clock.until(give_up_at))?;
-        // Ages are as of a moment between these two readings, and the process may be stopped between them.
-        let (before, events, now) = (self.clock.now(), batch.all_at_once(), self.clock.now());
-        let count = events.len();
-        if count == 0 {
-            self.checker.polled(began);
-        }
-        for event in events {
+        let (mut now, mut count) = (self.clock.now(), 0);
+        for event in batch {
+            // Its age is as of a moment between these two readings, and the process may be stopped between them.
+            let before = std::mem::replace(&mut now, self.clock.now());
+            count += 1;
             if !event.overtakes() {
                 self.checker.polled(began);
             }
@@ -163,6 +161,9 @@ impl Desk<'_> {
                 }
                 _ => {}
             }
+        }
+        if count == 0 {
+            self.checker.polled(began);
         }
         Ok(count)
     }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Reads the events of one native poll. {@code native/src/batch.rs} writes them, and describes the layout. */
+/** Reads the events from the native library. {@code native/src/batch.rs} writes them, and describes the layout. */
 final class Batch {
     private static final byte MESSAGE = 0, NAMES = 1, LOSS = 2, NEW_EPOCH = 3;
     private static final byte SILENT = 4, BACK = 5, CLOSED = 6, NAME_CONFLICT = 7;
@@ -27,31 +27,38 @@ final class Batch {
         reserve(256 << 10);
     }
 
-    /** Where the next batch is to be written, once this one is finished. */
+    /** Where the next is to be written, once this one is finished. */
     byte[] space() {
         return records.array();
     }
 
     void reserve(int size) {
-        records = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN).limit(0);
-        message = new Message(space());
+        ByteBuffer larger = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN).limit(0);
+        message = new Message(larger.array());
+        records = larger;
     }
 
     void begin(int size) {
         records.position(0).limit(size);
     }
 
-    /** The rest will come again, with its names. */
-    void end() {
-        records.position(records.limit());
-        slots.clear();
-    }
-
     boolean hasNext() {
         return records.hasRemaining();
     }
 
-    Event next() {
+    /** If there is no memory for the event, it stays for the next call. */
+    Event next(boolean copies) {
+        records.mark();
+        try {
+            Event event = next();
+            return copies && event instanceof Message lent ? lent.copy() : event;
+        } catch (OutOfMemoryError error) {
+            records.reset();
+            throw error;
+        }
+    }
+
+    private Event next() {
         byte tag = records.get();
         return tag == MESSAGE ? nextMessage() : nextNotice(tag);
     }

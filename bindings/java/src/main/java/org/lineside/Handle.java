@@ -23,11 +23,14 @@ final class Handle {
     private volatile long address;
     private long sharedUntil = System.nanoTime();
 
-    /** The object is also closed if its owner becomes unreachable. */
-    Handle(Object owner, long address, LongConsumer closer, ReentrantLock lock) {
+    Handle(long address, LongConsumer closer, ReentrantLock lock) {
         this.address = address;
         this.closer = closer;
         this.lock = lock;
+    }
+
+    /** Also closes it once its owner is unreachable, which a variable that is in scope does not prevent. */
+    void closeWith(Object owner) {
         CLEANER.register(owner, this::closeForgotten);
     }
 
@@ -47,6 +50,9 @@ final class Handle {
 
     /** How much of a timeout a poller, which has acquired this, may spend in one native call. */
     long partOfWait(long timeoutNanos) {
+        if (timeoutNanos <= SHARED_WAIT_NANOS) {
+            return timeoutNanos;
+        }
         return Math.min(timeoutNanos, System.nanoTime() - sharedUntil < 0 ? SHARED_WAIT_NANOS : LONGEST_WAIT_NANOS);
     }
 

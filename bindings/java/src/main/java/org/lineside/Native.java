@@ -67,13 +67,13 @@ final class Native {
 
     static native boolean unsubscribe(long subscriber, long subscription);
 
-    /** Returns the batch's size. One that does not fit is kept for the next call. */
-    static native int poll(long subscriber, long timeoutNanos, byte[] into, long[] counts) throws IOException;
+    /** Returns the event's size, or 0. One that does not fit is kept for the next call. */
+    static native int nextEvent(long subscriber, long timeoutNanos, byte[] into) throws IOException;
 
-    static native void giveBackEvents(long subscriber, int events);
+    static native long eventsWaiting(long subscriber);
 
     /** Says whether the topic is known. If so, {@code into} gets its lag in nanoseconds, and 1 if that is too much. */
-    static native boolean freshness(long subscriber, String pattern, int unread, long[] into);
+    static native boolean freshness(long subscriber, String pattern, long[] into);
 
     /** Unlike {@code System.nanoTime}, the library's clock runs on while the host sleeps. */
     static native long nanosSince(long moment);
@@ -95,11 +95,7 @@ final class Native {
     /** With a null key, the topic is a pattern. */
     static native byte[] entries(long map, String topic, String key);
 
-    static native byte[] updates(long watching, long timeoutNanos) throws IOException;
-
-    static native long nanosLeft(long watcher);
-
-    static native void giveBack(long watcher, int updates);
+    static native byte[] updates(long watching, long timeoutNanos, boolean hasReadLast) throws IOException;
 
     static native void closeWatching(long watching);
 

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
  * Publishes messages, and keeps them repairable for the length of its window.
  *
  * <p>Heartbeats and repairs come from a native thread that the collector never pauses, and the window is outside the
- * heap. Threads may share a publisher. Close it before the program ends, or subscribers will take it to have crashed.
+ * heap. Threads may share a publisher. It stays on the bus until it is closed, whether or not the program still refers
+ * to it. Close it before the program ends, or subscribers will take it to have crashed.
  */
 public final class Publisher implements AutoCloseable {
     /** The longest message, in bytes. */
@@ -33,7 +34,7 @@ public final class Publisher implements AutoCloseable {
     private byte[] scratch = {};
 
     private Publisher(long address) {
-        handle = new Handle(this, address, Native::closePublisher, new ReentrantLock());
+        handle = new Handle(address, Native::closePublisher, new ReentrantLock());
         epoch = new Epoch(handle.call(Native::epoch));
     }
 

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
@@ -23,18 +22,10 @@ public final class Subscriber implements AutoCloseable {
     private final AtomicBoolean isPolling = new AtomicBoolean();
     private final Batch batch = new Batch();
 
-    /** Of the last part: its events, all that waited, and for how many nanoseconds no notice can be due. */
-    private final long[] counts = new long[3];
-
-    private long holdsUntil;
-    private volatile int unread;
-
-    private static final AtomicIntegerFieldUpdater<Subscriber> UNREAD =
-            AtomicIntegerFieldUpdater.newUpdater(Subscriber.class, "unread");
-
     private Subscriber(long address) {
         // The lock is fair, or a thread that polls without pause would shut the others out.
-        handle = new Handle(this, address, Native::closeSubscriber, new ReentrantLock(true));
+        handle = new Handle(address, Native::closeSubscriber, new ReentrantLock(true));
+        handle.closeWith(this);
     }
 
     /**
@@ -120,8 +111,7 @@ public final class Subscriber implements AutoCloseable {
      * @throws InterruptedException if the thread is interrupted, in which case no event is lost
      */
     public int poll(Duration timeout, Consumer<? super Event> handler) throws IOException, InterruptedException {
-        Objects.requireNonNull(handler);
-        return pollBorrowed(timeout, event -> handler.accept(event instanceof Message lent ? lent.copy() : event));
+        return poll(timeout, true, handler);
     }
 
     /**
@@ -136,27 +126,7 @@ public final class Subscriber implements AutoCloseable {
      */
     public int pollBorrowed(Duration timeout, Consumer<? super Event> handler)
             throws IOException, InterruptedException {
-        Objects.requireNonNull(handler);
-        if (!isPolling.compareAndSet(false, true)) {
-            throw new IllegalStateException("another call is already polling this subscriber");
-        }
-        try {
-            endSlowBatch();
-            awaitBatch(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
-            int count = 0;
-            for (long waiting = Math.max(counts[1], unread); batch.hasNext() && handle.isOpen(); ) {
-                UNREAD.lazySet(this, unread - 1);
-                handler.accept(batch.next());
-                endSlowBatch();
-                if (++count < waiting && !batch.hasNext() && !Thread.currentThread().isInterrupted()) {
-                    receive(0);
-                }
-            }
-            return count > 0 || handle.isOpen() ? count : -1;
-        } finally {
-            batch.takeBackMessage();
-            isPolling.set(false);
-        }
+        return poll(timeout, false, handler);
     }
 
     /**
@@ -182,7 +152,7 @@ public final class Subscriber implements AutoCloseable {
     public Optional<Freshness> freshness(String pattern) {
         Objects.requireNonNull(pattern);
         long[] found = new long[2];
-        boolean isKnown = handle.call(address -> Native.freshness(address, pattern, unread, found));
+        boolean isKnown = handle.call(address -> Native.freshness(address, pattern, found));
         return isKnown ? Optional.of(new Freshness(Duration.ofNanos(found[0]), found[1] != 0)) : Optional.empty();
     }
 
@@ -197,21 +167,43 @@ public final class Subscriber implements AutoCloseable {
         handle.close();
     }
 
-    private void endSlowBatch() {
-        if (batch.hasNext() && System.nanoTime() - holdsUntil >= 0) {
-            try {
-                handle.call(address -> {
-                    Native.giveBackEvents(address, unread);
-                    return unread = 0;
-                });
-            } catch (Handle.ClosedException closedMeanwhile) {
-                unread = 0;
+    private int poll(Duration timeout, boolean copies, Consumer<? super Event> handler)
+            throws IOException, InterruptedException {
+        Objects.requireNonNull(handler);
+        if (!isPolling.compareAndSet(false, true)) {
+            throw new IllegalStateException("another call is already polling this subscriber");
+        }
+        try {
+            awaitEvent(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+            int count = 0;
+            for (long more = waiting(); batch.hasNext() && handle.isOpen(); ) {
+                handler.accept(batch.next(copies));
+                if (count++ < more && !Thread.currentThread().isInterrupted()) {
+                    receive(0);
+                }
             }
-            batch.end();
+            return count > 0 || handle.isOpen() ? count : -1;
+        } finally {
+            batch.takeBackMessage();
+            isPolling.set(false);
         }
     }
 
-    private void awaitBatch(long timeoutNanos) throws IOException, InterruptedException {
+    private long waiting() {
+        long address;
+        try {
+            address = handle.acquire();
+        } catch (Handle.ClosedException closedMeanwhile) {
+            return 0;
+        }
+        try {
+            return Native.eventsWaiting(address);
+        } finally {
+            handle.release();
+        }
+    }
+
+    private void awaitEvent(long timeoutNanos) throws IOException, InterruptedException {
         long began = System.nanoTime();
         long left = timeoutNanos;
         while (left >= 0 && !batch.hasNext() && handle.isOpen()) {
@@ -231,16 +223,12 @@ public final class Subscriber implements AutoCloseable {
             return;
         }
         try {
-            // Before the call, since a collector's pause may hold up its return.
-            long began = System.nanoTime();
-            int size = Native.poll(address, handle.partOfWait(timeoutNanos), batch.space(), counts);
+            int size = Native.nextEvent(address, handle.partOfWait(timeoutNanos), batch.space());
             if (size > batch.space().length) {
                 batch.reserve(Math.max(size, 2 * batch.space().length));
-                Native.poll(address, 0, batch.space(), counts);
+                Native.nextEvent(address, 0, batch.space());
             }
             batch.begin(size);
-            holdsUntil = began + counts[2];
-            unread = (int) counts[0];
         } finally {
             handle.releaseAfterWait();
         }

@@ -2,9 +2,8 @@ package org.lineside;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -18,16 +17,7 @@ import java.util.function.Consumer;
 public final class Watcher extends Watching {
     private final AtomicBoolean isPolling = new AtomicBoolean();
 
-    /** As many as cross from the library at a time. */
-    private static final int PART_UPDATES = 1024;
-
     private static final long LONGEST_POLL_NANOS = 1_000_000_000;
-
-    /** These three are under the handle's lock. */
-    private final Queue<Update> received = new ArrayDeque<>();
-
-    private long holdsUntil;
-    private boolean hasMore;
 
     private Watcher(Config config) throws IOException {
         super(false, config);
@@ -74,10 +64,8 @@ public final class Watcher extends Watching {
             int count = 0;
             for (long began = System.nanoTime(); update != null; count++) {
                 handler.accept(update);
-                update = next(-1);
-                if (update == null && hasMore && System.nanoTime() - began < LONGEST_POLL_NANOS) {
-                    update = next(0);
-                }
+                boolean goesOn = System.nanoTime() - began < LONGEST_POLL_NANOS && !Thread.currentThread().isInterrupted();
+                update = goesOn ? next(-1) : null;
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {
@@ -98,17 +86,10 @@ public final class Watcher extends Watching {
         }
     }
 
-    @Override
-    long endBatch(long address) {
-        Native.giveBack(address, received.size());
-        received.clear();
-        return address;
-    }
-
     private Update awaitUpdate(long timeoutNanos) throws IOException, InterruptedException {
         long began = System.nanoTime();
         long left = timeoutNanos;
-        Update update = next(-1);
+        Update update = null;
         while (left >= 0 && update == null && handle.isOpen()) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
@@ -119,7 +100,7 @@ public final class Watcher extends Watching {
         return update;
     }
 
-    /** The batch's next update, or null. Unless the timeout is negative, it begins a new batch. */
+    /** The batch's next update, or null. Unless the timeout is negative, it may begin a new batch. */
     private Update next(long timeoutNanos) throws IOException {
         long address;
         try {
@@ -128,15 +109,8 @@ public final class Watcher extends Watching {
             return null;
         }
         try {
-            if (timeoutNanos >= 0) {
-                received.addAll(takeUpdates(handle.partOfWait(timeoutNanos)));
-                holdsUntil = System.nanoTime() + Native.nanosLeft(address);
-                hasMore = received.size() == PART_UPDATES;
-            } else if (!received.isEmpty() && System.nanoTime() - holdsUntil >= 0) {
-                hasMore = true;
-                endBatch(address);
-            }
-            return received.poll();
+            List<Update> updates = takeUpdates(handle.partOfWait(timeoutNanos));
+            return updates.isEmpty() ? null : updates.get(0);
         } finally {
             handle.releaseAfterWait();
         }

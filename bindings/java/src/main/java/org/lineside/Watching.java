@@ -10,10 +10,14 @@ import java.util.concurrent.locks.ReentrantLock;
 public abstract sealed class Watching implements AutoCloseable permits Watcher, LiveMap {
     final Handle handle;
 
+    /** False if there was no memory for the last updates, which then come again. The handle guards it. */
+    private boolean hasReadLast;
+
     Watching(boolean isMap, Config config) throws IOException {
         long address = Native.openWatching(isMap, config.file, config.settings);
         // The lock is fair, or a thread that polls without pause would shut the others out.
-        handle = new Handle(this, address, Native::closeWatching, new ReentrantLock(true));
+        handle = new Handle(address, Native::closeWatching, new ReentrantLock(true));
+        handle.closeWith(this);
     }
 
     /**
@@ -27,7 +31,7 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
     public final long watch(String pattern, String... expected) {
         Objects.requireNonNull(pattern);
         String[] names = List.of(expected).toArray(String[]::new);
-        return handle.call(address -> Native.watch(endBatch(address), pattern, names));
+        return handle.call(address -> Native.watch(address, pattern, names));
     }
 
     /**
@@ -37,7 +41,7 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
      * @return whether it existed
      */
     public final boolean unwatch(long watch) {
-        return handle.call(address -> Native.unwatch(endBatch(address), watch));
+        return handle.call(address -> Native.unwatch(address, watch));
     }
 
     /**
@@ -73,15 +77,14 @@ public abstract sealed class Watching implements AutoCloseable permits Watcher, 
         handle.close();
     }
 
-    /** Gives back the updates that have been received and not handed over. It returns the address, which is acquired. */
-    long endBatch(long address) {
-        return address;
-    }
-
     final List<Update> takeUpdates(long timeoutNanos) throws IOException {
         long address = handle.acquire();
         try {
-            return StateReader.readAll(Native.updates(address, timeoutNanos), StateReader::update);
+            boolean hadRead = hasReadLast;
+            hasReadLast = false;
+            List<Update> updates = StateReader.readAll(Native.updates(address, timeoutNanos, hadRead), StateReader::update);
+            hasReadLast = true;
+            return updates;
         } finally {
             handle.release();
         }
