@@ -1,7 +1,7 @@
 # The C API: crates/lineside-c.
 
 C_INCLUDE := crates/lineside-c/include
-C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Werror
+C_TEST := $(CC) -std=c11 -D_DEFAULT_SOURCE -pthread -Wall -Wextra -Werror
 CHECKOUT_PKG_CONFIG := PKG_CONFIG_PATH=$(CURDIR)/crates/lineside-c pkg-config --define-variable=libdir=$(CURDIR)/target/debug
 STATIC_NEEDS := -lpthread -ldl -lm
 # Runs a command on a network of its own, which has only a loopback interface.

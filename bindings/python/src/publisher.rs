@@ -75,7 +75,7 @@ impl Publisher {
     ) -> PyResult<u64> {
         let value = bytes_of(value)?;
         let change = |open: &mut Open| {
-            open.state_topic(topic).and_then(|id| match number {
+            open.topic(topic, number, Some(key), Some(&value)).and_then(|id| match number {
                 Some(it) => open.publisher.numbered(it).try_put(id, key, &value).map(|()| Seq(it)),
                 None => open.publisher.try_put(id, key, &value),
             })
@@ -85,7 +85,7 @@ impl Publisher {
 
     fn delete(&self, py: Python<'_>, topic: &str, key: &str, number: Option<u64>) -> PyResult<u64> {
         let change = |open: &mut Open| {
-            open.state_topic(topic).and_then(|id| match number {
+            open.topic(topic, number, Some(key), None).and_then(|id| match number {
                 Some(it) => open.publisher.numbered(it).try_delete(id, key).map(|()| Seq(it)),
                 None => open.publisher.try_delete(id, key),
             })
@@ -148,18 +148,25 @@ fn bytes_of<'a>(buffer: &'a Bound<'_, PyAny>) -> PyResult<Cow<'a, [u8]>> {
 }
 
 impl Open {
-    fn state_topic(&mut self, topic: &str) -> lineside::Result<TopicId> {
-        match self.topics.get(topic) {
-            Some(&id) => Ok(id),
-            None => Ok(*self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare_state(topic)?)),
+    /// A new topic is declared only if this use of it is sound. With a key, it keeps state.
+    fn topic(
+        &mut self,
+        name: &str,
+        number: Option<u64>,
+        key: Option<&str>,
+        bytes: Option<&[u8]>,
+    ) -> lineside::Result<TopicId> {
+        if let Some(&id) = self.topics.get(name) {
+            return Ok(id);
         }
+        self.publisher.check_first_use(number, key, bytes)?;
+        let id = if key.is_some() { self.publisher.declare_state(name) } else { self.publisher.declare(name) }?;
+        self.topics.insert(name.to_owned(), id);
+        Ok(id)
     }
 
     fn publish(&mut self, topic: &str, payload: &[u8], number: Option<u64>) -> lineside::Result<u64> {
-        let id = match self.topics.get(topic) {
-            Some(&id) => id,
-            None => *self.topics.entry(topic.to_owned()).or_insert(self.publisher.declare(topic)?),
-        };
+        let id = self.topic(topic, number, None, Some(payload))?;
         match number {
             Some(it) => self.publisher.numbered(it).try_publish(id, payload).map(|()| it),
             None => Ok(self.publisher.try_publish(id, payload)?.0),

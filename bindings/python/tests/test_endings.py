@@ -186,3 +186,27 @@ def test_a_subscriber_closes_after_the_loop_of_its_reader_has_closed(subscriber:
     assert not task.done()
     with pytest.raises(ValueError):
         subscriber.fileno()
+
+
+WARNING_PROGRAM = """
+import fcntl, os, signal, threading, time, lineside
+
+# With no interface, each opening warns. The thread's warning sticks in a full pipe.
+del os.environ["LINESIDE_INTERFACE"]
+_, full = os.pipe()
+os.write(full, bytes(fcntl.fcntl(full, fcntl.F_GETPIPE_SZ)))
+lineside.Subscriber().close()
+os.dup2(full, 2)
+threading.Thread(target=lineside.Subscriber, daemon=True).start()
+time.sleep(0.5)
+if os.fork() == 0:
+    signal.alarm(30)
+    os.dup2(1, 2)
+    lineside.Subscriber()
+    os._exit(0)
+os._exit(os.wait()[1] != 0)
+"""
+
+
+def test_a_child_that_is_forked_while_a_warning_is_written_can_open_its_own_handles() -> None:
+    run(WARNING_PROGRAM)

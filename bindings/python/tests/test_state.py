@@ -148,3 +148,15 @@ def test_a_closed_publishers_keys_stay_until_it_is_forgotten(publisher: Publishe
         assert watcher.status().waiting_for == ["north"]
         watcher.forget("north")
         assert [it.key for it in asyncio.run(until(watcher, Removed)) if isinstance(it, Delete)] == ["N17"]
+
+
+def test_a_refused_first_use_of_a_topic_does_not_declare_it() -> None:
+    with Publisher("north", state_bytes="1KiB") as publisher:
+        for key, size, number in ("N17", 2000, None), ("N17", 1 << 20, None), ("", 1, None), ("N17", 1, 1):
+            with pytest.raises(StateFullError if size == 2000 else ValueError):
+                publisher.put("signal.north", key, bytes(size), number=number)
+        with pytest.raises(ValueError):
+            publisher.delete("signal.north", "")
+        with pytest.raises(ValueError):
+            publisher.publish("signal.north", bytes(2 << 20))
+        assert not publisher.retire("signal.north")

@@ -1,6 +1,8 @@
 /* The C API as a C program sees it. `make test-c` runs this in a network namespace of its own. */
 #include <lineside.h>
 #include <poll.h>
+#include <pthread.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -469,6 +471,35 @@ static void a_retired_topic_ends_after_its_last_message(lineside_publisher *publ
     CHECK(is(event.topic, "train.1A01") && event.topic_id == train);
 }
 
+static atomic_int warnings;
+
+static void stay_in_the_first_warning(void *context, const char *warning) {
+    (void)context, (void)warning;
+    for (warnings++; warnings == 1;) usleep(1000);
+}
+
+/* It warns that there is no network. */
+static void *open_and_close(void *unused) {
+    lineside_subscriber *subscriber;
+    lineside_subscriber_open(NULL, &subscriber);
+    lineside_subscriber_close(subscriber);
+    return unused;
+}
+
+static void a_child_that_is_forked_during_a_warning_gets_its_own(void) {
+    pthread_t opener;
+    int status;
+    lineside_on_warning(stay_in_the_first_warning, NULL);
+    pthread_create(&opener, NULL, open_and_close, NULL);
+    while (!warnings) usleep(1000);
+    pid_t child = fork();
+    if (!child) alarm(20), open_and_close(NULL), _exit(warnings < 2);
+    CHECK(waitpid(child, &status, 0) == child && status == 0);
+    warnings++;
+    pthread_join(opener, NULL);
+    lineside_on_warning(NULL, NULL);
+}
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -503,5 +534,6 @@ int main(void) {
     a_refused_topic_and_a_message_over_max_age_are_notices();
     a_publisher_that_cannot_keep_up_waits_or_says_so();
     a_forked_child_gets_errors_and_can_open_its_own_publisher();
+    a_child_that_is_forked_during_a_warning_gets_its_own();
     printf("C API %s: %d checks passed\n", lineside_version(), checks);
 }

@@ -1,13 +1,27 @@
 //! Logging while the bus runs. A log can block for ever, or panic, so no thread that has work to do may write to it.
 
+use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::sys;
+use crate::sys::{self, PerProcess};
 
 /// With this many lines stuck in the log, more are dropped.
 const MAX_STUCK: usize = 16;
 
-static STUCK: AtomicUsize = AtomicUsize::new(0);
+static STUCK: PerProcess<AtomicUsize> = PerProcess::unmade();
+
+/// For the bindings' logs: standard error without Rust's lock, which a fork could leave held.
+pub struct StandardError;
+
+impl io::Write for StandardError {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(nix::unistd::write(io::stderr(), bytes)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
 
 pub(crate) fn warn(line: String) {
     aside(move || tracing::warn!("{line}"));
@@ -19,7 +33,7 @@ pub(crate) fn info(line: String) {
 
 /// Lines are rare, so each can have a thread. Unlike one with a queue, that also works in the child of a fork.
 fn aside(write: impl FnOnce() + Send + 'static) {
-    let (stuck, place) = (STUCK.fetch_add(1, Relaxed), Place);
+    let (stuck, place) = (STUCK.get().fetch_add(1, Relaxed), Place);
     if stuck < MAX_STUCK {
         _ = sys::spawn_without_signals("lineside-log", move || {
             let _place = place;
@@ -32,6 +46,6 @@ struct Place;
 
 impl Drop for Place {
     fn drop(&mut self) {
-        STUCK.fetch_sub(1, Relaxed);
+        STUCK.get().fetch_sub(1, Relaxed);
     }
 }

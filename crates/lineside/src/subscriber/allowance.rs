@@ -6,21 +6,16 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::config::DEFAULT_HELD_BYTES;
-use crate::sys;
+use crate::sys::{self, PerProcess};
 
 const LEAST_BYTES: usize = 1 << 20;
 
-static PROCESS: Pool = Pool::new();
+static PROCESS: PerProcess<Pool> = PerProcess::unmade();
 
+#[derive(Default)]
 struct Pool {
     sharers: AtomicUsize,
     held_bytes: AtomicUsize,
-}
-
-impl Pool {
-    const fn new() -> Self {
-        Self { sharers: AtomicUsize::new(0), held_bytes: AtomicUsize::new(0) }
-    }
 }
 
 pub(super) struct Allowance {
@@ -32,7 +27,7 @@ pub(super) struct Allowance {
 
 impl Allowance {
     pub(super) fn new() -> Self {
-        Self::of(&PROCESS, sys::memory_limit().bytes / 4)
+        Self::of(PROCESS.get(), sys::memory_limit().bytes / 4)
     }
 
     fn of(pool: &'static Pool, whole_bytes: usize) -> Self {
@@ -63,14 +58,29 @@ impl Drop for Allowance {
 
 #[cfg(test)]
 mod tests {
+    use nix::sys::wait::{WaitStatus, waitpid};
+    use nix::unistd::{ForkResult, fork};
+
     use super::*;
 
     #[test]
+    #[allow(unsafe_code)]
+    fn the_child_of_a_fork_does_not_share_with_its_parents_subscribers() {
+        let _parents = Allowance::new();
+        // SAFETY: the child takes no lock that another thread may have held, but for the allocator's, which `fork` resets.
+        match unsafe { fork() }.unwrap() {
+            // SAFETY: it ends the child, and runs none of the parent's handlers.
+            ForkResult::Child => unsafe { libc::_exit(Allowance::new().pool.sharers.load(Relaxed) as i32) },
+            ForkResult::Parent { child } => assert_eq!(waitpid(child, None), Ok(WaitStatus::Exited(child, 1))),
+        }
+    }
+
+    #[test]
     fn subscribers_that_open_in_turn_and_fill_keep_to_the_whole_and_get_equal_shares_once_read() {
-        static POOL: Pool = Pool::new();
+        static POOL: PerProcess<Pool> = PerProcess::unmade();
         const WHOLE_BYTES: usize = 600 << 20;
         let mut all = Vec::from_iter((0..6).map(|_| {
-            let mut allowance = Allowance::of(&POOL, WHOLE_BYTES);
+            let mut allowance = Allowance::of(POOL.get(), WHOLE_BYTES);
             allowance.note_held(allowance.bytes());
             allowance
         }));

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::AcqRel, Ordering::Acquire, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 
 static SOCKETS: Mutex<Vec<RawFd>> = Mutex::new(Vec::new());
@@ -39,6 +39,29 @@ impl Birthplace {
     #[inline]
     pub fn check(self) -> crate::Result<()> {
         if self.is_here() { Ok(()) } else { Err(crate::Error::Forked) }
+    }
+}
+
+/// A static that begins afresh in the child of a fork, where what the parent's threads had locked or counted would stay so.
+pub struct PerProcess<T>(AtomicPtr<(Birthplace, T)>);
+
+impl<T: Default + Sync> PerProcess<T> {
+    /// Its value is made at the first use, and is never dropped.
+    pub const fn unmade() -> Self {
+        Self(AtomicPtr::new(std::ptr::null_mut()))
+    }
+
+    /// This process's value.
+    pub fn get(&'static self) -> &'static T {
+        loop {
+            let latest = self.0.load(Acquire);
+            // SAFETY: it is null, or was leaked below.
+            if let Some((_, value)) = unsafe { latest.as_ref() }.filter(|it| it.0.is_here()) {
+                return value;
+            }
+            let new = Box::leak(Box::new((Birthplace::here(), T::default())));
+            _ = self.0.compare_exchange(latest, new, AcqRel, Acquire);
+        }
     }
 }
 

@@ -18,8 +18,8 @@ use std::os::fd::BorrowedFd;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
-pub use self::forks::Birthplace;
 pub(crate) use self::forks::Uninherited;
+pub use self::forks::{Birthplace, PerProcess};
 pub(crate) use self::heap::give_back_free_memory;
 pub(crate) use self::kernel::kernel_version;
 pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
