@@ -71,9 +71,13 @@ impl Subscriber {
         self.monitor.begin();
         self.judge_inbox(now);
         self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));
-        self.dormancy
-            .active_mut(&mut self.feeds)
-            .for_each(|(_, feed)| feed.survey(now, &mut self.monitor, &mut self.desk));
+        for (_, feed) in self.dormancy.active_mut(&mut self.feeds) {
+            let was_spent = feed.survey.is_spent();
+            feed.survey(now, &mut self.monitor, &mut self.desk);
+            if let Some(lapse) = feed.lapse_at_close(now).filter(|_| feed.survey.is_spent() && !was_spent) {
+                self.orphans.adopt_stale(feed.name_hash, now - lapse..now, feed.directory().wanted_names());
+            }
+        }
         members::survey(now, &self.feeds, &mut self.monitor, &mut self.desk);
         // The merge may just have released messages that waited behind a gap.
         if !self.desk.merger.is_empty() {

@@ -51,8 +51,7 @@ impl Subscriber {
         topic::check_pattern(pattern)?;
         let Desk { merger, subscriptions, .. } = &mut self.desk;
         merger.start_anew(|name| topic::matches(pattern, name) && subscriptions.join_point(name).is_none());
-        let id = self.desk.subscriptions.add(pattern, join);
-        max_age.into_iter().for_each(|it| self.desk.subscriptions.set_max_age(id, it));
+        let id = self.desk.subscriptions.add(pattern, join, max_age);
         self.unpin();
         self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
         self.each_feed(|feed, desk| feed.subscribe(now, pattern, join, desk));

@@ -4,7 +4,8 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use super::{Head, Malformed};
-use crate::{DeskName, Group, MAX_TOPICS, Position, StreamId};
+use crate::settings::MAX_STREAMS;
+use crate::{DeskName, Group, Position, StreamId};
 
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
 pub(super) const NUMBER_LIMIT: u64 = 1 << 62;
@@ -150,7 +151,7 @@ as_number! {
     u16: |n| n.try_into().ok(), u64::from;
     u32: |n| n.try_into().ok(), u64::from;
     Group: |n| n.try_into().ok().map(Group), |group| group.0.into();
-    StreamId: |n| (n < MAX_TOPICS as u64).then_some(StreamId(n as u32)), |stream| stream.0.into();
+    StreamId: |n| (n < MAX_STREAMS as u64).then_some(StreamId(n as u32)), |stream| stream.0.into();
     Duration: |n| Some(Duration::from_micros(n)), |duration| duration.as_micros().try_into().unwrap_or(u64::MAX);
 }
 

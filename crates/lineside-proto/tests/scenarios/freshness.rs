@@ -586,3 +586,24 @@ fn a_successor_that_comes_and_goes_within_a_pause_ends_the_wait_for_a_dead_publi
     bus.run(ms(14_000));
     assert!(!bus.screen(desk).is_behind("a"), "its topic stays behind");
 }
+
+#[test]
+fn a_topic_whose_source_has_gone_stays_behind_after_a_close_until_there_is_a_successor() {
+    let mut bus = Bus::closing_briefly();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    let (publisher, now) = bus.publisher(feed);
+    publisher.pledge(ms(5000), false).unwrap();
+    publisher.note_alive(now);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(1000));
+    let (publisher, now) = bus.publisher(feed);
+    publisher.note_source_gone(now).unwrap();
+    bus.run(ms(1000));
+    bus.close(feed);
+    bus.run(ms(70_000));
+    assert!(bus.screen(desk).is_behind("a") && !bus.screen(desk).signs.contains(&Sign::Current("a".into())));
+    let successor = bus.start_publisher("feed");
+    bus.publish(successor, "a", 1);
+    bus.run(ms(1000));
+    assert!(!bus.screen(desk).is_behind("a"));
+}

@@ -19,6 +19,7 @@ mod herds;
 mod invariants;
 mod isolation;
 mod join_points;
+mod late_sends;
 mod limits;
 mod long_lists;
 mod many_desks;

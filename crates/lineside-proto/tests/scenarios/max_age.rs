@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lineside_proto::wire::Body;
 use lineside_proto::{Cause, Event, Loan};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -131,4 +132,19 @@ fn no_fault_brings_a_message_over_max_age_or_a_silent_gap_or_costs_a_patient_top
         assert!(bus.screen(desk).oldest["a"] <= MAX_AGE && !bus.screen(desk).is_warned("a"), "seed {seed}");
         bus.assert_got_all(desk, feed, "b");
     }
+}
+
+#[test]
+fn a_hole_is_not_given_up_while_it_may_have_messages_of_a_patient_topic_that_has_no_name_yet() {
+    let (mut bus, feed, desk) = feed_and_desk(0, "a");
+    bus.subscribe(desk, "alarm", NOW);
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(1000));
+    bus.net.lose(|it| matches!(it.body(), Body::Catalog(_)));
+    bus.declare(feed, "a", &["alarm"]);
+    bus.publish(feed, "alarm", 5);
+    bus.run(ms(1500));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert!(bus.screen(desk).oldest.contains_key("alarm"));
 }

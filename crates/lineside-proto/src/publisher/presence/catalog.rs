@@ -138,7 +138,7 @@ impl Catalog {
         if topics.is_empty() {
             return Ok(Vec::new());
         } else if !new.is_empty() {
-            self.check_room(new.len(), usize::from(id.is_none() && self.free_plain.is_empty()))?;
+            self.check_room(new.len())?;
         }
         let id = id.unwrap_or_else(|| {
             let free = self.free_plain.pop_first();
@@ -155,7 +155,7 @@ impl Catalog {
         if self.find(name).is_some() || id.is_some_and(|id| self.streams[id.index()].kind != TopicKind::State) {
             return Err(Error::TopicTaken { name: name.to_owned() });
         }
-        self.check_room(2, if id.is_none() && self.free_state.is_empty() { 2 } else { 0 })?;
+        self.check_room(2)?;
         let id = id.unwrap_or_else(|| {
             let free = self.free_state.pop_first();
             self.begin_stream(name, TopicKind::Snapshots, free.map(StreamId::snapshots));
@@ -249,11 +249,11 @@ impl Catalog {
         topic.with_snapshots(self.streams[self.topics[&topic].stream.index()].kind)
     }
 
-    fn check_room(&self, topics: usize, streams: usize) -> Result<(), Error> {
+    fn check_room(&self, topics: usize) -> Result<(), Error> {
         let items = self.items as usize + topics;
         if let Some(most) = self.most_topics.filter(|&most| items > most as usize) {
             Err(Error::TooManyTopics { limit: most as usize })
-        } else if (self.topics.len() + topics).max(self.streams.len() + streams) > MAX_TOPICS {
+        } else if self.topics.len() + topics > MAX_TOPICS {
             Err(Error::TooManyTopics { limit: MAX_TOPICS })
         } else if items > MAX_CATALOG_ITEMS {
             Err(Error::OutOfTopicNumbers)

@@ -57,13 +57,15 @@ impl Digest {
         let mut writer = Body::Digest(page).start(epoch, buffer);
         // The last is always listed, since a page says nothing beyond its list.
         let (last, mut calmed) = (StreamId(window.stream_count() as u32 - 1), Vec::new());
-        self.stirred.insert(last);
+        // So is the furthest that one step can reach from the first.
+        let stops = [last, last.min(StreamId(u16::MAX.into()))];
+        stops.into_iter().for_each(|stream| self.stirred.insert(stream));
         for stream in self.stirred.iter().skip_while(|&stream| stream < first_stream) {
             let (seen, newest) = (&mut self.seen[stream.index()], playhead.newest(stream));
             if newest != seen.0 {
                 *seen = (newest, uptime);
             }
-            if seen.1 <= since && stream != last {
+            if seen.1 <= since && !stops.contains(&stream) {
                 calmed.extend((newest == window.newest(stream)).then_some(stream));
             } else if writer.try_put(&Move { still: (stream.index() - self.next_stream) as u16, newest }) {
                 self.next_stream = (stream.index() + 1) % window.stream_count();

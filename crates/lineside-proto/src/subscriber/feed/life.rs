@@ -16,6 +16,10 @@ const LISTED_WITHIN: Duration = ms(250);
 /// One that has yet to answer may have any topic, so every screen is behind for as long as it is waited for.
 const LONGEST_FIRST_PAUSE: Duration = ms(2000);
 
+/// A successor waits for longer than this only if the epoch before it has closed with much to send, or does not answer.
+const USUAL_WAIT: Duration = ms(1000);
+const FETCH_WHILE_WAITING_EVERY: Duration = ms(100);
+
 impl Feed {
     /// A desk that missed an epoch's birth may have missed the one before, which still lingers and should go first.
     pub fn is_waiting_for_elders(&self) -> bool {
@@ -90,6 +94,17 @@ impl Feed {
         }
     }
 
+    /// It waits for an epoch that may go on sending for over a window. Its holes must not expire meanwhile.
+    pub fn fetch_while_waiting(&mut self, now: Instant, desk: &Desk) {
+        if now >= self.fetch_ahead.due_at().max(self.answered_at + USUAL_WAIT)
+            && desk.hold.bytes() < desk.hold.limit_bytes() / 2
+            && self.streams.lacking_ahead(&self.contact).next().is_some()
+        {
+            (self.is_fetch_ahead_due, self.wake_at) = (true, now);
+            self.fetch_ahead.put_off(now + FETCH_WHILE_WAITING_EVERY);
+        }
+    }
+
     /// Another epoch of its name has been alive at the same time.
     pub fn note_twin(&mut self, now: Instant, desk: &mut Desk) {
         if !std::mem::replace(&mut self.notices.has_twin, true) {
@@ -126,6 +141,8 @@ impl Feed {
 
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
+        // One that is still sending what nobody here wants has nothing to come back for.
+        let owes_nothing = self.standing == Standing::Pending && !self.may_owe(now, &desk.subscriptions);
         if self.standing == Standing::Current {
             self.give_up_on_clock(now, desk);
             self.snapshots.end(&mut self.streams, &mut desk.sink());
@@ -140,12 +157,13 @@ impl Feed {
             if self.liveness.is_leaving() {
                 self.notices.tell_of_close(&mut desk.inbox);
             }
-        } else if self.standing == Standing::Pending && self.may_owe(now, &desk.subscriptions) {
+        } else if self.standing == Standing::Pending && !owes_nothing {
             self.notices.has_missed_its_turn = true;
             self.streams.forgo(self.closed_at, &self.contact, &mut desk.sink());
             self.give_up_unnamed(now, desk);
         }
-        self.standing = if self.liveness.is_leaving() { Standing::Closed } else { Standing::Superseded };
+        self.standing =
+            if self.liveness.is_leaving() || owes_nothing { Standing::Closed } else { Standing::Superseded };
         (self.untold_since, self.listed_by) = (now, None);
         (self.ended_at, self.catch_up) = (now, CatchUp::new(now));
         self.streams.drop_held(&mut desk.hold);

@@ -44,7 +44,7 @@ pub(in crate::subscriber) struct Feed {
     /// Present while it waits to hear whether our own clock has stood still since this time.
     pub may_follow_freeze: Option<Instant>,
     pub elders: Elders,
-    /// The uptime by which it had published its last message, once it has sent that.
+    /// The uptime by which it had published its last message, once it has closed. It may still be sending that.
     pub(super) closed_at: Option<Duration>,
     /// Once it has been unheard for a window, when to look again for streams that need an open notice.
     pub(super) leaves_open_at: Instant,

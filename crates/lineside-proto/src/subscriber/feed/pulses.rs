@@ -77,7 +77,8 @@ impl Feed {
             }
             return;
         }
-        self.closed_at = self.closed_at.or(beat.closed_at.0.filter(|_| beat.leaving_in.is_some()));
+        self.closed_at = self.closed_at.or(beat.closed_at.0);
+        self.streams.lateness.hear(beat);
         if !self.is_over() {
             self.lanes.linger = beat.linger.min(ms(100));
             (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);

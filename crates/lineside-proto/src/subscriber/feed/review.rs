@@ -60,10 +60,18 @@ impl Feed {
             }
         } else if self.standing == Standing::Current {
             // What was sent before its first answer cannot be waiting in the socket, since we were on none of its lanes.
-            let edge = self.contact.uptime_at(now).saturating_sub(self.liveness.window());
+            let kept_for = self.liveness.window().saturating_add(self.streams.lateness.most());
+            let edge = self.contact.uptime_at(now).saturating_sub(kept_for);
             let edge = if is_silent { Some(edge) } else { self.liveness.answered_ahead_at().map(|it| it.min(edge)) };
             edge.into_iter().for_each(|edge| self.streams.expire_before(edge, &mut desk.sink()));
-            self.streams.give_up_old_holes(now, &self.survey.clock, &mut self.stalls, &mut desk.sink());
+            let (lacks_names, (subscriptions, _, mut sink)) = (self.may_lack_wanted_names(), desk.for_names());
+            self.streams.give_up_old_holes(
+                now,
+                &self.survey.clock,
+                (lacks_names, subscriptions),
+                &mut self.stalls,
+                &mut sink,
+            );
         }
         if self.liveness.is_silent() && !was_silent {
             self.streams.abandon_assemblies(&mut desk.hold);
@@ -142,6 +150,12 @@ impl Feed {
             self.reckon_debt(now);
             self.survey.pin();
         }
+    }
+
+    /// If it has closed while its application gave no sign of life, the lag of its topics.
+    pub fn lapse_at_close(&self, now: Instant) -> Option<Duration> {
+        let is_shown = self.standing == Standing::Closed && self.is_announced() && !self.survey.is_merged;
+        is_shown.then(|| self.survey.lapse(now))?
     }
 
     /// Whether it has had all its open notices, and only a datagram, a subscription or its end can change its streams.

@@ -44,7 +44,7 @@ impl Feed {
             self.leaves_open_at = now + self.liveness.window();
         }
         // A rewind reaches one that has closed for as long as it lingers. But it has only one turn.
-        if self.is_over() && self.liveness.is_leaving() && !self.liveness.has_left(now) {
+        if self.is_over() && self.liveness.has_closed() && !self.liveness.has_left(now) {
             self.reach_behind_end(now, desk);
         }
         self.follow_up_calls(now, desk);

@@ -1,5 +1,7 @@
-//! The wanted topics of silent epochs that there was no room to remember. They stay behind until the name is heard again.
+//! The wanted topics of silent epochs that there was no room to remember, and of those that closed while their
+//! applications gave no sign of life. They stay behind until the name is heard again.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -12,25 +14,30 @@ const MAX_TOPICS: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub struct Orphans {
-    /// By the hash of the publisher's name: when it was last heard, and its topics.
-    names: FxHashMap<u128, (Instant, Vec<CompactString>)>,
+    /// By the hash of the publisher's name: from when they lag until when it was last heard, and its topics.
+    names: FxHashMap<u128, (Range<Instant>, Vec<CompactString>)>,
     /// When the first was last heard whose very name found no room. Nothing can then show that it is back.
     nameless_since: Option<Instant>,
 }
 
 impl Orphans {
     pub fn adopt<'a>(&mut self, name_hash: u128, heard_at: Instant, topics: impl Iterator<Item = &'a str>) {
-        self.names.insert(name_hash, (heard_at, topics.map(Into::into).collect()));
+        self.adopt_stale(name_hash, heard_at..heard_at, topics);
+    }
+
+    /// The same for topics that were stale before their epoch was last heard.
+    pub fn adopt_stale<'a>(&mut self, name_hash: u128, stale: Range<Instant>, topics: impl Iterator<Item = &'a str>) {
+        self.names.insert(name_hash, (stale, topics.map(Into::into).collect()));
         self.names.retain(|_, (_, topics)| !topics.is_empty());
         let mut count: usize = self.names.values().map(|(_, topics)| topics.len()).sum();
         while count > MAX_TOPICS
-            && let Some((&name, (heard_at, topics))) =
-                self.names.iter_mut().min_by_key(|(_, (heard_at, topics))| (topics.len() == 1, *heard_at))
+            && let Some((&name, (stale, topics))) =
+                self.names.iter_mut().min_by_key(|(_, (stale, topics))| (topics.len() == 1, stale.start))
         {
             if topics.len() > 1 {
                 count -= std::mem::replace(topics, vec![Loss::UNNAMED.into()]).len() - 1;
             } else {
-                self.nameless_since.get_or_insert(*heard_at);
+                self.nameless_since.get_or_insert(stale.start);
                 self.names.remove(&name);
                 count -= 1;
             }
@@ -39,7 +46,7 @@ impl Orphans {
 
     /// An epoch of this name spoke for its topics at this time.
     pub fn release(&mut self, name_hash: u128, at: Instant) {
-        if self.names.get(&name_hash).is_some_and(|(heard_at, _)| at > *heard_at) {
+        if self.names.get(&name_hash).is_some_and(|(stale, _)| at > stale.end) {
             self.names.remove(&name_hash);
         }
     }
@@ -49,7 +56,8 @@ impl Orphans {
     }
 
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
-        let named = self.names.values().flat_map(|(at, topics)| topics.iter().map(|topic| (topic.as_str(), *at)));
+        let named =
+            self.names.values().flat_map(|(stale, topics)| topics.iter().map(|topic| (topic.as_str(), stale.start)));
         named.chain(self.nameless_since.map(|at| (Loss::UNNAMED, at))).map(move |(topic, at)| (topic, now - at))
     }
 }
@@ -78,7 +86,9 @@ mod tests {
     #[test]
     fn a_publisher_whose_name_finds_no_room_keeps_the_wildcard_behind() {
         let mut orphans = Orphans::default();
-        orphans.names.extend((0..MAX_TOPICS as u128).map(|name| (name, (Instant::default(), vec!["a".into()]))));
+        orphans.names.extend(
+            (0..MAX_TOPICS as u128).map(|name| (name, (Instant::default()..Instant::default(), vec!["a".into()]))),
+        );
         orphans.adopt(u128::MAX, Instant::from_nanos(1), ["b"].into_iter());
         assert!(behind(&orphans, ">") && behind(&orphans, "b"));
         assert_eq!(orphans.names.len(), MAX_TOPICS);

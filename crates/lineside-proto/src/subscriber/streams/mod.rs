@@ -20,6 +20,7 @@ mod forgotten;
 mod heads;
 mod hold;
 mod inbox;
+mod lateness;
 mod listings;
 mod locator;
 mod merge;

@@ -60,6 +60,11 @@ impl Outlet<'_> {
         name != stream_name || self.directory.stream_of(topic).is_some_and(|it| self.directory.topics_of(it).len() > 1)
     }
 
+    /// Whether a later topic has its name.
+    pub fn has_successor(&self, topic: TopicId) -> bool {
+        self.directory.names_matching(self.directory.names(topic).0).any(|other| other > topic)
+    }
+
     pub fn is_wanted(&self, topic: TopicId) -> bool {
         self.directory.is_wanted(topic)
     }

@@ -47,6 +47,7 @@ impl Streams {
         &mut self,
         now: Instant,
         clock: &PublisherClock,
+        (lacks_names, subscriptions): (bool, &Subscriptions),
         stalls: &mut Stalls,
         sink: &mut Sink<'_>,
     ) {
@@ -60,7 +61,13 @@ impl Streams {
             let since = before.get(&id).copied().unwrap_or(now);
             if max_age < Duration::MAX && now - since >= Subscriptions::patience(max_age) {
                 let is_too_old = |uptime| clock.age(now, uptime) > max_age;
-                self.with_stream(id, sink, |stream, outlet| stream.give_up_holes_while(is_too_old, outlet));
+                // A hole may have messages of a new topic, which a more patient subscription selects.
+                let until = match (subscriptions.longest_max_age() > max_age, lacks_names) {
+                    (false, _) => u64::MAX,
+                    (true, false) => self.listings.of(id).1 + 1,
+                    (true, true) => 0,
+                };
+                self.with_stream(id, sink, |stream, outlet| stream.give_up_holes_while(is_too_old, until, outlet));
             }
             stalls.0.extend(self.all()[id.index()].lacks_a_message().then_some((id, since)));
         }

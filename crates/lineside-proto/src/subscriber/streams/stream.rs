@@ -473,11 +473,16 @@ impl Stream {
         self.interest == Interest::Following && self.next.seq < self.due().seq && !self.is_deferred
     }
 
-    /// Gives up one hole after another, while the earliest uptime at which it can have been published fails the test.
-    pub fn give_up_holes_while(&mut self, is_too_old: impl Fn(Duration) -> bool, outlet: &mut Outlet<'_>) {
-        while self.lacks_a_message() && is_too_old(self.progress.settled(self.next.seq)) && !self.has_parted(outlet) {
+    /// Gives up one hole after another before message `until`, while the earliest uptime at which it can have been
+    /// published fails the test.
+    pub fn give_up_holes_while(&mut self, is_too_old: impl Fn(Duration) -> bool, until: u64, outlet: &mut Outlet<'_>) {
+        while self.lacks_a_message()
+            && self.next.seq < until
+            && is_too_old(self.progress.settled(self.next.seq))
+            && !self.has_parted(outlet)
+        {
             let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq);
-            self.settle_before(end, Cause::TooOld, outlet);
+            self.settle_before(end.min(until), Cause::TooOld, outlet);
         }
     }
 
@@ -650,7 +655,12 @@ impl Stream {
             if outlet.is_wanted(ending.topic) {
                 if self.bounds.admit(ending.topic, ending.at) && !std::mem::replace(&mut ending.is_told, true) {
                     self.told_until = self.told_until.max(ending.last + 1);
-                    outlet.retired(ending.topic, ending.at);
+                    // After messages of the next topic of its name, it would seem to end that one.
+                    let is_late =
+                        self.told_until > ending.last + 1 && self.progress.last_delivered() > ending.at.uptime();
+                    if !(is_late && outlet.has_successor(ending.topic)) {
+                        outlet.retired(ending.topic, ending.at);
+                    }
                 }
                 self.bounds.end(ending.topic);
             }

@@ -293,3 +293,59 @@ fn topics_that_were_retired_and_forgotten_while_refused_are_told_of_when_their_p
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "t").is_none_or(|it| !it.is_behind));
 }
+
+#[test]
+fn a_rewind_does_not_tell_of_an_old_topics_end_after_messages_of_the_next_of_its_name() {
+    let (mut bus, feed, _) = pair();
+    retire(&mut bus, feed, "a", 0);
+    bus.run(ms(2000));
+    let desk = start_desk(&mut bus, ">");
+    bus.run(ms(500));
+    publish(&mut bus, feed, "a", 1);
+    bus.run(ms(500));
+    bus.subscribe(desk, "a", ms(9000));
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["a 2", "a 1..1 Overtaken"]);
+}
+
+#[test]
+fn a_rewind_does_not_put_a_topic_behind_whose_end_has_been_told() {
+    let (mut bus, feed, _) = pair();
+    let desk = start_desk(&mut bus, "unused");
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(500));
+    retire(&mut bus, feed, "a", 1);
+    bus.run(ms(700));
+    assert_eq!(told(&mut bus, desk), ["a 2", "a retired"]);
+    bus.unsubscribe(desk, id);
+    bus.run(ms(2000));
+    bus.net.cut(feed);
+    bus.subscribe(desk, "a", ms(3000));
+    for millis in 0..1000 {
+        bus.run(ms(1));
+        (millis == 50).then(|| bus.net.heal());
+        take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Behind(it) if it.topic == "a")));
+    }
+}
+
+#[test]
+fn a_publisher_that_has_forgotten_the_most_plain_topics_can_declare_one_of_state() {
+    let mut bus = Bus::new();
+    bus.settings.window = ms(500);
+    let feed = bus.start_publisher("feed");
+    (0..MAX_TOPICS).for_each(|n| retire(&mut bus, feed, &format!("t.{n}"), 0));
+    bus.run(ms(3000));
+    let desk = start_desk(&mut bus, ">");
+    let (publisher, now) = bus.publisher(feed);
+    publisher.declare_state(now, "s").unwrap();
+    bus.run(ms(3000));
+    told(&mut bus, desk);
+    bus.net.cut(desk);
+    publish(&mut bus, feed, "s", 1);
+    bus.run(ms(20));
+    bus.net.heal();
+    bus.run(ms(200));
+    assert_eq!(told(&mut bus, desk), ["s 1"]);
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.freshness(now, "s").is_some_and(|it| !it.is_behind));
+}
