@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** It looks only at unread entries.
 
+**Then.** Giving each publisher's events their own window made the same mistake in the code that dates a new chunk. Random worlds with slow readers found it in 2 seeds of 60. The inbox now shows its chunks to nobody, only their unread events.
+
 **Cost.** None.
 
-**Tests.** `a_half_read_queue_expires_after_a_topic_that_was_read_is_forgotten` and `a_half_read_queue_expires_after_a_publisher_that_was_read_is_forgotten`.
+**Tests.** `a_half_read_chunk_fills_up_after_a_topic_that_was_read_is_forgotten`, `a_half_read_queue_expires_after_a_topic_that_was_read_is_forgotten` and `a_half_read_queue_expires_after_a_publisher_that_was_read_is_forgotten`.

@@ -29,14 +29,14 @@ pub struct Expiry<'a> {
 impl Expiry<'_> {
     /// Dates the new chunks, and has a bout if one is due. Returns when the next is due. That has passed if lent events are overdue.
     pub fn review(&self, inbox: &mut Inbox, counters: &mut SubscriberCounters) -> Instant {
-        for chunk in inbox.sealed().iter().rev().take_while(|chunk| chunk.wait.get().is_none()) {
-            let runs = chunk.entries.chunk_by(|a, b| a.author == b.author);
+        inbox.date_new_chunks(|entries| {
+            let runs = entries.chunk_by(|a, b| a.author == b.author);
             let limits =
                 runs.filter(|run| run.iter().any(|it| self.may_expire(it))).map(|run| self.limit(run[0].author));
-            chunk.wait.get_or_init(|| Wait { since: self.now, limit: limits.min() });
-        }
+            Wait { since: self.now, limit: limits.min() }
+        });
         let due_from = |inbox: &Inbox, start| {
-            let waits = inbox.sealed().range(start..).filter_map(|chunk| chunk.wait.get());
+            let waits = inbox.waits_from(start).map(|(_, wait)| wait);
             waits
                 .filter_map(|it| Some(it.since + it.limit?.saturating_add(it.limit? / 2)))
                 .min()
@@ -50,8 +50,8 @@ impl Expiry<'_> {
 
     fn expire(&self, inbox: &mut Inbox, counters: &mut SubscriberCounters) {
         let is_old = |it: &Wait| it.limit.is_some_and(|limit| self.now - it.since > limit);
-        let Some(last) = inbox.sealed().iter().rposition(|chunk| chunk.wait.get().is_some_and(is_old)) else { return };
         let start = inbox.lent_chunks();
+        let Some((last, _)) = inbox.waits_from(start).filter(|(_, wait)| is_old(wait)).last() else { return };
         let chunks = inbox.take_out(start..last + 1);
         let (quiet, mut sieve) = (self.quiet_streams(&chunks), Sieve::new(self.authors, counters));
         for mut chunk in chunks {

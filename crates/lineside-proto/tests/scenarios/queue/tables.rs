@@ -35,6 +35,21 @@ fn a_half_read_queue_expires_after_a_publisher_that_was_read_is_forgotten() {
 }
 
 #[test]
+fn a_half_read_chunk_fills_up_after_a_topic_that_was_read_is_forgotten() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.set_away(desk, true);
+    bus.publish(feed, "train", 1);
+    let (publisher, now) = bus.publisher(feed);
+    let train = publisher.declare(now, "train").unwrap();
+    publisher.retire(now, train).unwrap();
+    bus.keep_publishing(feed, "a", 100, ms(50));
+    bus.run(ms(10_000));
+    skip_events(&mut bus, desk, 100);
+    bus.run(ms(60_000));
+    assert!(bus.subscriber(desk).0.counters().messages_lost > 900);
+}
+
+#[test]
 fn a_desk_with_the_largest_held_bytes_gets_its_messages() {
     let mut bus = Bus::new();
     bus.settings.held_bytes = usize::MAX;
