@@ -13,4 +13,6 @@
 **Options rejected.** Failing `publish` whenever the default route moves and nobody has been heard would stop a sound publisher whose desks are merely off.
 Changing port after some seconds of deafness would cost a desk its tokens and its place in the budget at every cut. A trial moves a process only on evidence.
 
+At first a publisher that answered both ports and then left made the desk move (`a_publisher_that_answers_both_ports_and_then_leaves_is_no_reason_to_move`).
+
 **Cost.** A desk with `peers` sends about 5% more knocks, and opens a socket every 3 s. A publisher in doubt sends about three heartbeats a second on the other network.

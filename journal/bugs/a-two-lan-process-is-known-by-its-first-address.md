@@ -15,6 +15,9 @@
 **Options.** A random identity on the wire was the first plan. But publishers name each other's hosts in heartbeats, desks knock there, and tools show the address, so all hosts must agree on an address anyway.
 Naming a peer by where it was first heard gave different names on different hosts. So the label is unchanged: its identity is only for sealing, its addresses give the name, and paths and rights go by what was heard.
 
+**Faults of the first fix,** found by reading it again. When the true holder of a name was heard, the impostor's epoch inherited its addresses and was let in. An epoch's addresses now change only to ones that overlap them
+(`a_host_whose_label_claims_a_listed_address_stays_refused_when_the_true_holder_is_heard`). And joins for one source did not follow a new name (`groups_joined_for_a_publishers_first_address_are_joined_for_its_next_too`).
+
 **Cost.** A process whose first interface is renumbered changes its name, so desks need new tokens, which takes a round trip. A list that has only a host's first address refuses it while a desk has heard only the second.
 A publisher on one LAN keeps an entry for each desk.
 

@@ -85,8 +85,20 @@ pub enum Membership {
 }
 
 impl Membership {
+    /// A source that a reminder can name without harm: the dummy address of RFC 7600.
+    pub const NO_SENDER: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+
     /// Some routers take a report that names one source for the end of all the others.
     pub(crate) fn remind(group: Group, source: Ipv4Addr, is_routed: bool) -> Self {
         Self::Remind(group, (!is_routed).then_some(source))
+    }
+
+    /// A switch that keeps lists of sources may cut a source off when a report that named it is superseded. So unless a source
+    /// `is_needed`, a reminder names [`NO_SENDER`](Self::NO_SENDER) instead, which serves any other switch as well.
+    pub(crate) fn naming_only(self, is_needed: impl Fn(Ipv4Addr) -> bool) -> Self {
+        match self {
+            Self::Remind(group, Some(source)) if !is_needed(source) => Self::Remind(group, Some(Self::NO_SENDER)),
+            _ => self,
+        }
     }
 }

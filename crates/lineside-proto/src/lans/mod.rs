@@ -259,7 +259,9 @@ impl Lans {
     #[inline]
     fn name_of(&self, source: SocketAddrV4, label: &Label) -> SocketAddrV4 {
         let name = label.name();
-        if name == source || self.peers.get(&name).is_none_or(|holder| holder.vouches_for(source)) {
+        if name == source
+            || self.peers.get(&name).map_or(self.peers.len() < MAX_PEERS, |holder| holder.vouches_for(source))
+        {
             name
         } else {
             source
@@ -502,7 +504,10 @@ impl Lans {
 
     /// Every address of the host that the protocol knows by this one.
     pub fn addresses_of(&self, host: Ipv4Addr) -> Vec<Ipv4Addr> {
-        let there = self.peers.iter().filter(|it| *it.0.ip() == host);
+        let there = self
+            .peers
+            .iter()
+            .filter(|(name, peer)| [Some(**name), peer.identity].iter().flatten().any(|it| *it.ip() == host));
         let claims = there.flat_map(|(_, peer)| [peer.claim(0), peer.claim(1)]).flatten();
         let mut all = Vec::from_iter(claims.map(|it| *it.ip()).chain([host]));
         all.sort_unstable();

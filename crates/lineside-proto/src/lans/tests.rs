@@ -225,6 +225,14 @@ fn an_address_that_a_process_has_given_up_belongs_to_the_next_host_that_has_it()
     assert_eq!(desk.routes(Destination::Peer(address(0, 1))), [Some(Destination::Peer(address(0, 1))), None]);
 }
 
+#[test]
+fn groups_joined_for_a_publishers_first_address_are_joined_for_its_next_too() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    feed.move_to([address(0, 11), address(1, 1)]);
+    from_feed(&mut desk, 1, &labelled(&mut feed, LANE, b"beat"));
+    assert!(desk.addresses_of(*address(0, 1).ip()).contains(address(0, 11).ip()));
+}
+
 /// Each LAN and address that is tried in the next second, if the publisher is not heard again.
 fn paths_tried(desk: &mut Lans) -> std::collections::HashSet<(usize, Destination)> {
     let routes = (0..10).flat_map(|review| {

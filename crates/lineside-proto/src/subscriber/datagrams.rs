@@ -252,4 +252,16 @@ mod tests {
         });
         assert!(after - before <= 1, "it went through the streams of the dead {} times in a second", after - before);
     }
+
+    #[test]
+    fn a_reminder_names_no_host_that_is_merely_silent() {
+        let (mut subscriber, mut named) = (meet_a_publisher_of(1).0, Vec::new());
+        for now in (2000..5000).map(|millis| Instant::default() + ms(millis)) {
+            subscriber.note_drained(now);
+            while subscriber.poll_transmit(now, &mut [0; 1472]).is_some() {}
+            let source = |change| if let crate::Membership::Remind(_, source) = change { source } else { None };
+            named.extend(std::iter::from_fn(|| subscriber.poll_membership()).filter_map(source));
+        }
+        assert!(!named.is_empty() && !named.contains(&[192, 0, 2, 1].into()), "{named:?}");
+    }
 }

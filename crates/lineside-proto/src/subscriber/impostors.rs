@@ -35,7 +35,8 @@ pub(super) fn for_each_lineage(namesakes: &mut [&mut Feed], mut act: impl FnMut(
     }
 }
 
-/// A topic that was taken from an epoch stays behind until that closes, or one that may publish it has it.
+/// A topic that was taken from an epoch stays behind until that or a refused successor closes, or one that may publish it
+/// has it, or the list lets in an epoch that has been replaced meanwhile.
 pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<Feed>]) {
     if guard.unfed.is_empty() {
         return;
@@ -43,8 +44,14 @@ pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<Feed>]) {
     let may_be_fed = std::mem::take(&mut guard.may_be_fed);
     for feed in feeds.iter().flatten() {
         if feed.standing == Standing::Closed && feed.offends {
-            guard.unfed.retain(|_, (epoch, _)| *epoch != feed.epoch);
-        } else if may_be_fed && !feed.is_over() {
+            let is_replaced = |it: &&Feed| {
+                it.name_hash == feed.name_hash && it.standing == Standing::Superseded && it.ended_at <= feed.ended_at
+            };
+            let lives = Vec::from_iter(feeds.iter().flatten().filter(is_replaced).chain([feed]).map(|it| it.epoch));
+            guard.unfed.retain(|_, (epoch, _)| !lives.contains(epoch));
+        } else if may_be_fed && feed.is_over() {
+            guard.unfed.retain(|name, (epoch, _)| *epoch != feed.epoch || !feed.streams().refusals.permit(name));
+        } else if may_be_fed {
             feed.directory().wanted_names().for_each(|name| _ = guard.unfed.remove(name));
         }
     }

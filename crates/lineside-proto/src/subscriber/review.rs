@@ -119,6 +119,7 @@ impl Subscriber {
         let mut reminders = self.roll_call.listeners_reminders(read.until);
         // Each draws a query from the switch, which every host must read.
         reminders.retain(|_| self.desk.ration.try_spend(now, Urgency::Needed));
+        reminders.iter_mut().for_each(|it| *it = it.naming_only(|host| self.is_kept_from(now, host)));
         self.desk.groups.remind_of_control(reminders);
 
         let live = || {

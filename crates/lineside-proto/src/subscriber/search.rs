@@ -70,13 +70,9 @@ impl Subscriber {
             return;
         }
         for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
-            let name = feed.contact.address;
-            if let Some(addresses) = lans.heard_from(name).filter(|&it| it != feed.contact.heard_from(name)) {
-                feed.contact.aliases = Some((name, addresses));
-                if feed.contact.answered_from == Some(name) {
-                    feed.judge_if_moved(now, &mut self.desk);
-                    self.timers.set(slot, feed.deadline());
-                }
+            if lans.heard_from(feed.contact.address).is_some_and(|it| feed.contact.note_aliases(it)) {
+                feed.judge_if_moved(now, &mut self.desk);
+                self.timers.set(slot, feed.deadline());
             }
         }
     }
@@ -88,6 +84,13 @@ impl Subscriber {
                 feed.report_soon(now);
             }
         });
+    }
+
+    /// Whether a host is known to be sending multicast that does not arrive.
+    pub(super) fn is_kept_from(&self, now: Instant, host: Ipv4Addr) -> bool {
+        let is_missed = |feed: &Feed| feed.path.reception.lacks_multicast() && feed.path.reception.is_answering();
+        self.roll_call.unheard(now).any(|it| it == host)
+            || self.active_feeds().any(|feed| *feed.contact.address.ip() == host && is_missed(feed))
     }
 
     pub(super) fn urgency_of_search(&self) -> Urgency {

@@ -328,3 +328,29 @@ fn under_a_key_a_lone_publisher_with_a_slow_clock_that_crashes_before_it_answers
         assert_eq!(bus.story(desk), [unnamed(feed)]);
     }
 }
+
+fn assert_nothing_is_lost_behind_a_sudden_queue(delay: Duration) {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(20));
+    bus.run(ms(1000));
+    bus.net.filter(move |it, _| if it.from == feed { Fate::Late(delay) } else { Fate::Arrives });
+    bus.run(ms(20_000));
+    assert!(bus.screen(desk).is_behind("a"));
+    bus.stop_publishing();
+    bus.run(ms(15_000));
+    assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(account.last(), Some(Got(..))), "{account:?}");
+    assert!(account.len() == 1, "what came before the first late answer was lost: {account:?}");
+}
+
+#[test]
+fn a_publisher_behind_a_queue_that_is_suddenly_seconds_long_is_not_mistaken_for_a_recording() {
+    [2500, 4000].map(ms).into_iter().for_each(assert_nothing_is_lost_behind_a_sudden_queue);
+}
+
+#[test]
+#[should_panic(expected = "before the first late answer")]
+fn a_queue_that_is_suddenly_over_half_a_window_long_loses_nothing() {
+    assert_nothing_is_lost_behind_a_sudden_queue(ms(6000));
+}

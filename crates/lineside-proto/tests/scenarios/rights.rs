@@ -3,7 +3,8 @@
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use lineside_proto::{Grant, Rights};
+use lineside_proto::lans::{Lans, Role};
+use lineside_proto::{Destination, Grant, Rights};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -200,4 +201,36 @@ fn a_publisher_that_never_answers_casts_doubt_only_on_what_the_list_lets_it_publ
     bus.crash(trainee);
     bus.run(ms(15_000));
     assert_eq!(bus.story_of(desk, trainee), []);
+}
+
+#[test]
+fn a_topic_that_is_taken_away_is_not_behind_once_the_offender_has_restarted_and_closed() {
+    let (mut bus, feed, desk) = Bus::closing_briefly().with_pair();
+    set_list(&mut bus, desk, &[("a", "heir")]);
+    bus.crash(feed);
+    let again = start_on(&mut bus, 1);
+    assert!(bus.screen(desk).is_behind("a"));
+    bus.close(again);
+    bus.run(ms(2000));
+    assert!(!bus.screen(desk).is_behind("a"));
+}
+
+#[test]
+fn a_host_whose_label_claims_a_listed_address_stays_refused_when_the_true_holder_is_heard() {
+    let mut bus = Bus::new();
+    let (desk, copy) = (bus.start_subscriber("a"), bus.start_publisher("copy"));
+    set_grants(&mut bus, desk, [(">", on_hosts(&[1]))]);
+    let (listed, elsewhere) = (copy.address(), "192.0.2.9:1".parse().unwrap());
+    let label = Lans::two(Role::Publisher, listed, [listed, elsewhere], [1; 32]).next_label(Destination::Peer(listed));
+    let mut lans = Lans::one(Role::Subscriber);
+    for (source, datagram) in [(elsewhere, &label.unwrap()[..]), (listed, b"from the true holder")] {
+        bus.run(ms(100));
+        let (subscriber, now) = bus.subscriber(desk);
+        let arrival = lans.screen(now, 0, source, datagram).unwrap();
+        lans.admit(now, &arrival, arrival.contents);
+        subscriber.note_addresses(now, &lans);
+        bus.publish(copy, "a", 1);
+    }
+    bus.run(ms(3000));
+    assert_eq!(bus.story_of(desk, copy), []);
 }

@@ -982,3 +982,34 @@ fn a_desk_that_is_paused_for_half_a_window_keeps_its_copies_from_a_later_one() {
     assert!(!notices(&bus, first).contains(&OverBudget(feed)));
     finish(&mut bus, feed, &[first]);
 }
+
+/// It conflicts with the promise that the first comers keep their copies, since many honest desks may share a NAT's address.
+#[test]
+#[should_panic(expected = "one host has spent the whole budget")]
+fn many_desks_of_one_host_leave_room_in_the_budget_for_another_host() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 4 << 20;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 900, ms(2));
+    bus.net.host = 2;
+    (0..10).for_each(|_| _ = start_peer(&mut bus, &[feed]));
+    bus.run(ms(2000));
+    bus.net.host = 3;
+    let other = start_peer(&mut bus, &[feed]);
+    bus.run(ms(2000));
+    assert!(!notices(&bus, other).contains(&OverBudget(feed)), "one host has spent the whole budget");
+}
+
+#[test]
+fn a_desk_that_never_had_multicast_blames_no_switch_when_its_copies_of_lanes_stay_away() {
+    let mut bus = Bus::new();
+    bus.net.lose(|it| it.is_multicast || matches!(it.body(), Body::Data(_) | Body::Probe(_) | Body::Parity(_)));
+    let feed = bus.start_publisher("feed");
+    let desk = start_peer(&mut bus, &[feed]);
+    bus.keep_publishing(feed, "a", 100, ms(5));
+    bus.run(ms(5000));
+    let counters = bus.subscriber(desk).0.counters();
+    assert_eq!((counters.silent_lanes, counters.times_forgotten), (0, 0));
+    finish(&mut bus, feed, &[desk]);
+}

@@ -9,8 +9,8 @@ use std::net::Ipv4Addr;
 
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
-use super::{Interface, reminder};
-use crate::sys;
+use super::{Interface, Membership, reminder};
+use crate::{clock, sys};
 
 /// How many sources a socket may name for one group: the default of `net.ipv4.igmp_max_msf`.
 const SOURCES_PER_SOCKET: usize = 10;
@@ -28,6 +28,7 @@ pub(super) struct Memberships {
     sources: Vec<Ipv4Addr>,
     /// The places of the sockets that hold each channel, of which there are none while the kernel refuses it.
     channels: BTreeMap<Channel, Vec<usize>>,
+    namings: reminder::Namings,
 }
 
 impl Memberships {
@@ -36,7 +37,7 @@ impl Memberships {
         sources.sort_unstable();
         sources.dedup();
         let holders = Holders { interface: interface.clone(), namespace: sys::network_namespace(), all: Vec::new() };
-        Self { holders, sources, channels: BTreeMap::new() }
+        Self { holders, sources, channels: BTreeMap::new(), namings: Default::default() }
     }
 
     pub(super) fn held(&self) -> usize {
@@ -85,6 +86,8 @@ impl Memberships {
         // This is all it takes if no other socket on the host holds the group.
         self.leave(channel).and(self.join(channel))?;
         let socket = &self.holders.all[self.channels[&channel][0]].socket;
+        let source =
+            source.map(|it| if self.namings.allow(clock::now(), group, it) { it } else { Membership::NO_SENDER });
         source.map_or(Ok(()), |source| reminder::allow_source(socket, group, source, &self.holders.interface))
     }
 

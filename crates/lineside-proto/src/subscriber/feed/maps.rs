@@ -40,6 +40,10 @@ impl Feed {
     }
 
     pub(super) fn cure_silent_lanes(&mut self, now: Instant, desk: &mut Desk) {
+        // Copies that stay away say nothing of any switch.
+        if !self.path.reception.has_had_multicast() {
+            return;
+        }
         let used_after = self.streams.routes().used_after(self.lanes.groups());
         let lanes = Vec::from_iter(self.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
             group: lane.group,

@@ -2,6 +2,7 @@
 
 mod judge;
 mod members;
+mod refused;
 mod worlds;
 
 use lineside_proto::observer::Observer;

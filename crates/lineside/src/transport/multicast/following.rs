@@ -61,7 +61,7 @@ impl Multicast {
 
     pub(super) fn trial_socket(&self) -> Option<(&Socket, SocketAddrV4)> {
         match &self.fresh_port {
-            FreshPort::Knocking(socket, address) => Some((socket, *address)),
+            FreshPort::Knocking(socket, address, _) => Some((socket, *address)),
             _ => self.scout.as_ref()?.voice.as_ref().map(|(socket, address)| (socket, *address)),
         }
     }
