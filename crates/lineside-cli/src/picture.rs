@@ -85,12 +85,9 @@ impl Picture {
         copies.map(|it| it.1).filter(|it| it.version.is_some() && it.out_of_date.is_none() && it.stale.is_none())
     }
 
-    pub fn has_streams_of(&self, publisher: &str) -> bool {
-        self.streams.keys().any(|it| it.1 == publisher)
-    }
-
-    pub fn is_stale(&self, stream: &Stream) -> bool {
-        self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_some())
+    /// Whether it is neither stale nor out of date.
+    pub fn is_live(&self, stream: &Stream) -> bool {
+        self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_none() && held.out_of_date.is_none())
     }
 
     /// Lines that add up to the same.

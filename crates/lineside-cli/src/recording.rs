@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 use std::fs::File;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -40,12 +40,15 @@ pub enum Recorded<'a> {
 }
 
 impl<'a> Recorded<'a> {
-    /// The life that it is of, if it is a change of state, a message, or tells of a life's beginning or end.
+    /// The life that it is of, if it is a change of state, a message or the end of a topic, or tells of a life's coming or going.
     pub fn source(self) -> Option<Source<'a>> {
         match self {
             Self::Event(Event::Message(message)) => Some(message.source),
             Self::Event(Event::Loss(loss)) => Some(loss.source),
-            Self::Event(Event::NewEpoch(source) | Event::Closed(source)) => Some(source),
+            Self::Event(Event::Retired(retired)) => Some(retired.source),
+            Self::Event(
+                Event::NewEpoch(it) | Event::Closed(it) | Event::Silent(it) | Event::Back(it) | Event::NameConflict(it),
+            ) => Some(it),
             Self::Event(_) => None,
             Self::State(line) => {
                 line.stream().and_then(|it| Some(Source { publisher: &it.publisher, epoch: it.epoch().ok()? }))
@@ -55,7 +58,7 @@ impl<'a> Recorded<'a> {
 }
 
 /// Where a line is in its recording. Many may have one time.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Cue {
     pub at: Duration,
     pub line: u64,
@@ -76,11 +79,6 @@ pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::
     out.write_all(b"\n")
 }
 
-/// Hands over a line that [`write`] wrote.
-pub fn read<T>(text: &[u8], visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> {
-    serde_json::from_slice::<Line<'_>>(text)?.visit(text, &mut Vec::new(), visit)
-}
-
 pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_off: bool) -> io::Result<()> {
     let cut = if was_cut_off { r#","cut_off":true"# } else { "" };
     writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
@@ -99,18 +97,23 @@ pub enum End {
 /// A recording, open at its next event.
 pub struct Recording {
     pub header: Header,
-    lines: Lines<BufReader<File>>,
+    lines: Lines<BufReader<Box<dyn Read>>>,
 }
 
 impl Recording {
-    pub fn open(path: &Path) -> Result<Self> {
+    /// Only so many bytes are read, since the file may still be growing.
+    pub fn open(path: &Path, length_bytes: u64) -> Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        let mut lines = Lines::new(BufReader::new(file), usize::MAX);
-        let first = lines.next().with_context(|| format!("cannot read {}", path.display()))?;
-        match first.map(|line| serde_json::from_slice::<Header>(line.bytes)) {
-            Some(Ok(header)) if header.format == FORMAT => Ok(Self { header, lines }),
-            _ => bail!("{} was not written by `lineside record`", path.display()),
-        }
+        let recording =
+            Self::read(file.take(length_bytes)).with_context(|| format!("cannot read {}", path.display()))?;
+        recording.with_context(|| format!("{} was not written by `lineside record`", path.display()))
+    }
+
+    /// Returns `None` unless it begins as a recording does.
+    pub fn read(input: impl Read + 'static) -> Result<Option<Self>> {
+        let mut lines = Lines::new(BufReader::new(Box::new(input) as Box<dyn Read>), usize::MAX);
+        let header = lines.next()?.and_then(|line| serde_json::from_slice::<Header>(line.bytes).ok());
+        Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, lines }))
     }
 
     /// Hands over each line, for as long as `visit` returns true.

@@ -6,16 +6,15 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lineside::{Config, Event};
 
 use crate::closing::close_after;
 use crate::event_output::Format;
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
-use crate::recorded_feeds::RecordedFeeds;
 use crate::recording::{Cue, End, Recorded, Recording};
-use crate::restaging::Restaging;
+use crate::restaging::{Bus, Restaging};
 use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Cause, StateLine};
 use crate::stopping::STOPPED_BEHIND;
@@ -61,61 +60,59 @@ pub struct Arguments {
 
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
-    let recording = Recording::open(&arguments.file)?;
-    let mut restaging = None;
-    if let Some(bus) = arguments.onto {
-        ensure!(
-            bus != recording.header.bus,
-            "desks on `{bus}` would take old messages for live ones; name another bus"
-        );
-        let feeds = RecordedFeeds::find(Recording::open(&arguments.file)?)?;
-        restaging = Some(Restaging::prepare(Config { bus, ..config }, feeds, Recording::open(&arguments.file)?)?);
-    }
+    let unreadable = || format!("cannot open {}", arguments.file.display());
+    // It is read several times for `--onto`, and must be the same each time.
+    let length_bytes =
+        if arguments.onto.is_some() { arguments.file.metadata().with_context(unreadable)?.len() } else { u64::MAX };
+    let open = || Recording::open(&arguments.file, length_bytes);
+    let recording = open()?;
+    let mut output = match arguments.onto {
+        Some(bus) => {
+            ensure!(
+                bus != recording.header.bus,
+                "desks on `{bus}` would take old messages for live ones; name another bus"
+            );
+            let config = Config { bus, ..config };
+            Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, open)?))
+        }
+        None => Output::Printed(Box::new(Printer::new(arguments.json))),
+    };
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
-    let standing = arguments.from.map(|at| standing_notices(Recording::open(&arguments.file)?, at));
-    let standing = standing.transpose()?.unwrap_or_default();
-    let mut printer = Printer::new(arguments.json);
+    let standing = arguments.from.map(|at| standing_notices(open()?, at)).transpose()?.unwrap_or_default();
     let (mut started, mut saw_loss, mut length) = (None, false, Duration::ZERO);
-    let play = |cue, recorded: Recorded<'_>, onto: &mut Option<Restaging>, printer: &mut Printer| match onto {
-        Some(restaging) => restaging.play(cue, recorded),
-        None => Ok(printer.print(recorded)?),
+    // Begins the replay if it has not begun, and says whether this time of the recording came.
+    let mut await_time = |at: Duration, past: &mut Picture, output: &mut Output<'_>| -> Result<bool> {
+        if started.is_none() {
+            output.begin(from, std::mem::take(past))?;
+        }
+        let started = *started.get_or_insert_with(Instant::now);
+        let time_left = || at.saturating_sub(from).div_f64(arguments.speed).saturating_sub(started.elapsed());
+        while !time_left().is_zero() && !interrupt.is_requested() {
+            output.use_pause(time_left())?;
+            interrupt.sleep(time_left());
+        }
+        Ok(!interrupt.is_requested())
     };
-    let play_past = |cue, past: Option<Picture>, onto: &mut Option<Restaging>, printer: &mut Printer| {
-        let Some(lines) = past.map(Picture::into_lines) else { return Ok(()) };
-        onto.iter_mut().for_each(|it| it.expect_first_state(cue, lines.len()));
-        lines.iter().try_for_each(|line| play(cue, Recorded::State(line), onto, printer))
-    };
-    let (mut past, mut last_skipped) = (None::<Picture>, Cue { at: from, line: 0 });
+    let mut past = Picture::default();
     let outcome = recording.each(|cue, recorded| {
         length = cue.at;
         if cue.at > until {
             return Ok(false);
         }
-        let Some(offset) = cue.at.checked_sub(from) else {
+        if cue.at < from {
             if let Recorded::State(line) = recorded {
-                past.get_or_insert_default().apply(line);
-            } else if standing.contains(&cue.line) {
-                play(Cue { at: from, ..cue }, recorded, &mut restaging, &mut printer)?;
+                past.apply(line);
             }
-            last_skipped.line = cue.line;
-            return Ok(true);
-        };
-        let started = *started.get_or_insert_with(Instant::now);
-        play_past(last_skipped, past.take(), &mut restaging, &mut printer)?;
-        while let Some(early) = offset.div_f64(arguments.speed).checked_sub(started.elapsed())
-            && !interrupt.is_requested()
-        {
-            printer.out.flush()?;
-            interrupt.sleep(early);
+            return output.skip(cue, recorded, standing.contains(&cue.line).then_some(from)).map(|()| true);
         }
-        if interrupt.is_requested() {
+        if !await_time(cue.at, &mut past, &mut output)? {
             return Ok(false);
         }
         saw_loss |= matches!(
             recorded,
             Recorded::Event(Event::Loss(_)) | Recorded::State(StateLine::OutOfDate { cause: Cause::Loss, .. })
         );
-        play(cue, recorded, &mut restaging, &mut printer).map(|()| true)
+        output.play(cue, recorded).map(|()| true)
     });
     if let Ok(End::Whole(at) | End::Behind(at) | End::CutOff(at)) = outcome {
         length = at;
@@ -131,10 +128,9 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Ok(End::CutShort) => Some("was CUT SHORT, so the last messages may be missing"),
         _ => None,
     };
-    // If nothing happened between `from` and `until`, the state still stood.
-    let outcome = outcome.and_then(|_| play_past(last_skipped, past, &mut restaging, &mut printer));
-    let outcome = outcome.and_then(|()| restaging.as_mut().map_or(Ok(()), Restaging::run_out));
-    let outcome = outcome.and_then(|()| Ok(printer.out.flush()?));
+    // State stands, and is live, for as long as nothing happens.
+    let end = if matches!(output, Output::Onto(_)) { length.min(until) } else { from };
+    let outcome = outcome.and_then(|_| await_time(end, &mut past, &mut output)).and_then(|_| output.run_out());
     if let Some(flaw) = flaw {
         crate::say(format_args!("# the recording {flaw}"));
     }
@@ -147,9 +143,56 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         }
         _ => Ok(if saw_loss || flaw.is_some() { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS }),
     };
-    match restaging {
-        Some(restaging) => close_after(outcome, || restaging.finish()),
-        None => outcome,
+    match output {
+        Output::Onto(restaging) => close_after(outcome, || restaging.finish().await_closes()),
+        Output::Printed(_) => outcome,
+    }
+}
+
+enum Output<'a> {
+    Printed(Box<Printer>),
+    Onto(Box<Restaging<Bus<'a>>>),
+}
+
+impl Output<'_> {
+    /// For a line before `--from`. A notice that still holds then is told as of that time.
+    fn skip(&mut self, cue: Cue, recorded: Recorded<'_>, holds_at: Option<Duration>) -> Result<()> {
+        match self {
+            Self::Printed(printer) => Ok(holds_at.map_or(Ok(()), |_| printer.print(recorded))?),
+            Self::Onto(restaging) => {
+                restaging.skip(cue, recorded)?;
+                holds_at.map_or(Ok(()), |at| restaging.narrate(at, recorded))
+            }
+        }
+    }
+
+    fn begin(&mut self, at: Duration, past: Picture) -> Result<()> {
+        let lines = past.into_lines();
+        match self {
+            Self::Printed(printer) => Ok(lines.iter().try_for_each(|line| printer.print(Recorded::State(line)))?),
+            Self::Onto(restaging) => {
+                restaging.begin()?;
+                lines.iter().try_for_each(|line| restaging.narrate(at, Recorded::State(line)))
+            }
+        }
+    }
+
+    fn play(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
+        match self {
+            Self::Printed(printer) => Ok(printer.print(recorded)?),
+            Self::Onto(restaging) => restaging.play(cue, recorded),
+        }
+    }
+
+    fn use_pause(&mut self, time: Duration) -> Result<()> {
+        match self {
+            Self::Printed(printer) => Ok(printer.out.flush()?),
+            Self::Onto(restaging) => restaging.use_pause(time),
+        }
+    }
+
+    fn run_out(&mut self) -> Result<()> {
+        if let Self::Onto(restaging) = self { restaging.run_out() } else { self.use_pause(Duration::MAX) }
     }
 }
 

@@ -29,6 +29,11 @@ impl Publisher {
         });
     }
 
+    /// Whether every message has been sent once.
+    pub fn has_sent_all(&self) -> Result<bool> {
+        self.engine.check().map(|()| self.inspect(|protocol| protocol.unsent_bytes() == 0))
+    }
+
     /// Closes it at once, so that a successor may open. Dropping it still waits for it to linger.
     pub fn stage_close(&self) {
         _ = self.engine.change(|protocol, _, _| {

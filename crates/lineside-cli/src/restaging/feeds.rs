@@ -1,9 +1,9 @@
 //! The feeds with members in a recording. Each is played as the one publisher that desks saw, and its members not at all.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
-use lineside::{Epoch, Event, Loss, Source};
+use lineside::{Epoch, Event, Retired, Source};
 use lineside_proto::member::feed_of;
 
 use crate::recording::{Recorded, Recording};
@@ -13,18 +13,22 @@ use crate::state_output::StateLine;
 const MOST_EPOCHS: u64 = 1 << 20;
 
 /// By name, the one epoch that a feed is played in.
+#[derive(Default)]
 pub struct RecordedFeeds(HashMap<String, Epoch>);
 
 impl RecordedFeeds {
     pub fn find(recording: Recording) -> Result<Self> {
-        let (mut feeds, mut members) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
-        let mut epochs = HashMap::<String, Vec<_>>::new();
+        let (mut feeds, mut members) = (HashMap::new(), HashMap::<_, BTreeSet<_>>::new());
+        let mut epochs = HashMap::<String, BTreeSet<_>>::new();
         recording.each(|_, recorded| {
-            if let Recorded::Event(Event::NewEpoch(_)) | Recorded::State(StateLine::InStep { .. }) = recorded
+            if let Recorded::Event(Event::NewEpoch(_))
+            | Recorded::State(StateLine::InStep { .. } | StateLine::Early { .. }) = recorded
                 && let Some(Source { publisher, epoch }) = recorded.source()
             {
-                epochs.entry(publisher.to_owned()).or_default().push(epoch);
-                feed_of(publisher).into_iter().for_each(|it| members.entry(it.to_owned()).or_default().push(epoch));
+                epochs.entry(publisher.to_owned()).or_default().insert(epoch);
+                feed_of(publisher)
+                    .into_iter()
+                    .for_each(|it| _ = members.entry(it.to_owned()).or_default().insert(epoch));
             } else if let Recorded::Event(Event::SpareLost(member)) = recorded {
                 feeds.extend(feed_of(member.publisher).map(|it| (it.to_owned(), member.epoch)));
             }
@@ -38,20 +42,25 @@ impl RecordedFeeds {
         Ok(Self(feeds))
     }
 
-    /// The feed's epoch, if this tells of the coming or going of one of its members.
-    pub fn of_member(&self, event: Event<'_>) -> Option<Epoch> {
-        match event {
-            Event::NewEpoch(it) | Event::Closed(it) | Event::Silent(it) | Event::Back(it) | Event::NameConflict(it) => {
-                self.0.get(feed_of(it.publisher)?).copied()
-            }
-            _ => None,
-        }
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains_key(name)
     }
 
-    /// The feed's epoch, if this is an open notice of one, once [`as_played`](Self::as_played).
-    pub fn left_open_by(&self, event: Event<'_>) -> Option<Epoch> {
-        let Event::Loss(Loss { source, last: None, .. }) = event else { return None };
-        self.0.get(source.publisher).copied()
+    /// The feed, if this is news of one of its members and not of the feed itself.
+    pub fn of_member<'a>(&self, recorded: Recorded<'a>) -> Option<(Source<'a>, Event<'a>)> {
+        use Event::{Back, Closed, NameConflict, NewEpoch, Silent};
+        let Recorded::Event(event) = recorded else { return None };
+        let (NewEpoch(it)
+        | Closed(it)
+        | Silent(it)
+        | Back(it)
+        | NameConflict(it)
+        | Event::Retired(Retired { source: it, .. })) = event
+        else {
+            return None;
+        };
+        let publisher = feed_of(it.publisher)?;
+        Some((Source { publisher, epoch: *self.0.get(publisher)? }, event))
     }
 
     /// Moves a feed's line to its one epoch. A member's loss is recorded only if no other stood in, so it is the feed's.
@@ -66,7 +75,9 @@ impl RecordedFeeds {
             Recorded::Event(Event::Message(it)) => it.source = feed,
             Recorded::Event(Event::Loss(it)) => it.source = feed,
             Recorded::Event(Event::Retired(it)) => it.source = feed,
-            Recorded::Event(Event::NewEpoch(it) | Event::Closed(it)) => *it = feed,
+            Recorded::Event(
+                Event::NewEpoch(it) | Event::Closed(it) | Event::Silent(it) | Event::Back(it) | Event::NameConflict(it),
+            ) => *it = feed,
             Recorded::Event(_) => {}
             Recorded::State(line) => *line = room.insert(line.in_epoch(feed.epoch)),
         }

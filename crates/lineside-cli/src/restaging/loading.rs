@@ -1,0 +1,135 @@
+//! When a recorded life's state is complete. No line says so, and a recorder gets its topics one by one.
+//!
+//! It is complete once the recorder has every topic that it had loaded. Desks would take any sooner for the whole.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use lineside_proto::topic;
+
+use super::script::unrecorded_topic;
+use crate::recording::Cue;
+
+/// A recorder may never be complete, for want of another publisher. A topic that comes later than this is then a new one.
+const LONGEST_FETCH: Duration = Duration::from_secs(10);
+
+/// Lines that one review of the watcher brings about are no further apart than this.
+const AT_ONCE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Loading {
+    /// The first line which shows that its original had finished loading.
+    finished: Option<Cue>,
+    /// The line of the last topic that it had loaded, and of any later one that it may have.
+    last_line: u64,
+    straggler: Option<Cue>,
+    /// Every pattern has been complete with it.
+    is_whole: bool,
+    /// Topics that it may have loaded, and that the recorder does not have.
+    pub missing: HashSet<String>,
+    /// Those that surely began later.
+    new: HashSet<String>,
+}
+
+/// When the recorder had all the state of each of its patterns.
+#[derive(Default)]
+pub struct Completeness {
+    pub patterns: Vec<String>,
+    /// Of each that has ever been complete, since when it is not.
+    unsynced_since: BTreeMap<String, Option<Cue>>,
+    /// The spells without it that have lasted and ended, by their lines.
+    gaps: Vec<(String, u64, u64)>,
+}
+
+impl Loading {
+    pub fn finished_at(&self) -> Option<u64> {
+        self.finished.map(|it| it.line)
+    }
+
+    pub fn note_finished(&mut self, cue: Cue) {
+        self.finished.get_or_insert(cue);
+    }
+
+    pub fn note_first_change(&mut self, cue: Cue, topic: &str) {
+        self.new.extend(self.finished.filter(|it| cue.at > it.at + AT_ONCE).map(|_| topic.to_owned()));
+    }
+
+    /// A line names a topic that has not been in step.
+    pub fn note_named(&mut self, cue: Cue, topic: &str, completeness: &Completeness) {
+        if self.may_have_loaded(topic, completeness) && self.finished.is_none_or(|it| cue.at <= it.at + LONGEST_FETCH) {
+            self.missing.insert(topic.to_owned());
+        }
+    }
+
+    /// A topic's first picture is the sum of so many changes. Says whether it is one that had been loaded.
+    pub fn note_first_picture(&mut self, cue: Cue, topic: &str, sum: u64, completeness: &Completeness) -> bool {
+        self.missing.remove(topic);
+        let finished = *self.finished.get_or_insert(cue);
+        if !self.may_have_loaded(topic, completeness) {
+            return false;
+        }
+        let is_loaded = cue.at <= finished.at + if sum > 0 { LONGEST_FETCH } else { Duration::ZERO };
+        if is_loaded {
+            self.last_line = cue.line;
+        } else if sum > 0 {
+            self.straggler = Some(cue);
+        }
+        is_loaded
+    }
+
+    /// A pattern is complete with this life.
+    pub fn note_synced(&mut self, cue: Cue, pattern: &str, completeness: &Completeness) {
+        self.is_whole |= completeness.is_whole();
+        self.missing.retain(|topic| !topic::matches(pattern, topic));
+        if let Some(awaited) = self.straggler.take().filter(|it| cue.at <= it.at + AT_ONCE) {
+            self.last_line = awaited.line;
+        }
+    }
+
+    pub fn complete_at(&self) -> Option<u64> {
+        self.finished.filter(|_| self.missing.is_empty()).map(|it| it.line.max(self.last_line))
+    }
+
+    fn may_have_loaded(&self, topic: &str, completeness: &Completeness) -> bool {
+        !self.is_whole
+            && !self.new.contains(topic)
+            && self.finished.is_none_or(|it| completeness.until(topic) < it.line)
+    }
+}
+
+impl Completeness {
+    /// One that has no publishers is written late, with the first state.
+    pub fn note_synced(&mut self, cue: Cue, pattern: &str, has_publishers: bool) {
+        let since = self.unsynced_since.insert(pattern.to_owned(), None).unwrap_or(has_publishers.then(Cue::default));
+        self.gaps.extend(since.filter(|it| cue.at > it.at + AT_ONCE).map(|it| (pattern.to_owned(), it.line, cue.line)));
+    }
+
+    pub fn note_unsynced(&mut self, cue: Cue, pattern: &str) {
+        self.unsynced_since.insert(pattern.to_owned(), Some(cue));
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.patterns.iter().all(|it| matches!(self.unsynced_since.get(it), Some(None)))
+    }
+
+    /// The last line at which the recorder lacked no topic of this name.
+    pub fn until(&self, topic: &str) -> u64 {
+        let patterns = self.unsynced_since.iter().filter(|it| topic::matches(it.0, topic));
+        patterns.map(|it| it.1.map_or(u64::MAX, |since| since.line)).max().unwrap_or(0)
+    }
+
+    /// For [`Script::lacking`](super::script::Script::lacking).
+    pub fn lasting_gaps(&self, ends_lacking: bool) -> BTreeMap<u64, Vec<(String, bool)>> {
+        let mut turns = BTreeMap::<_, Vec<_>>::new();
+        let ended =
+            self.gaps.iter().flat_map(|(pattern, first, last)| [(pattern, *first, true), (pattern, *last, false)]);
+        let standing = self.patterns.iter().filter_map(|pattern| {
+            let since = self.unsynced_since.get(pattern).copied().unwrap_or(ends_lacking.then(Cue::default))?;
+            Some((pattern, since.line, true))
+        });
+        for (pattern, line, lacks) in ended.chain(standing) {
+            turns.entry(line).or_default().extend(unrecorded_topic(pattern, 0).map(|topic| (topic, lacks)));
+        }
+        turns
+    }
+}

@@ -1,0 +1,85 @@
+//! A desk on the replayed bus gets the messages, pictures and staleness that the recorder got.
+//!
+//! Each seed is a random history, run on the real protocol under a fake clock and recorded. That is replayed onto a
+//! second such bus, where another recorder is the desk. `SEEDS=1000..2000` picks others, and `SHOW=1` prints both files.
+
+mod history;
+mod judge;
+mod network;
+mod scenes;
+
+use std::io::Cursor;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use lineside::Config;
+
+use self::network::{Network, WINDOW};
+use super::Restaging;
+use super::prompter::Stage;
+use crate::recording::Recording;
+
+#[test]
+fn a_whole_replay_gives_desks_what_the_recorder_got() {
+    check_histories(|_, _| Duration::ZERO..=Duration::MAX);
+}
+
+#[test]
+fn a_replay_until_any_quiet_moment_leaves_desks_as_the_recorder_was() {
+    check_histories(|dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
+}
+
+#[test]
+fn a_replay_from_any_moment_gives_desks_what_the_recorder_got() {
+    check_histories(|dice, moments| {
+        let until = moments[dice.usize(..moments.len())];
+        until.mul_f64((dice.f64() * 1.2).min(1.0))..=until
+    });
+}
+
+fn check_histories(span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInclusive<Duration>) {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..60".to_owned());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let failures = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed: u64| {
+        let (recorded, mut dice) = (history::record(seed), fastrand::Rng::with_seed(seed));
+        let span = span_of(&mut dice, &judge::quiet_moments(&recorded));
+        let speed = [0.5, 1.0, 1.0, 4.0, f64::INFINITY, f64::INFINITY][dice.usize(..6)];
+        let verdict = replay(seed, &recorded, &span, speed).and_then(|replayed| {
+            if std::env::var_os("SHOW").is_some() {
+                println!("{recorded}\n{replayed}");
+            }
+            judge::compare(&recorded, &span, &replayed)
+        });
+        verdict.err().map(|error| format!("seed {seed}, {span:?} at speed {speed}: {error:#}"))
+    }));
+    assert!(failures.is_empty(), "{} histories failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// Returns what the desk has recorded, a while into `--hold`.
+fn replay(seed: u64, recorded: &str, span: &RangeInclusive<Duration>, speed: f64) -> anyhow::Result<String> {
+    let mut network = Network::new(!seed);
+    network.start_recorder();
+    network.wait(Duration::from_millis(500));
+    let config = Config { window: WINDOW, ..Config::default() };
+    let mut restaging = Restaging::prepare(&config, network, || Ok(open(recorded)))?;
+    open(recorded).each(|cue, line| Ok(cue.at < *span.start() && restaging.skip(cue, line).map(|()| true)?))?;
+    restaging.begin()?;
+    let started = restaging.prompter.stage.now();
+    open(recorded).each(|cue, line| {
+        if span.contains(&cue.at) {
+            let due = started + (cue.at - *span.start()).div_f64(speed);
+            restaging.use_pause(due.saturating_sub(restaging.prompter.stage.now()))?;
+            let stage = &mut restaging.prompter.stage;
+            stage.wait(due.saturating_sub(stage.now()));
+            restaging.play(cue, line)?;
+        }
+        Ok(true)
+    })?;
+    restaging.run_out()?;
+    restaging.prompter.stage.wait(WINDOW + Duration::from_secs(1));
+    Ok(restaging.prompter.stage.stop_recorder())
+}
+
+fn open(text: &str) -> Recording {
+    Recording::read(Cursor::new(text.to_owned())).unwrap().unwrap()
+}

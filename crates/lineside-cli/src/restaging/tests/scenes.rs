@@ -1,0 +1,65 @@
+//! What the random histories do not have.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use super::network::PATTERN;
+
+/// The lines of a desk, when these are played as fast as can be. Fields that they lack are those of one life and topic.
+fn told(lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    let mut file =
+        format!("{}\n", json!({"format": crate::recording::FORMAT, "bus": "", "patterns": [PATTERN], "started": ""}));
+    for line in lines {
+        let mut whole = json!({"at_us": 1, "publisher": "box", "epoch": "01", "topic": "rail.a", "pattern": PATTERN});
+        whole.as_object_mut().unwrap().extend(line.as_object().unwrap().clone());
+        whole["stream"] = whole["topic"].clone();
+        file += &format!("{whole}\n");
+    }
+    let told = super::replay(0, &file, &(Duration::ZERO..=Duration::MAX), f64::INFINITY).unwrap();
+    told.lines().skip(1).map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn last_of<'a>(told: &'a [Value], events: &[&str]) -> Option<&'a str> {
+    told.iter().filter_map(|it| it["event"].as_str()).rfind(|it| events.contains(it))
+}
+
+fn first_picture() -> [Value; 2] {
+    [json!({"event": "put", "key": "N17", "seq": null, "value": "clear"}), json!({"event": "in_step", "seq": 5})]
+}
+
+#[test]
+fn a_value_that_members_dispute_is_stale_until_its_topic_changes() {
+    let member = json!({"event": "new_epoch", "publisher": "box/a"});
+    let dispute = [member]
+        .into_iter()
+        .chain(first_picture())
+        .chain([json!({"event": "member_differs", "member": "box/b", "seq": 5})]);
+    assert_eq!(last_of(&told(dispute.clone()), &["stale", "fresh"]), Some("stale"));
+    let settled = dispute.chain([json!({"event": "put", "key": "N17", "seq": 6, "value": "danger"})]);
+    assert_eq!(last_of(&told(settled), &["stale", "fresh"]), Some("fresh"));
+}
+
+#[test]
+fn desks_are_not_complete_if_the_recorder_lacked_a_publisher_that_no_line_names() {
+    let told = told(first_picture().into_iter().chain([json!({"event": "end", "behind": true})]));
+    assert_eq!(last_of(&told, &["in_step", "synced"]), Some("in_step"));
+}
+
+#[test]
+fn a_fast_replay_waits_until_a_retired_name_may_keep_state() {
+    let plain = [json!({"event": "message", "seq": 1, "payload": "arrived"}), json!({"event": "retired"})];
+    let state = first_picture().map(|mut line| {
+        line["at_us"] = json!(30_000_000);
+        line
+    });
+    assert!(told(plain.into_iter().chain(state)).iter().any(|it| it["event"] == "put" && it["value"] == "clear"));
+}
+
+#[test]
+fn desks_follow_the_twin_that_the_recorder_followed_whichever_it_met_first() {
+    let twins = [json!({"event": "new_epoch"}), json!({"event": "name_conflict", "epoch": "02"})];
+    let elders_change = json!({"event": "early", "epoch": "02", "key": "N17", "seq": 7, "value": "danger"});
+    let told = told(twins.into_iter().chain(first_picture()).chain([elders_change]));
+    assert_eq!(last_of(&told, &["in_step", "out_of_date"]), Some("in_step"));
+}

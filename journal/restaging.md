@@ -1,0 +1,40 @@
+# How `replay --onto` decides what to publish
+
+## The problem
+
+Outside tests found eighteen faults in `replay --onto`, where members, retirement, restarts and `--from` meet ([the list](bugs/replay-onto-gives-another-history.md)).
+One type of 583 lines held twenty tables, and mixed three jobs: reading ahead, deciding, and sleeping beside real sockets. So it could be tested only on real processes, with recordings written by hand.
+
+## The design
+
+One property: **a desk on the replayed bus gets the messages, pictures and staleness that the recorder got.**
+
+1. **Casting** reads the whole file and writes directions by line: where a life begins, is complete and ends, and where it must already have a topic that only a later line names.
+2. **The director** turns lines into steps. It has no clock. `--from` runs the same code and drops the steps, and each role then takes the shortest way to where it is. So there is no second account of what holds at a moment.
+3. **The prompter** does all waiting, on a `Stage`. The real stage is publishers. The tests' stage is the real protocol under a fake clock, with a recorder that shares `record`'s own code.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Mend each case | Not tried. Five of the faults were one table that ignored time, and each earlier mend had added a table. |
+| Test the steps against a model of a desk | Rejected. Most surprises were in what real desks say, and a model would have shared our mistakes. |
+| A queue for each publisher, so that one's wait holds up no other | Rejected. At `--speed max` publishers would drift apart, and the order of their puts decides a shared key. Only messages in a stall are held, for `behind_after` at most. |
+| A new epoch for each restart of a feed | Not built. A feed's messages and its state have different epochs, in lines that are in no order against each other. |
+| Mark a life complete at its first picture | Rejected. Its successor's desks would drop the keys of topics that had yet to come. |
+
+## What the random histories found
+
+Simulated: 200 histories of 70 steps, each replayed whole, until a moment, and from a moment. The first version that ran failed 195 of those 600.
+
+- A desk was complete while the recorder was not (61). What the recorder lacked may be in no line. The narrator now holds a topic of state that it never loads, for as long as that lasted.
+- Wrong guess: that old timestamps make a new topic stale at once. Desks count its lag from its declaration, so its messages wait for `behind_after`.
+- The name of a shared stream, in a loss notice, was taken for a topic of state that never came. Its life was then never complete.
+- A topic that was retired during a cut looks like one that a successor dropped. Only later lines tell them apart.
+- A stand-in resumed before desks had met the publisher whose messages it stood for.
+
+The judge allows for one thing that no bus can show. A recorder is a subscriber and a watcher, and while one is paused they follow different lives of a name.
+
+## Cost
+
+Each stale spell now shows, and takes `behind_after` and 0.1 s. Before, one with no message in it could vanish. A replay of a quiet recording lasts as long as the recording.
