@@ -11,4 +11,4 @@ Status: fixed
 | One unread message filled the table of names, and brought false notices for `>` | A forgotten name waited until all earlier events had been read | It waits only for events that mention it | `an_unread_event_does_not_keep_the_names_of_other_retired_topics` |
 | A slow reader got messages 30 s old | Events expired by the longest window of any publisher, wanted or not | Each expires by its own publisher's, or the desk's if that is longer | `unread_messages_expire_by_their_own_publishers_window` |
 
-**Cost.** An index of names, some 50 bytes for each and a second copy of a long one. [The queue](../the-queue.md) has the options.
+**Cost.** An index of names, some 50 bytes for each. With whole names as its keys, it broke the bound on what forged topics may take. [The queue](../the-queue.md) has the options.

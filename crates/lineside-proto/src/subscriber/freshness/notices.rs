@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque, btree_map, vec_deque};
 use std::iter::Chain;
+use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -19,7 +20,7 @@ pub struct Notices {
     /// The notices of missed lives that come last. A `Behind` goes ahead of them.
     last_losses: VecDeque<Notice>,
     /// Of each topic's notices, ascending.
-    places: FxHashMap<CompactString, Vec<i64>>,
+    places: FxHashMap<Arc<str>, Vec<i64>>,
     missed: FxHashSet<Epoch>,
     warnings: usize,
 }
@@ -47,7 +48,7 @@ impl Notices {
     }
 
     /// The topics of which any waits.
-    pub fn topics(&self) -> impl Iterator<Item = &CompactString> {
+    pub fn topics(&self) -> impl Iterator<Item = &Arc<str>> {
         self.places.keys()
     }
 
@@ -96,7 +97,7 @@ impl Notices {
 
     fn insert(&mut self, place: i64, notice: Notice) {
         if let Some(topic) = notice.topic() {
-            let places = self.places.entry(topic.into()).or_default();
+            let places = self.places.entry(topic.clone()).or_default();
             places.insert(places.partition_point(|&it| it < place), place);
         } else if let Notice::Missed { epoch, .. } = notice {
             self.missed.insert(epoch);
@@ -125,13 +126,13 @@ impl Extend<Notice> for Notices {
 #[derive(Debug, Clone)]
 pub enum Notice {
     Behind {
-        topic: CompactString,
+        topic: Arc<str>,
         lag: Duration,
         /// The application may still show a warning from before it dropped the topic.
         was_dropped: bool,
     },
     Current {
-        topic: CompactString,
+        topic: Arc<str>,
         /// It ends a warning from before the topic was dropped, which the application may have cleared by itself.
         was_dropped: bool,
     },
@@ -160,7 +161,7 @@ pub enum Notice {
 }
 
 impl Notice {
-    pub fn topic(&self) -> Option<&str> {
+    pub fn topic(&self) -> Option<&Arc<str>> {
         match self {
             Self::Behind { topic, .. } | Self::Current { topic, .. } => Some(topic),
             Self::Deaf(_)

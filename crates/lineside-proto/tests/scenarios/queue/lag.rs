@@ -36,6 +36,8 @@ fn an_application_with_twice_the_feeds_speed_catches_up_on_very_many_quiet_topic
         bus.run(ms(1));
         // Each notice takes it as long as a message.
         skip_events(&mut bus, desk, if millis < 1000 { 0 } else { 28 });
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.refresh(now);
     }
     let (subscriber, now) = bus.subscriber(desk);
     assert_eq!((subscriber.events(now).len(), subscriber.counters().topics_behind), (0, 0));
