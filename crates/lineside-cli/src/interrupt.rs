@@ -100,6 +100,11 @@ impl<'a> Input<'a> {
         })
     }
 
+    /// For a reader that has used up some input already, so that `on_drained` is due unless more is waiting.
+    pub fn after_other_input(self) -> Self {
+        Self { has_read: true, ..self }
+    }
+
     /// While nothing comes, it calls `check` now and then, and fails if that does.
     pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
         Self { check, ..self }

@@ -21,8 +21,6 @@ pub enum Error {
     OutOfTopicNumbers,
     #[error("topic number {id} has been retired: declare a new topic, and use its number")]
     TopicRetired { id: u32 },
-    #[error("{name:?} is retired, and a feed with members never uses a name again: add a date or a serial number")]
-    NameRetired { name: String },
     #[error("a message of {bytes} bytes is over the limit of {limit}: split it")]
     MessageTooLarge { bytes: usize, limit: usize },
     #[error("the window is full at {limit_bytes} bytes: publish more slowly, raise its cap or shorten it")]

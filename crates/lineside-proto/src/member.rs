@@ -2,18 +2,36 @@
 //!
 //! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
 
-use std::collections::{HashSet, VecDeque};
+use std::time::Duration;
 
-use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use crate::{Error, MAX_TOPICS, TopicId, topic};
+use crate::{Error, TopicId, topic};
 
 /// What a number adds to a message.
 pub const NUMBER_BYTES: usize = 8;
 
 /// The highest number, which a signed integer can hold too.
 pub const MAX_NUMBER: u64 = i64::MAX as u64;
+
+/// A member that says that it is level with its source trails it by less than this.
+pub const SKEW: Duration = Duration::from_millis(250);
+
+/// Which life of its name a member's topic is. A name has a new life each time that the source retires it and uses it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Placing {
+    /// That cannot be told yet.
+    Unknown,
+    /// One that has ended.
+    Past,
+    /// The present one.
+    In {
+        /// It is higher for each later life.
+        life: u64,
+        /// A member for which this is higher may have begun its numbers again.
+        numbering: u32,
+    },
+}
 
 /// The publisher's name of a feed's member.
 pub fn name(feed: &str, member: &str) -> Result<String, Error> {
@@ -64,29 +82,5 @@ impl Numbering {
     /// The topic is retired.
     pub fn forget(&mut self, topic: TopicId) {
         self.next.remove(&topic);
-    }
-}
-
-/// Holds a member to one topic for each name. Only its name tells a desk that two members' topics are the same, and either
-/// member may be any time behind. It remembers as many names as a desk does.
-#[derive(Debug, Default)]
-pub(crate) struct RetiredNames {
-    names: HashSet<CompactString>,
-    oldest_first: VecDeque<CompactString>,
-}
-
-impl RetiredNames {
-    pub fn check(&self, name: &str) -> Result<(), Error> {
-        if self.names.contains(name) { Err(Error::NameRetired { name: name.to_owned() }) } else { Ok(()) }
-    }
-
-    pub fn add(&mut self, name: &str) {
-        if self.oldest_first.len() == MAX_TOPICS
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.names.remove(&oldest);
-        }
-        self.names.insert(name.into());
-        self.oldest_first.push_back(name.into());
     }
 }

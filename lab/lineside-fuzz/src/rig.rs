@@ -308,7 +308,8 @@ impl Desk {
             };
         }
         assert!(self.groups.last().is_some_and(|group| group.0 < 2 * GROUPS), "{:?} is outside the bus", self.groups);
-        let is_plain = |event: &_| !self.watcher.as_mut().is_some_and(|watcher| watcher.takes(now, *event));
+        let is_plain =
+            |event: &_| !self.watcher.as_mut().is_some_and(|watcher| watcher.takes(now, &self.subscriber, *event));
         self.subscriber.events(now).filter(is_plain).for_each(|event| self.witness.see(event));
         self.subscriber.consume_events(usize::MAX);
         self.watcher.iter_mut().for_each(|watcher| watcher.tend(now, &mut self.subscriber));

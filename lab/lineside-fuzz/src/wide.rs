@@ -33,8 +33,8 @@ impl Watcher {
     }
 
     /// Says whether the event is of state, and so not for the witness.
-    pub fn takes(&mut self, now: Instant, event: Event<'_>) -> bool {
-        self.watches.handle_event(now, event);
+    pub fn takes(&mut self, now: Instant, subscriber: &Subscriber, event: Event<'_>) -> bool {
+        self.watches.handle_event(now, subscriber, event);
         match event {
             Event::Message(it) => it.stream.starts_with('s'),
             Event::Loss(it) => it.stream.starts_with('s'),

@@ -407,7 +407,7 @@ impl Bus {
                         _ => false,
                     };
                 }
-                let events = desk.events(now).map(|event| watches.handle_event(now, event)).count();
+                let events = desk.events(now).map(|event| watches.handle_event(now, desk, event)).count();
                 desk.consume_events(events);
                 watches.tend(now, desk);
                 watches.check_freshness(now, desk);

@@ -77,7 +77,6 @@ fn keep(
     // Not before: an interrupted load must not pass for the whole state.
     let interrupt = Interrupt::watch()?;
     publisher.mark_complete();
-    arguments.role.say_alive(publisher);
     // State that no desk can reach must end, so that it can be started again. The old address has a window to return.
     let sound_at = Cell::new(Instant::now());
     let check = || match publisher.check() {
@@ -90,7 +89,7 @@ fn keep(
     };
     if arguments.follow {
         let say_alive = || _ = arguments.role.say_alive(publisher);
-        let input = Input::standard(&interrupt, &say_alive)?.checking(&check);
+        let input = Input::standard(&interrupt, &say_alive)?.after_other_input().checking(&check);
         let mut lines = Lines::new(BufReader::new(input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;

@@ -60,9 +60,6 @@ impl Publisher {
             self.snapshots.remove(live.stream.snapshots());
         }
         self.catalog.retire(now, topic, self.window.newest(live.stream));
-        if self.is_member() {
-            self.catalog.bar_name(topic);
-        }
         self.open_until = now;
         self.heartbeat_timer.hurry();
         Ok(())

@@ -35,7 +35,9 @@ impl Subscriber {
             let epoch = Epoch(life.epoch.0);
             let is_known = self.knows_of(epoch);
             // A publisher that wakes from a pause reads old heartbeats, and cannot tell those of a stranger from new ones.
-            if !is_found(epoch, &self.slots, &self.feeds, &self.forgotten) && (life.has_answered || !is_known) {
+            if !is_found(epoch, &self.slots, &self.feeds, (&self.forgotten, &self.desk.merger))
+                && (life.has_answered || !is_known)
+            {
                 // One that may have died before we began is looked for, but is owed no notice yet.
                 let due_by = beat.uptime.saturating_sub(life.unheard_for) + HEARTBEAT_INTERVAL * 2;
                 let has_answered = life.has_answered && due_by >= feed.contact.uptime_at(self.desk.started_at);
@@ -83,7 +85,8 @@ impl Subscriber {
             }
             if self.untold_since(epoch).is_some_and(was_owed) {
                 self.hearsay.tell(epoch);
-                self.desk.tell_of_missed(Source { publisher: end.name, epoch });
+                let born_at = witness.map(|it| it.contact.time_of(end.gone_by) - end.lived).unwrap_or_default();
+                self.desk.tell_of_missed(Source { publisher: end.name, epoch }, born_at);
             }
         }
     }
@@ -104,7 +107,7 @@ impl Subscriber {
                 let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
                 let publisher = feed.map_or(name.as_str(), |feed| &feed.name);
                 self.hearsay.tell(epoch);
-                self.desk.tell_of_missed(Source { publisher, epoch });
+                self.desk.tell_of_missed(Source { publisher, epoch }, missed_at);
             }
         }
     }

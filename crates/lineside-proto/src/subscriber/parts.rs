@@ -169,7 +169,10 @@ impl Subscriber {
 
     /// All but the members of feeds that another member keeps up.
     pub(super) fn needed_feeds(&self) -> impl Iterator<Item = &Feed> {
-        self.feeds.iter().flatten().filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name)))
+        self.feeds
+            .iter()
+            .flatten()
+            .filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name, Instant::NEVER)))
     }
 
     pub(super) fn epochs(&self) -> Epochs<'_> {
@@ -206,10 +209,14 @@ pub(super) fn is_found(
     epoch: Epoch,
     slots: &FxHashMap<Epoch, usize>,
     feeds: &[Option<Feed>],
-    forgotten: &Forgotten,
+    (forgotten, merger): (&Forgotten, &Merger),
 ) -> bool {
+    let is_spare =
+        |it: &Feed| it.survey.is_merged && !it.liveness.is_silent() && merger.stands_in_for(&it.name, Instant::NEVER);
     match slots.get(&epoch) {
-        Some(&slot) => feeds[slot].as_ref().is_some_and(|feed| feed.is_found() || feed.is_of_no_concern()),
+        Some(&slot) => {
+            feeds[slot].as_ref().is_some_and(|feed| feed.is_found() || feed.is_of_no_concern() || is_spare(feed))
+        }
         None => forgotten.get(epoch).is_some_and(|remains| remains.is_closed),
     }
 }

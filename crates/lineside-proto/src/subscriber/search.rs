@@ -137,7 +137,9 @@ impl Subscriber {
         }
         let is_found =
             |host: &Ipv4Addr| proven().flat_map(|feed| feed.contact.proven_addresses()).any(|it| it.ip() == host);
-        if self.hearsay.review(now, |epoch| self::is_found(epoch, &self.slots, &self.feeds, &self.forgotten))
+        if self
+            .hearsay
+            .review(now, |epoch| self::is_found(epoch, &self.slots, &self.feeds, (&self.forgotten, &self.desk.merger)))
             || all().any(|feed| feed.lives_on_unheard(now) && !self.hearsay.is_told(feed.epoch))
         {
             blind_for = blind_for.max(Some(DEAF_AFTER));

@@ -50,14 +50,14 @@ impl Subscriber {
     ) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
         let Desk { merger, subscriptions, .. } = &mut self.desk;
-        merger.start_anew(|name| topic::matches(pattern, name) && subscriptions.join_point(name).is_none());
+        merger.note_subscription(now, (pattern, join), |name| subscriptions.join_point(name).is_some());
         let id = self.desk.subscriptions.add(pattern, join, max_age);
         self.unpin();
         self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
         self.each_feed(|feed, desk| feed.subscribe(now, pattern, join, desk));
         if !join.rewind.is_zero() {
             for (epoch, publisher) in self.forgotten.take_lingering(now) {
-                self.desk.tell_of_missed(Source { publisher: &publisher, epoch });
+                self.desk.tell_of_missed(Source { publisher: &publisher, epoch }, now - join.rewind);
             }
         }
         for (author, topic, stream) in self.epochs().topics_matching(pattern, &self.desk.inbox) {
@@ -92,6 +92,7 @@ impl Subscriber {
     /// Takes only what this list lets each publisher publish, in place of any list before.
     pub fn set_rights(&mut self, now: Instant, rights: std::sync::Arc<Rights>) {
         self.desk.guard.rights = Some(rights);
+        self.desk.merger.look_again(now);
         self.feeds.iter_mut().flatten().for_each(|feed| feed.release_pins(&mut self.monitor));
         self.each_feed(|feed, desk| feed.judge(now, desk));
         self.monitor.note_news();

@@ -25,9 +25,11 @@ impl Watches {
         let is_open = watch.is_open(&streams);
         let listed_at = self.in_doubt_since.filter(|_| is_open).map_or(self.listed_at, |it| it.min(self.listed_at));
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
+        // One that has hung may have had any topic to declare since.
+        let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
         Some(Status {
             is_complete: watch.covers.is_some(),
-            is_fresh: unlisted < subscriber.behind_after() && streams.iter().all(|it| is_fresh(now, subscriber, it)),
+            is_fresh: is_listed && watch.unplaced.is_empty() && streams.iter().all(|it| is_fresh(now, subscriber, it)),
             lag: lags.fold(unlisted, Duration::max),
             publishers,
             waiting_for,
@@ -93,8 +95,9 @@ impl Watches {
         let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));
         let unnamed = unnamed.filter(|name| member::feed_of(name).is_none_or(|feed| !self.roster.has_member_of(feed)));
         let unreadable = self.unreadable.iter().map(String::as_str).filter(|_| watch.expected.is_empty());
-        let lagging = BTreeSet::from_iter(lagging.chain(unreadable.clone()));
-        let all = BTreeSet::from_iter(all.chain(unnamed).chain(unreadable)).into_iter().map(str::to_owned);
+        let unplaced = watch.unplaced.iter().map(String::as_str).filter(|_| watch.covers.is_none());
+        let lagging = BTreeSet::from_iter(lagging.chain(unreadable).chain(unplaced));
+        let all = BTreeSet::from_iter(all.chain(unnamed).chain(lagging.iter().copied())).into_iter().map(str::to_owned);
         let is_doubted = |name: &String| {
             watch.expected.contains(name) && self.roster.doubts(name) && streams.iter().all(|it| it.publisher != name)
         };

@@ -1,6 +1,6 @@
 //! Takes in the subscriber's events: changes, losses, ends and alarms.
 
-use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, TopicKind, member};
+use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, Subscriber, TopicKind, member};
 
 use super::Watches;
 use super::alarms::Alarm;
@@ -11,10 +11,10 @@ use crate::change::{Change, split_age};
 impl Watches {
     /// Takes in one of the subscriber's events.
     #[inline]
-    pub fn handle_event(&mut self, now: Instant, event: Event<'_>) {
+    pub fn handle_event(&mut self, now: Instant, subscriber: &Subscriber, event: Event<'_>) {
         match event {
             Event::Message(message) if message.kind == TopicKind::Plain => {}
-            Event::Message(message) => self.handle_message(now, &message),
+            Event::Message(message) => self.handle_message(now, subscriber, &message),
             Event::Loss(loss) if loss.stream != Loss::UNNAMED => {
                 let is_fed =
                     |&slot: &usize| self.table.streams[slot].source.is_some_and(|it| it.0 == loss.source.epoch);
@@ -27,10 +27,11 @@ impl Watches {
                     self.note_standing(now, slot);
                 }
             }
-            Event::Retired(it) => {
-                self.has_news |= self.table.retirements.note(now, (it.source.epoch, it.topic_id), it.topic);
-                self.table.fed_by(it.source.epoch, it.topic_id).into_iter().for_each(|slot| self.retire(now, slot))
-            }
+            Event::Retired(it) => self
+                .table
+                .fed_by(it.source.epoch, it.topic_id)
+                .into_iter()
+                .for_each(|slot| self.retire(now, subscriber, slot)),
             Event::Behind(_) | Event::Current(_) => self.check_freshness_at = now,
             Event::SpareLost(source) => self.tell_of_spare(source.publisher, &Alarm::SpareLost),
             Event::SpareBack(source) => self.tell_of_spare(source.publisher, &Alarm::SpareBack),
@@ -48,7 +49,7 @@ impl Watches {
     }
 
     #[inline]
-    fn handle_message(&mut self, now: Instant, message: &Message<'_>) {
+    fn handle_message(&mut self, now: Instant, subscriber: &Subscriber, message: &Message<'_>) {
         let Some(change) = Change::of(message) else { return };
         let aged = split_age(message.payload);
         let numbered = (change, Change::number_in(aged.map_or(message.payload, |it| it.1)).unwrap_or(0));
@@ -60,7 +61,8 @@ impl Watches {
             let date = aged.map_or(undated, |(age, _)| Span::aged(age, written_at));
             return stream.fill(now, numbered, date, &mut self.room);
         }
-        let Some(slot) = self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(now, message))
+        let Some(slot) =
+            self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(now, subscriber, message))
         else {
             return;
         };
@@ -75,12 +77,18 @@ impl Watches {
         );
         let (has_moved, shown) = (stream.standing != standing, stream.feed.unwrap_or(slot));
         if shown != slot && stream.is_in_step() && !has_moved {
-            self.merge(now, shown, |merge, to| merge.note(now, slot, Some(change), to));
+            self.merge(now, shown, Some(now - message.age), |merge, to| merge.note(now, slot, Some(change), to));
         }
         if self.outbox.waiting().len() > waiting {
-            self.outbox.note_age(shown, now - message.age);
+            let mut date = now - message.age;
+            if shown != slot {
+                let earliest = self.table.streams[shown].true_until.max(now - self.behind_after);
+                date = subscriber.date_of_change(epoch, date).max(earliest).min(date);
+                self.table.streams[shown].true_until = earliest.max(date);
+            }
+            self.outbox.note_age(shown, date);
             if self.table.streams[shown].views.iter().any(|view| view.seems_fresh(u64::MAX)) {
-                self.check_freshness_at = self.check_freshness_at.min(now - message.age + self.behind_after);
+                self.check_freshness_at = self.check_freshness_at.min(date + self.behind_after);
             }
         }
         if has_moved {
@@ -98,23 +106,24 @@ impl Watches {
         self.has_news = true;
     }
 
-    fn tell_of_spare(&mut self, name: &str, alarm: &Alarm) {
-        let feeds = self.table.merges.keys().map(|&slot| &self.table.streams[slot]);
-        let views = feeds.filter(|it| member::feed_of(name) == Some(&it.publisher)).flat_map(|it| &it.views);
-        views.for_each(|view| self.alarms.raise(view.watch, name, alarm.clone()));
-        self.has_news = true;
-    }
-
     /// A topic that is declared after its publisher is complete begins empty, so it is followed from its first change.
-    fn begin_new_topic(&mut self, now: Instant, message: &Message<'_>) -> Option<usize> {
-        let life = self.roster.lives.get(message.source.publisher).filter(|it| it.epoch == message.source.epoch)?;
-        life.complete_topics.filter(|&topics| message.topic_id.0 >= topics && message.seq.0 == 1)?;
+    fn begin_new_topic(&mut self, now: Instant, subscriber: &Subscriber, message: &Message<'_>) -> Option<usize> {
+        let life = *self.roster.lives.get(message.source.publisher).filter(|it| it.epoch == message.source.epoch)?;
+        life.complete_topics.filter(|&topics| message.topic_id.0 >= topics)?;
+        let before = message.seq.0.checked_sub(1)?;
+        subscriber
+            .state_sources()
+            .find(|it| it.source().epoch == life.epoch && it.was_untouched_at(message.topic_id, before))?;
         // One that is older than its watches was left by another, and their lag counts only from when they began.
         let is_older = |id: &WatchId| self.watches[id].began_at <= now - message.age;
         let feed = member::feed_of(message.source.publisher).filter(|_| life.is_member);
         self.patterns.selecting(feed.unwrap_or(message.source.publisher), message.topic).find(is_older)?;
-        let slot = self.table.connect((message.source, feed), (message.topic_id, message.topic), &self.patterns)?;
-        self.table.streams[slot].begin_empty(life.epoch);
+        let topic = (message.topic_id, message.topic);
+        let slot = match feed {
+            Some(_) => self.connect_member(now, subscriber, message.source, topic)?,
+            None => self.table.connect((message.source, None), topic, &self.patterns)?,
+        };
+        self.table.streams[slot].begin_empty((life.epoch, before));
         self.note_standing(now, slot);
         Some(slot)
     }

@@ -47,9 +47,6 @@ impl Watches {
             let published_at = self.outbox.published_at(slot, self.outbox.position_after(0));
             let Some(at) = stale_from(now, subscriber, stream, published_at) else { continue };
             stream.tell_freshness(slot, at <= now, &mut self.outbox);
-            if !stream.is_retired {
-                stream.fresh_at = (at > now).then_some(now);
-            }
             self.check_freshness_at = self.check_freshness_at.min(if at > now { at } else { Instant::NEVER });
         }
         self.outbox.settle_urgent();
@@ -60,23 +57,19 @@ pub(super) fn is_live(now: Instant, subscriber: &Subscriber, stream: &Stream) ->
     stream.is_in_step() && is_fresh(now, subscriber, stream)
 }
 
-/// When a stream is stale at the latest, given its first change that waits: the subscriber counts that as handed over.
-/// Of one that has been removed, there is something to say only while changes wait.
+/// When a stream is stale at the latest, given the date of its first update that waits: the subscriber counts that as handed over.
+/// Of one that has been removed, there is something to say only while updates wait.
 fn stale_from(
     now: Instant,
     subscriber: &Subscriber,
     stream: &Stream,
     published_at: Option<Instant>,
 ) -> Option<Instant> {
-    if stream.standing == Standing::Removed && published_at.is_none() {
-        return None;
+    let of_updates = published_at.map(|at| at + subscriber.behind_after());
+    if stream.standing == Standing::Removed {
+        return of_updates;
     }
-    let of_changes = published_at.map_or(Instant::NEVER, |at| at + subscriber.behind_after());
-    if let Some(fresh_at) = stream.fresh_at.filter(|_| stream.is_retired) {
-        // It has no source to ask any more, and lacks no change.
-        return Some(of_changes.min(fresh_at + subscriber.behind_after()));
-    }
-    Some(if is_fresh(now, subscriber, stream) { of_changes } else { now })
+    Some(if is_fresh(now, subscriber, stream) { of_updates.unwrap_or(Instant::NEVER) } else { now })
 }
 
 pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {

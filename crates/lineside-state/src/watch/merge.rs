@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexSet;
-use lineside_proto::{Epoch, Instant, SHORTEST_PLEDGE};
+use lineside_proto::member::SKEW;
+use lineside_proto::{Epoch, Instant};
 use rustc_hash::FxBuildHasher;
 use slab::Slab;
 
@@ -37,6 +38,20 @@ pub(super) struct Shown<'a> {
     pub outbox: &'a mut Outbox,
 }
 
+/// How far a member's word goes, as of the last review.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Credit {
+    pub is_live: bool,
+    /// Its picture is as of this time, unless it has hung within its pledge.
+    pub read_until: Instant,
+    /// The same for certain.
+    pub level_until: Instant,
+    /// A member for which this is higher may have begun its numbers again.
+    pub numbering: u32,
+    /// It had the topic before it was complete. If that had no keys, nothing says which number it is at.
+    pub was_loaded: bool,
+}
+
 #[derive(Debug)]
 struct Member {
     slot: usize,
@@ -44,6 +59,7 @@ struct Member {
     /// The number that it had at the last look, if it was in step.
     number: Option<u64>,
     lead: Option<Lead>,
+    credit: Credit,
 }
 
 /// A member came into step at a number that the feed had not reached, and has made these changes since.
@@ -56,9 +72,14 @@ struct Lead {
 
 #[derive(Debug, Default)]
 pub(super) struct Merge {
+    /// The life of the name that its members have.
+    pub life: u64,
+    /// Since when that has been over, while a member may yet bring its last changes.
+    over_since: Option<Instant>,
     members: Vec<Member>,
     /// The feed's epoch, and the number of its picture. Without one, any picture is later.
     shown: Option<(Epoch, u64)>,
+    numbering: u32,
     advanced_at: Instant,
     /// Of the latest changes, by number.
     digests: VecDeque<(u64, u64)>,
@@ -70,6 +91,10 @@ pub(super) struct Merge {
 }
 
 impl Merge {
+    pub fn new(life: u64) -> Self {
+        Self { life, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.members.is_empty()
     }
@@ -77,7 +102,29 @@ impl Merge {
     /// The member's stream has no keys yet.
     pub fn add(&mut self, slot: usize, feed: &Stream) {
         let differs_in = feed.replica.values().keys().cloned().collect();
-        self.members.push(Member { slot, differs_in, number: None, lead: None });
+        self.members.push(Member { slot, differs_in, number: None, lead: None, credit: Credit::default() });
+    }
+
+    pub fn credit_mut(&mut self, slot: usize) -> Option<&mut Credit> {
+        self.members.iter_mut().find(|it| it.slot == slot).map(|it| &mut it.credit)
+    }
+
+    /// A member has retired the topic. Goes to its last picture unless another may bring the changes one by one, and says
+    /// whether the feed has that picture.
+    pub fn finish_with(&mut self, now: Instant, slot: usize, to: &mut Shown<'_>) -> bool {
+        let Some(index) = self.members.iter().position(|it| it.slot == slot && it.number.is_some()) else {
+            return false;
+        };
+        if self.members[index].lead.is_some() && !self.can_go_on() {
+            self.adopt(now, index, to);
+            self.review(now, to);
+        }
+        self.members[index].lead.is_none()
+    }
+
+    /// For a life that has ended: whether to wait for a member's last changes.
+    pub fn awaits_last_changes(&mut self, now: Instant) -> bool {
+        self.can_go_on() && now - *self.over_since.get_or_insert(now) < PATIENCE
     }
 
     pub fn remove(&mut self, slot: usize) {
@@ -98,7 +145,11 @@ impl Merge {
         let number = stream.is_in_step().then(|| stream.replica.number());
         match (std::mem::replace(&mut member.number, number).and(change), number) {
             (Some(change), Some(number)) => match &mut member.lead {
-                Some(lead) => lead.changes.push((number, change.key.into(), change.value.map(<[u8]>::to_vec))),
+                Some(lead) => {
+                    lead.since = if lead.changes.is_empty() && member.differs_in.is_empty() { now } else { lead.since };
+                    lead.changes.push((number, change.key.into(), change.value.map(<[u8]>::to_vec)));
+                }
+                None if member.credit.numbering < self.numbering => {}
                 None => self.take_change(now, slot, (number, change), to),
             },
             (None, Some(from)) => member.lead = Some(Lead { from, since: now, changes: Vec::new() }),
@@ -106,7 +157,6 @@ impl Merge {
                 member.lead = None;
                 if stream.source.is_none() && stream.has_last_state && self.members.iter().all(|it| it.number.is_none())
                 {
-                    self.forget_numbers();
                     to.streams[to.slot].has_last_state = true;
                 }
             }
@@ -128,14 +178,22 @@ impl Merge {
             self.forget_numbers();
         }
         for index in 0..self.members.len() {
+            self.begin_again(now, index, to);
             self.end_lead(now, index, to);
         }
         let mut vouchers = std::mem::take(&mut to.streams[to.slot].vouchers);
         vouchers.clear();
-        for member in self.members.iter().filter(|it| it.number.is_some()) {
+        for member in self.counted() {
+            // One that is ahead shows that the picture is old.
+            let until = if member.differs_in.is_empty() {
+                Instant::NEVER
+            } else if member.number < self.number() {
+                self.advanced_at + SKEW
+            } else {
+                continue;
+            };
+            to.streams[to.slot].true_until = to.streams[to.slot].true_until.max(member.credit.read_until.min(until));
             let stream = &to.streams[member.slot];
-            let is_level = member.number >= self.number() || member.differs_in.is_empty();
-            let until = if is_level { Instant::NEVER } else { self.advanced_at + SHORTEST_PLEDGE };
             let place = stream.source.zip(stream.replica.version());
             vouchers.extend(place.map(|(source, (_, seq))| Voucher { source, seq: Some(seq), until }));
         }
@@ -167,6 +225,45 @@ impl Merge {
         self.shown.map(|it| it.1)
     }
 
+    /// The members that are in step, but for those of an earlier numbering.
+    fn counted(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|it| it.number.is_some() && it.credit.numbering >= self.numbering)
+    }
+
+    /// Whether a live member's next change would follow on from the picture.
+    fn can_go_on(&self) -> bool {
+        self.counted().any(|it| it.credit.is_live && it.lead.is_none())
+    }
+
+    fn note_advance(&mut self, now: Instant, index: usize, version: (Epoch, u64)) {
+        (self.shown, self.advanced_at, self.numbering) = (Some(version), now, self.members[index].credit.numbering);
+    }
+
+    /// Takes the picture of a live member whose number is no higher, and yet does not show that it is earlier.
+    fn begin_again(&mut self, now: Instant, index: usize, to: &mut Shown<'_>) {
+        let Member { number: number @ Some(_), credit: credit @ Credit { is_live: true, .. }, .. } =
+            self.members[index]
+        else {
+            return;
+        };
+        let differs = !self.members[index].differs_in.is_empty();
+        if number > self.number() || (number == self.number() && !differs) {
+            return self.numbering = self.numbering.max(credit.numbering);
+        }
+        let has_it =
+            |it: &Member| it.number > self.number() || (it.number == self.number() && it.differs_in.is_empty());
+        let is_kept_up = self.members.iter().any(|it| it.credit.is_live && has_it(it));
+        if is_kept_up || credit.level_until <= self.advanced_at + SKEW {
+            return;
+        }
+        if credit.numbering > self.numbering {
+            self.forget_numbers();
+            self.adopt(now, index, to);
+        } else if differs && (number == self.number() || (number == Some(0) && credit.was_loaded)) {
+            self.adopt(now, index, to);
+        }
+    }
+
     /// Takes in a change from a member that the feed had kept up with until then.
     fn take_change(&mut self, now: Instant, slot: usize, (number, change): (u64, Change<'_>), to: &mut Shown<'_>) {
         let Some((epoch, shown)) = self.shown else { return };
@@ -181,8 +278,8 @@ impl Merge {
             self.digests.pop_front();
         }
         self.digests.push_back((number, digest));
-        (self.shown, self.advanced_at) = (Some((epoch, number)), now);
         let index = self.members.iter().position(|it| it.slot == slot).expect("it is a member");
+        self.note_advance(now, index, (epoch, number));
         let Member { number: reached, differs_in, .. } = &self.members[index];
         let is_only_difference = *reached > Some(number) || differs_in.iter().all(|key| key == change.key);
         to.streams[to.slot].has_skipped |= !is_only_difference;
@@ -198,43 +295,51 @@ impl Merge {
 
     /// Takes the changes of a member that joined ahead once the feed has reached them, or else goes straight to its picture.
     fn end_lead(&mut self, now: Instant, index: usize, to: &mut Shown<'_>) {
-        let (shown, member) = (self.number(), &self.members[index]);
-        if member.number.is_none() || (member.lead.is_none() && shown.is_some()) {
-            return;
-        }
-        let may_be_reached = self.members.iter().any(|it| it.number.is_some() && it.lead.is_none());
+        let (shown, can_go_on) = (self.number(), self.can_go_on());
+        let level = self.counted().filter(|it| it.lead.is_none() && it.number >= shown);
+        let unchanged_until = level.map(|it| it.credit.level_until).max().unwrap_or_default();
         let member = &mut self.members[index];
-        if let Some(lead) = member.lead.take_if(|it| Some(it.from) <= shown) {
+        let Some(from) = member.number else { return };
+        if shown.is_none() {
+            return self.adopt(now, index, to);
+        } else if member.credit.numbering < self.numbering {
+            return member.lead = None;
+        } else if member.number > shown && !member.differs_in.is_empty() {
+            member.lead.get_or_insert(Lead { from, since: now, changes: Vec::new() });
+        }
+        let Some(lead) = member.lead.take() else { return };
+        let is_same = lead.changes.is_empty() && member.differs_in.is_empty();
+        if Some(lead.from) <= shown {
             let slot = member.slot;
             for (number, key, value) in lead.changes {
                 self.take_change(now, slot, (number, Change { key: &key, value: value.as_deref() }), to);
             }
-        } else if shown.is_none()
-            || !may_be_reached
-            || member
-                .lead
-                .as_ref()
-                .is_some_and(|it| now - it.since >= PATIENCE || (it.changes.is_empty() && member.differs_in.is_empty()))
-        {
-            member.lead = None;
+        } else if is_same && unchanged_until >= lead.since + SKEW {
+            // Numbers need only rise, and another member has shown that no change bore those between.
+        } else if !can_go_on || (!is_same && now - lead.since >= PATIENCE) {
             self.adopt(now, index, to);
+        } else {
+            member.lead = Some(lead);
         }
     }
 
     /// Goes to a member's picture in one step.
     fn adopt(&mut self, now: Instant, index: usize, to: &mut Shown<'_>) {
-        let Member { slot, differs_in, number, .. } = &mut self.members[index];
-        let (slot, mut keys) = (*slot, std::mem::take(differs_in));
-        let Some(((epoch, _), number)) = self.shown.or(to.streams[slot].replica.version()).zip(*number) else { return };
+        let Member { slot, differs_in, number, lead, .. } = &mut self.members[index];
+        let (slot, mut keys, _) = (*slot, std::mem::take(differs_in), lead.take());
+        let before = to.streams[to.slot].replica.version();
+        let Some(((own, _), number)) = to.streams[slot].replica.version().zip(*number) else { return };
+        let new_epoch = Epoch(own.0.wrapping_add(u64::from(before.is_some_and(|it| it.0 == own && it.1 > number))));
+        let (epoch, number) = self.shown.map_or((new_epoch, number), |(epoch, shown)| (epoch, number.max(shown)));
         let is_ahead = Some(number) > self.number();
-        (self.shown, self.advanced_at) = (Some((epoch, number)), now);
+        self.note_advance(now, index, (epoch, number));
         let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
         if is_ahead && feed.arrivals.is_some() {
             let (puts, shown) = (member.replica.values().iter(), feed.replica.values());
             let repeats = puts.filter(|&(key, put)| shown.get(key).is_some_and(|it| put.repeats(it)));
             keys.extend(repeats.map(|(key, _)| key.clone()));
         }
-        feed.has_skipped |= !keys.is_empty() || feed.replica.version().is_some_and(|it| it.0 != epoch);
+        feed.has_skipped |= !keys.is_empty() || before.is_some_and(|it| it != (epoch, number));
         for key in keys {
             let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
             let date = member.replica.values().get(&key).map_or(member.date_of_deletes(), |it| it.date.blurred());

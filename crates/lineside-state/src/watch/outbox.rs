@@ -108,6 +108,16 @@ impl Outbox {
         self.queue.len().min(stop.unwrap_or(usize::MAX))
     }
 
+    /// The number after the last.
+    pub fn end(&self) -> u64 {
+        self.pushed
+    }
+
+    /// Whether all before this number have been consumed, and any notice that overtook them.
+    pub fn has_passed(&self, number: u64) -> bool {
+        number + self.queue.len() as u64 <= self.pushed
+    }
+
     /// The number of the next, once so many more have been read.
     pub fn position_after(&self, taken: usize) -> u64 {
         self.position + taken.saturating_sub(self.barred + self.urgent) as u64

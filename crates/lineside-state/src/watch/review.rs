@@ -6,7 +6,7 @@ use lineside_proto::{Instant, Subscriber};
 use rustc_hash::FxHashMap;
 
 use super::freshness::is_live;
-use super::roster::{PATIENCE, Roster, is_replaced, is_running, listed_at, stand_ins};
+use super::roster::{PATIENCE, is_replaced, is_running, listed_at, stand_ins};
 use super::stream::Stream;
 use super::update::{Lapse, Pace};
 use super::view::{Standing, View};
@@ -15,7 +15,7 @@ use super::{MOST_UNNAMED, Watches};
 impl Watches {
     pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
         self.reviewed_at = now;
-        let mut roster = self.roster.after(subscriber.state_sources(), subscriber.listened(), &self.forgetting);
+        let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
         let is_discovering = subscriber.is_discovering();
         self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
@@ -37,10 +37,14 @@ impl Watches {
         if std::mem::replace(&mut self.verdicts, subscriber.verdicts()) != self.verdicts {
             self.remove_refused(now, subscriber);
         }
-        self.table.retirements.review(now, subscriber);
         self.retire_ended(now, subscriber);
         if self.has_news {
-            self.drop_earlier_topics(now, subscriber);
+            self.leave_former_lives(now, subscriber);
+        }
+        self.follow_members(now, subscriber);
+        self.ended_lives.clear();
+        self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+        if self.has_news {
             self.follow_roster(now, subscriber);
         }
         self.measure_room();
@@ -51,18 +55,17 @@ impl Watches {
         self.listed_at =
             listed.min().unwrap_or(if self.is_locked_out { self.listed_at } else { subscriber.read_until() });
         let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
-        let remembered = remembered.filter(|&it| stand_ins(it, subscriber).next().is_none());
+        let remembered = remembered.filter(|&it| stand_ins(now, it, subscriber).next().is_none());
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
         self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
         self.review_streams(now, subscriber);
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
-            self.merge(now, slot, |merge, to| merge.review(now, to));
+            self.merge(now, slot, None, |merge, to| merge.review(now, to));
         }
         self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
         self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
-        if self.outbox.waiting().is_empty() {
-            self.table.streams.retain(|_, it| it.standing != Standing::Removed || !it.views.iter().all(View::is_blank));
-        }
+        let is_told = |it: &Stream| it.views.iter().all(View::is_blank) && self.outbox.has_passed(it.told_by);
+        self.table.streams.retain(|_, it| it.standing != Standing::Removed || !is_told(it));
         if std::mem::take(&mut self.has_news) || self.is_holding {
             self.judge_completeness(subscriber.listened(), now - subscriber.behind_after());
         }
@@ -134,6 +137,9 @@ impl Watches {
             let is_replaced = replaced.contains(&from.source().epoch);
             let (standing, may_fetch) = (stream.standing, !is_replaced && !waiting.contains(&slot));
             wishes.extend(stream.review(now, from, may_fetch, &mut self.pacing, &mut self.room));
+            if let Some((_, topic)) = stream.source.filter(|_| stream.is_in_step()) {
+                stream.true_until = from.delivered_until(now, topic);
+            }
             moved.extend((stream.standing != standing).then_some(slot));
             // Before another stream of the topic takes a snapshot too.
             self.table.arbitrate(slot);
@@ -150,13 +156,12 @@ impl Watches {
         self.room.has_run_out |= self.table.has_refused;
     }
 
-    /// Feeds each stream from the life of its publisher that is followed, and removes those that this does not have.
-    fn follow_roster(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        let epoch_of = |roster: &Roster, publisher: &str| roster.lives.get(publisher).map(|life| life.epoch);
+    /// A stream whose source is not the life of its publisher that is followed has none, and is out of date.
+    fn leave_former_lives(&mut self, now: Instant, subscriber: &mut Subscriber) {
         let closed =
             BTreeSet::from_iter(subscriber.state_sources().filter(|it| it.is_closed()).map(|it| it.source().epoch));
         for slot in
-            self.slots(|it| it.source.is_some_and(|(epoch, _)| Some(epoch) != epoch_of(&self.roster, &it.publisher)))
+            self.slots(|it| it.source.is_some_and(|(epoch, _)| Some(epoch) != self.roster.epoch_of(&it.publisher)))
         {
             let stream = &mut self.table.streams[slot];
             stream.has_last_state = stream.is_in_step() && stream.source.is_some_and(|it| closed.contains(&it.0));
@@ -167,21 +172,25 @@ impl Watches {
             self.table.streams[slot].lapse(now, Lapse::EpochEnded);
             self.note_standing(now, slot);
         }
+    }
+
+    /// Feeds each stream from the life of its publisher that is followed, and removes those that this does not have.
+    fn follow_roster(&mut self, now: Instant, subscriber: &Subscriber) {
         let seen_before = std::mem::take(&mut self.topics_seen);
-        for from in subscriber.state_sources() {
+        for from in subscriber.state_sources().filter(|it| it.feed().is_none()) {
             let source = from.source();
-            if epoch_of(&self.roster, source.publisher) == Some(source.epoch) {
+            if self.roster.epoch_of(source.publisher) == Some(source.epoch) {
                 let mut seen = from.topic_count();
                 for (id, name) in from.state_topics_from(seen_before.get(&source.epoch).copied().unwrap_or(0)) {
                     // A name that has been declared again waits for the end of its last topic.
-                    if self.table.connect((source, from.feed()), (id, name), &self.patterns).is_none()
+                    if self.table.connect((source, None), (id, name), &self.patterns).is_none()
                         && self.table.is_waiting(source, name)
                     {
                         seen = seen.min(id.0);
                     }
                 }
                 self.topics_seen.insert(source.epoch, seen);
-            } else if is_running(from) && from.feed().is_none() {
+            } else if is_running(from) {
                 // A rival's streams cannot be in step, and no watch that selects one is complete.
                 let names = from.state_topics_from(0).map(|(_, name)| name);
                 names.for_each(|name| _ = self.table.list(source.publisher, name, &self.patterns));
@@ -197,76 +206,36 @@ impl Watches {
             self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && is_gone(&it.publisher));
         gone.retain(|slot| !self.table.merges.contains_key(slot));
         gone.into_iter().for_each(|slot| self.remove_stream(now, slot));
-        for (&slot, merge) in &mut self.table.merges {
-            let feed = &self.table.streams[slot];
-            if forgetting.iter().any(|it| *it == feed.publisher) && !is_live(now, subscriber, feed) {
-                merge.forget_numbers();
-            }
-        }
-        let deserted = self.table.merges.iter().filter(|(_, it)| it.is_empty()).map(|(&slot, _)| slot);
-        for slot in Vec::from_iter(deserted) {
-            self.remove_stream(now, slot);
-            // A publisher that has the feed's name may have been passed over.
-            self.topics_seen.clear();
+        self.let_feeds_go(now, subscriber, &forgetting);
+    }
+
+    /// Deletes the keys of a topic that has ended.
+    pub(super) fn retire(&mut self, now: Instant, subscriber: &Subscriber, slot: usize) {
+        match self.table.streams[slot].feed {
+            Some(feed) => self.retire_member(now, subscriber, (slot, feed)),
+            None => self.end_stream(now, slot, Lapse::Retired),
         }
     }
 
-    /// Deletes the keys of a topic that has ended. A feed's ends with the first of its members'.
-    pub(super) fn retire(&mut self, now: Instant, slot: usize) {
-        let Stream { source, topic, feed, .. } = &self.table.streams[slot];
-        if let Some((source, feed)) = source.zip(*feed) {
-            self.table.retirements.note(now, source, topic);
-            let members = self.table.members_of(feed).into_iter();
-            self.table.dismissed.extend(members.filter_map(|it| self.table.streams[it].source));
-        }
-        self.remove_retired(now, slot);
-    }
-
-    fn remove_retired(&mut self, now: Instant, slot: usize) {
-        let feed = self.table.streams[slot].feed;
-        let members = feed.map_or_else(|| vec![slot], |feed| self.table.members_of(feed));
-        for slot in feed.into_iter().chain(members) {
-            let source = self.table.disconnect(slot);
-            self.table.streams[slot].is_retired = true;
-            self.retired.extend(source);
-            self.remove_stream(now, slot);
-        }
-    }
-
-    /// A member that was met first may have a topic that another turns out to have retired.
-    fn drop_earlier_topics(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        for from in subscriber.state_sources().filter(|it| it.feed().is_some() && it.is_current()) {
-            let epoch = from.source().epoch;
-            for (id, name) in from.ended_state_topics_from(self.topics_seen.get(&epoch).copied().unwrap_or(0)) {
-                self.table.retirements.note(now, (epoch, id), name);
-            }
-        }
-        for (feed, name) in self.table.retirements.take_news(subscriber) {
-            let table = &self.table;
-            let trails =
-                |&slot: &usize| table.streams[slot].source.is_some_and(|it| table.retirements.trails(it.0, &name));
-            if let Some(slot) = table.named(&feed, &name).and_then(|it| table.members_of(it).into_iter().find(trails)) {
-                self.remove_retired(now, slot);
-                self.topics_seen.clear();
-            }
-        }
-        self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
+    /// Removes a stream that may be in step.
+    pub(super) fn end_stream(&mut self, now: Instant, slot: usize, cause: Lapse) {
+        self.retired.extend(self.table.disconnect(slot));
+        self.table.streams[slot].ends_with = Some(cause);
+        self.remove_stream(now, slot);
     }
 
     /// No event tells of a topic that was retired before its watch began.
-    fn retire_ended(&mut self, now: Instant, subscriber: &mut Subscriber) {
+    fn retire_ended(&mut self, now: Instant, subscriber: &Subscriber) {
         let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
-        let has_ended = |(epoch, topic)| sources.get(&epoch).map(|from| from.has_ended(topic));
-        for slot in self.slots(|it| it.source.and_then(has_ended) == Some(true)) {
+        let has_ended = |(epoch, topic)| sources.get(&epoch).is_some_and(|from| from.has_ended(topic));
+        for slot in self.slots(|it| it.source.is_some_and(has_ended)) {
             if self.table.streams[slot].source.is_some() {
-                self.retire(now, slot);
+                self.retire(now, subscriber, slot);
             }
         }
-        self.table.dismissed.retain(|&source| has_ended(source) == Some(false));
-        self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
     }
 
-    fn remove_stream(&mut self, now: Instant, slot: usize) {
+    pub(super) fn remove_stream(&mut self, now: Instant, slot: usize) {
         let is_forgotten = !self.roster.lives.contains_key(&self.table.streams[slot].publisher[..]);
         self.table.unlist(slot, is_forgotten, &self.patterns);
         self.table.streams[slot].remove();

@@ -52,7 +52,7 @@ impl Scene {
                 feeds[usize::from(to.port())].0.handle_datagram(*now, DESK, &buffer[..sent.len]);
             }
             while desk.poll_membership().is_some() {}
-            let events = desk.events(*now).map(|event| watches.handle_event(*now, event)).count();
+            let events = desk.events(*now).map(|event| watches.handle_event(*now, desk, event)).count();
             desk.consume_events(events);
             watches.tend(*now, desk);
             watches.consume_updates(watches.updates().len());

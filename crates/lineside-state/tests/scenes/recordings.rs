@@ -73,7 +73,7 @@ fn time_until(
             }
         }
         while desk.poll_membership().is_some() {}
-        let events = desk.events(now).map(|event| watches.handle_event(now, event)).count();
+        let events = desk.events(now).map(|event| watches.handle_event(now, &desk, event)).count();
         desk.consume_events(events);
         watches.tend(now, &mut desk);
         watches.consume_updates(watches.updates().len());

@@ -135,12 +135,9 @@ fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
     bus.run(1000);
     assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
     retire(&mut bus, members[1], "train.1");
-    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), "train.2", "from"));
+    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), "train.1", "from"));
     bus.run(1000);
-    assert_eq!(
-        [bus.get(desk, "train.1", "at"), bus.get(desk, "train.2", "from")],
-        [None, Some(("Leeds".into(), true))]
-    );
+    assert_eq!(["at", "from"].map(|key| bus.get(desk, "train.1", key)), [None, Some(("Leeds".into(), true))]);
 }
 
 #[test]
@@ -161,14 +158,14 @@ fn the_last_change_of_a_retired_topic_is_called_stale_only_if_it_is_old() {
     }
 }
 
-/// Both have the topic "train.first", with the key "first".
+/// Both have the key "first", at a number that later topics of the name do not reach.
 fn two_members(seed: u64) -> (Bus, [usize; 2]) {
     let mut bus = Bus::new(seed);
     let mut members = ["box/a", "box/b"].map(|name| {
         let (member, now, phase) = (bus.start_feed(name), bus.now(), bus.dice.u64(..50));
         bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
         bus.feed(member).publisher.note_alive(now);
-        put_unrecorded(&mut bus, member, Some(9), "train.first", "first");
+        put_unrecorded(&mut bus, member, Some(9), "train.1", "first");
         bus.complete(member);
         bus.run(phase);
         member
@@ -178,9 +175,9 @@ fn two_members(seed: u64) -> (Bus, [usize; 2]) {
     (bus, members)
 }
 
-fn change_trains(bus: &mut Bus, member: usize, [old, new]: [&str; 2]) {
-    retire(bus, member, &format!("train.{old}"));
-    put_unrecorded(bus, member, Some(1), &format!("train.{new}"), new);
+fn use_name_again(bus: &mut Bus, member: usize, key: &str) {
+    retire(bus, member, "train.1");
+    put_unrecorded(bus, member, Some(1), "train.1", key);
 }
 
 fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {
@@ -189,10 +186,10 @@ fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {
 }
 
 #[test]
-fn a_desk_that_starts_before_all_members_have_retired_a_topic_does_not_show_it() {
+fn a_desk_that_starts_before_all_members_have_retired_a_name_shows_only_its_new_topic() {
     for seed in 0..12 {
         let (mut bus, members @ [leader, laggard]) = two_members(seed);
-        change_trains(&mut bus, leader, ["first", "second"]);
+        use_name_again(&mut bus, leader, "second");
         bus.run(200);
         let desk = bus.start_desk(Pace::Every);
         let watch = bus.watch(desk, "train.>", &["box"]);
@@ -202,7 +199,7 @@ fn a_desk_that_starts_before_all_members_have_retired_a_topic_does_not_show_it()
             assert!(keys == ["second"] || !bus.status(desk, watch).is_complete, "seed {seed}: {keys:?}");
         }
         assert!(bus.status(desk, watch).is_complete);
-        change_trains(&mut bus, laggard, ["first", "second"]);
+        use_name_again(&mut bus, laggard, "second");
         for ms in 0..2000 {
             if ms == 1000 {
                 bus.kill(members[seed as usize / 2 % 2]);
@@ -214,15 +211,15 @@ fn a_desk_that_starts_before_all_members_have_retired_a_topic_does_not_show_it()
 }
 
 #[test]
-fn a_member_that_returns_with_two_retirements_brings_neither_topic_back() {
+fn a_member_that_returns_with_two_retirements_of_a_name_does_not_end_its_third_topic() {
     for seed in 0..8 {
         let (mut bus, members @ [present, absent]) = two_members(seed);
         let desk = bus.start_desk(Pace::Every);
         bus.watch(desk, "train.>", &["box"]);
         bus.run(500);
         bus.nodes[absent].is_cut = true;
-        for trains in [["first", "second"], ["second", "third"]] {
-            [present, absent].into_iter().for_each(|member| change_trains(&mut bus, member, trains));
+        for key in ["second", "third"] {
+            [present, absent].into_iter().for_each(|member| use_name_again(&mut bus, member, key));
             bus.run(if seed < 4 { 400 } else { 5000 });
         }
         bus.heal(absent);
@@ -241,12 +238,16 @@ fn a_topic_does_not_come_back_when_a_lagging_member_declares_it_after_another_ha
     let (mut bus, [leader, laggard]) = two_members(1);
     let desk = bus.start_desk(Pace::Every);
     bus.watch(desk, "train.>", &["box"]);
-    for trains in [["first", "second"], ["second", "third"]] {
+    let change_trains = |bus: &mut Bus, member: usize, old: u32, key: &str| {
+        retire(bus, member, &format!("train.{old}"));
+        put_unrecorded(bus, member, Some(1), &format!("train.{}", old + 1), key);
+    };
+    for (old, key) in [(1, "second"), (2, "third")] {
         bus.run(500);
-        change_trains(&mut bus, leader, trains);
+        change_trains(&mut bus, leader, old, key);
     }
     bus.run(1000);
-    change_trains(&mut bus, laggard, ["first", "second"]);
+    change_trains(&mut bus, laggard, 1, "second");
     for step in 0..2000 {
         bus.run(10);
         assert_eq!(live_keys(&mut bus, desk), ["third"], "at step {step}");

@@ -99,7 +99,7 @@ impl Desk {
             let Some(event) = event else { break };
             delivered += 1;
             if let Some(watching) = &mut self.watching {
-                watching.watches.handle_event(io.cpu.instant(), event);
+                watching.watches.handle_event(io.cpu.instant(), &self.subscriber, event);
             }
             match event {
                 Event::Behind(it) => self.checker.freshness(io.cpu.now, named(it.topic), true),

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use compact_str::CompactString;
 
 use super::retirements::Retirements;
-use crate::member::RetiredNames;
 use crate::settings::MAX_CATALOG_ITEMS;
 use crate::wire::{
     self, Body, CatalogEntry, CatalogItem, Gap, Generation, List, Rare, Retirement, TopicHistory, Turnover,
@@ -48,7 +47,6 @@ pub struct Catalog {
     topics: BTreeMap<TopicId, Topic>,
     live: TopicMap<LiveTopic>,
     retirements: Retirements,
-    barred_names: RetiredNames,
     streams: Vec<Stream>,
     topic_ids: HashMap<CompactString, TopicId>,
     stream_ids: HashMap<CompactString, StreamId>,
@@ -129,7 +127,6 @@ impl Catalog {
         let mut new = HashSet::new();
         for &name in topics {
             topic::check_topic(name)?;
-            self.barred_names.check(name)?;
             if self.owner_of(name).is_some_and(|owner| Some(owner) != id) {
                 return Err(Error::TopicTaken { name: name.to_owned() });
             }
@@ -150,7 +147,6 @@ impl Catalog {
     /// Adds a topic of snapshots and then one of changes, each alone in its stream, and returns the second.
     pub fn declare_state(&mut self, now: Instant, name: &str) -> Result<TopicId, Error> {
         topic::check_topic(name)?;
-        self.barred_names.check(name)?;
         let id = self.stream_ids.get(name).copied().or(self.owner_of(name));
         if self.find(name).is_some() || id.is_some_and(|id| self.streams[id.index()].kind != TopicKind::State) {
             return Err(Error::TopicTaken { name: name.to_owned() });
@@ -173,11 +169,6 @@ impl Catalog {
         }
         self.retirements.add(self.items, Retirement { topic: topic.0, last, at: now - self.born_at });
         self.items += 1;
-    }
-
-    /// The name of this retired topic may not be declared again.
-    pub fn bar_name(&mut self, topic: TopicId) {
-        self.barred_names.add(&self.topics[&topic].name);
     }
 
     /// Forgets the topics that were retired before this time. `newest` gives a stream's last message.

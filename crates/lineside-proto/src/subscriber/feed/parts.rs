@@ -45,7 +45,7 @@ pub(in crate::subscriber) struct Feed {
     pub may_follow_freeze: Option<Instant>,
     pub elders: Elders,
     /// The uptime by which it had published its last message, once it has closed. It may still be sending that.
-    pub(super) closed_at: Option<Duration>,
+    pub closed_at: Option<Duration>,
     /// Once it has been unheard for a window, when to look again for streams that need an open notice.
     pub(super) leaves_open_at: Instant,
     /// How old its first heartbeat was, by its own date.

@@ -92,7 +92,7 @@ impl Feed {
             && desk.subscriptions.select_more_than(self.directory(), since)
         {
             self.notices.has_told_of_unnamed = false;
-            self.tell_of_unnamed(desk);
+            self.tell_of_unnamed(now, desk);
         }
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::parts::Feed;
-use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Lived, Standing};
 use crate::subscriber::streams::Subscriptions;
+use crate::{Cause, Instant};
 
 impl Feed {
     /// Whether it has topics whose names have not come, and lived while something was subscribed to.
@@ -34,13 +34,17 @@ impl Feed {
         // Its last heartbeat may have waited in the socket for any time.
         let listed_at = self.contact.time_of(self.survey.listed_until(&self.streams)).min(self.liveness.beat_came_at);
         if self.may_have_unnamed(now, listed_at, &desk.subscriptions) {
-            self.tell_of_unnamed(desk);
+            self.tell_of_unnamed(now, desk);
         }
     }
 
-    pub(super) fn tell_of_unnamed(&mut self, desk: &mut Desk) {
-        self.notices.has_told_of_unnamed |= self.survey.is_merged && desk.merger.stands_in_for(&self.name);
-        if self.notices.tell_of_unnamed(&mut desk.inbox) {
+    pub(super) fn tell_of_unnamed(&mut self, now: Instant, desk: &mut Desk) {
+        if self.survey.is_merged && !std::mem::replace(&mut self.notices.has_told_of_unnamed, true) {
+            desk.merger.doubt_list(self.notices.slot, now, Cause::PublisherGone);
+            if !desk.merger.stands_in_for(&self.name, Instant::NEVER) {
+                self.list_unnamed_state(desk);
+            }
+        } else if self.notices.tell_of_unnamed(&mut desk.inbox) {
             desk.counters.loss_notices += 1;
             self.list_unnamed_state(desk);
         }
@@ -57,7 +61,7 @@ impl Feed {
     pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
         let may_be_unnamed = || !self.directory().has_all_matching(pattern);
         if self.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
-            desk.tell_of_missed(self.source());
+            desk.tell_of_missed(self.source(), Instant::NEVER);
             self.list_unnamed_state(desk);
         }
     }

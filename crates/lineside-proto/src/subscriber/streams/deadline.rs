@@ -14,6 +14,8 @@ pub struct Deadline {
     /// The uptime of the heartbeat that it goes by.
     heard: Duration,
     alive_until: Option<Duration>,
+    /// Of a member: the uptime of its first sign of life since it last had a backlog.
+    kept_since: Duration,
     behind_after: Duration,
 }
 
@@ -22,7 +24,8 @@ impl Deadline {
         if beat.uptime >= self.heard {
             // One that closed in good time has no more to do.
             let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.0.is_none_or(|at| until <= at));
-            *self = Self { heard: beat.uptime, alive_until, behind_after };
+            let kept_since = pledge.level.map_or(Duration::ZERO, |it| it.kept_since);
+            *self = Self { heard: beat.uptime, alive_until, kept_since, behind_after };
         }
     }
 
@@ -31,6 +34,11 @@ impl Deadline {
     pub fn lapse(&self, now: Instant, clock: &PublisherClock) -> Option<Duration> {
         let late_by = clock.age(now, self.alive_until?);
         (!late_by.is_zero() && late_by != Duration::MAX).then(|| late_by.saturating_add(self.behind_after))
+    }
+
+    /// The least lag of a state that is as of this uptime. It is too much if that is before the end of a backlog.
+    pub fn lag_of_state_at(&self, uptime: Duration) -> Duration {
+        if uptime < self.kept_since { self.behind_after } else { Duration::ZERO }
     }
 
     /// When it will pass, if that is soon.

@@ -7,7 +7,7 @@ use crate::wire::Service;
 
 #[derive(Debug, Clone, Copy)]
 pub struct EpochNotices {
-    slot: usize,
+    pub slot: usize,
     /// Whether another epoch of its name has been alive at the same time.
     pub has_twin: bool,
     /// Whether its messages have been named in notices, with no announcement, because a later epoch had begun.

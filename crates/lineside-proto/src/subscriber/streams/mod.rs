@@ -51,7 +51,7 @@ pub(super) use self::heads::Screen;
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
-pub(super) use self::merge::{Carrier, Merger, Vitals};
+pub(super) use self::merge::{Carrier, Merger, Reading, Vitals};
 pub(super) use self::set::Streams;
 pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;

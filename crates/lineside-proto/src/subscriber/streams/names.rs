@@ -99,6 +99,15 @@ impl Streams {
             && (!self.directory.is_wanted(topic) || self.directory.stream_of(topic).is_none_or(is_parting))
     }
 
+    /// A message of a topic's stream that is no later than the last before the topic's own, as applications count.
+    pub fn last_before(&self, topic: TopicId) -> u64 {
+        let ending = self.directory.stream_of(topic).and_then(|id| {
+            let earlier = self.directory.topics_of(id).iter().rev().find(|&&it| it < topic)?;
+            self.streams[id.index()].last_of(*earlier)
+        });
+        ending.unwrap_or(0).saturating_sub(self.directory.base_of(topic))
+    }
+
     /// Does nothing with an entry that no publisher could have made.
     fn add_topic(
         &mut self,
@@ -135,7 +144,18 @@ impl Streams {
             if retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact)) {
                 self.name_scan.reconsider();
                 self.streams[id.index()].skip_passed_over();
+                let was_idle = self.streams[id.index()].interest() == Interest::None;
                 self.take_up(topic, join, clocks);
+                // A name that is used again begins where it last ended, so there is no need to ask.
+                let first = generation.base + self.last_before(topic) + 1;
+                if (was_idle && first > generation.base + 1 && first == self.streams[id.index()].next().seq)
+                    && (join.rewind.is_zero()
+                        && ended_at.is_none()
+                        && self.reaches(join, declared_after, clocks.contact)
+                        && self.has_forgotten(0))
+                {
+                    self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
+                }
                 ended_at.into_iter().for_each(|at| self.streams[id.index()].bounds.part(topic, at, clocks));
             }
         }
@@ -204,9 +224,7 @@ impl Streams {
         if self.hides_what_is_owed(gap, clocks, subscriptions) {
             self.turnover.gap_told_at = Some(clocks.contact.uptime().max(gap.retired_by));
             if sink.merger.has(self.slot) {
-                let [from, until] =
-                    [self.declared_after(), gap.retired_by].map(|uptime| clocks.contact.time_of(uptime));
-                sink.merger.note_unseen(self.slot, from..until);
+                sink.merger.doubt_list(self.slot, clocks.contact.time_of(gap.retired_by), Cause::Expired);
             } else {
                 sink.counters.loss_notices += 1;
                 sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Expired));

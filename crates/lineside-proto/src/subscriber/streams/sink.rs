@@ -77,6 +77,9 @@ impl Outlet<'_> {
         if is_wanted && let Some((merger, directory, mut out)) = self.merge_of(record.topic) {
             merger.message(slot, (record, payload), directory, &mut out);
         } else if is_wanted {
+            if let Some((merger, directory, mut out)) = self.merge_of_kind(record.topic, TopicKind::State) {
+                merger.note_change(Carrier { slot, topic: record.topic }, directory, &mut out);
+            }
             self.counters.messages_delivered += 1;
             self.counters.bytes_delivered += payload.len() as u64;
             self.inbox.push_message(self.slot, record, payload);
@@ -117,10 +120,10 @@ impl Outlet<'_> {
     #[cold]
     pub fn retired(&mut self, topic: TopicId, stamp: Stamp) {
         let carrier = Carrier { slot: self.slot, topic };
-        match self.merge_of(topic) {
-            Some((merger, directory, mut out)) => merger.retire(carrier, stamp, directory, &mut out),
-            None => self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp }),
+        if self.merge_of(topic).is_none() {
+            self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
         }
+        self.merge().into_iter().for_each(|(merger, directory, mut out)| merger.retire(carrier, directory, &mut out));
     }
 
     /// Tells of a topic that was refused from message `first` on, and has since been retired and forgotten.
@@ -139,7 +142,7 @@ impl Outlet<'_> {
     /// No later event may mention this topic.
     pub fn forget(&mut self, topic: TopicId) {
         let carrier = Carrier { slot: self.slot, topic };
-        self.merge_of(topic).into_iter().for_each(|(merger, _, mut out)| merger.forget(carrier, &mut out));
+        self.merge().into_iter().for_each(|(merger, _, mut out)| merger.forget(carrier, &mut out));
     }
 
     /// For a member of a feed: the first of its messages, up to this one, whose number may not have had its turn.
@@ -158,8 +161,17 @@ impl Outlet<'_> {
 
     #[inline]
     fn merge_of(&mut self, topic: TopicId) -> Option<(&mut Merger, &Directory, Output<'_>)> {
-        let merger = self.merger.as_deref_mut().filter(|_| self.directory.kind(topic) == TopicKind::Plain)?;
-        Some((merger, self.directory, output(self.inbox, self.counters, self.hold)))
+        self.merge_of_kind(topic, TopicKind::Plain)
+    }
+
+    #[inline]
+    fn merge_of_kind(&mut self, topic: TopicId, kind: TopicKind) -> Option<(&mut Merger, &Directory, Output<'_>)> {
+        self.merge().filter(|(_, directory, _)| directory.kind(topic) == kind)
+    }
+
+    #[inline]
+    fn merge(&mut self) -> Option<(&mut Merger, &Directory, Output<'_>)> {
+        Some((self.merger.as_deref_mut()?, self.directory, output(self.inbox, self.counters, self.hold)))
     }
 }
 

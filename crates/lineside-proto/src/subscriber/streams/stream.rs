@@ -590,6 +590,8 @@ impl Stream {
     /// The publisher has forgotten a wanted topic, which it had retired by this stamp. If it is not known where that
     /// ended, the notice is open.
     pub fn give_up_topic(&mut self, topic: TopicId, retired_by: Stamp, outlet: &mut Outlet<'_>) {
+        // No answer to a rewind can speak of its messages any more.
+        self.assume_whole_rewind(retired_by.uptime(), outlet);
         let ending = self.endings.as_ref().and_then(|it| it.of(topic));
         let last = ending.map(|it| it.last).or_else(|| self.held.last_before(retired_by)).unwrap_or_default();
         self.learn_of(last);
@@ -609,6 +611,11 @@ impl Stream {
         if ending.is_none_or(|it| !it.is_told) && self.bounds.admit(topic, retired_by) {
             outlet.retired(topic, retired_by);
         }
+    }
+
+    /// The last message that it had when a topic was retired.
+    pub fn last_of(&self, topic: TopicId) -> Option<u64> {
+        Some(self.endings.as_ref()?.of(topic)?.last)
     }
 
     pub fn has_told_end_of(&self, topic: TopicId) -> bool {

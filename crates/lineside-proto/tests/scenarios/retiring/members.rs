@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lineside_proto::{Error, Grant};
+use lineside_proto::Grant;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -60,21 +60,25 @@ fn the_first_member_to_retire_a_topic_ends_it_and_a_late_ones_copies_are_dropped
 }
 
 #[test]
-fn a_member_refuses_to_declare_a_name_that_it_has_retired() {
-    let (mut bus, [a, _], _) = feed();
-    publish(&mut bus, a, "t", &[2], true);
+fn a_feeds_name_that_is_declared_again_may_begin_its_numbers_anew() {
     for wait in [0, 15_000, 40_000] {
+        let (mut bus, members, desk) = feed();
+        members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], true));
+        bus.run(ms(wait.min(100)));
+        let mut all = told(&mut bus, desk);
         bus.run(ms(wait));
-        let ((publisher, now), refusal) = (bus.publisher(a), Some(Error::NameRetired { name: "t".into() }));
-        assert_eq!(publisher.declare(now, "t").err(), refusal);
-        assert_eq!(publisher.declare_stream(now, "t", &["t"]).err(), refusal);
-        assert_eq!(publisher.declare_state(now, "t").err(), refusal);
+        for member in members {
+            publish(&mut bus, member, "t", &[1, 2], false);
+            bus.run(ms(300));
+        }
+        all.extend(told(&mut bus, desk));
+        assert_eq!(all, ["t 2", "t retired", "t 1", "t 2"], "after {wait} ms");
     }
 }
 
 #[test]
 fn a_name_that_new_members_declare_again_may_begin_its_numbers_anew() {
-    for wait in [15_000, 40_000] {
+    for wait in [0, 15_000, 40_000] {
         let (mut bus, members, desk) = feed();
         members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], true));
         bus.run(ms(100));
@@ -133,15 +137,16 @@ fn a_desk_that_is_cut_off_from_every_member_is_told_of_the_topics_that_came_and_
 
 #[test]
 fn a_member_that_began_just_after_a_retirement_neither_repeats_nor_drops_the_next_topic_of_the_name() {
-    for (first, is_alone) in [(1_u64, false), (1, true), (2, false), (2, true)] {
+    for (first, which) in [1_u64, 2].into_iter().flat_map(|first| [(first, 0..2), (first, 1..2), (first, 1..3)]) {
         let (mut bus, [a, b], desk) = feed();
         [a, b].into_iter().for_each(|member| publish(&mut bus, member, "t", &[], true));
         bus.run(ms(500));
-        let newcomers = ["feed/c", "feed/d"].map(|name| start_member(&mut bus, name));
+        let newcomers = ["feed/c", "feed/d"][..which.end - 1].iter().map(|name| start_member(&mut bus, name));
+        let members = Vec::from_iter([a].into_iter().chain(newcomers));
         bus.run(ms(1000));
         assert_eq!(told(&mut bus, desk), ["t retired"]);
         for number in first..first + 3 {
-            for &member in &newcomers[usize::from(is_alone)..] {
+            for &member in &members[which.clone()] {
                 let (publisher, now) = bus.publisher(member);
                 let id = publisher.declare(now, "t").unwrap();
                 publisher.publish(now, id, &[&number.to_le_bytes()[..], b"next train"].concat()).unwrap();
@@ -149,7 +154,7 @@ fn a_member_that_began_just_after_a_retirement_neither_repeats_nor_drops_the_nex
             }
         }
         let expected = Vec::from_iter((first..first + 3).map(|number| format!("t {number}")));
-        assert_eq!(told(&mut bus, desk), expected, "from {first}, alone: {is_alone}");
+        assert_eq!(told(&mut bus, desk), expected, "from {first}, by members {which:?}");
     }
 }
 
@@ -164,7 +169,7 @@ fn a_member_that_began_just_after_a_retirement_may_still_bring_copies_of_the_top
     assert_eq!(told(&mut bus, desk), ["t 2", "t retired"]);
 }
 
-/// Both follow one source, whose topics come and go. One at a time is cut off or hangs.
+/// Both follow one source, whose few names keep coming back with their numbers begun anew. One at a time is cut off or hangs.
 #[test]
 fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
     for seed in 0..20 {
@@ -174,7 +179,6 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
         bus.run(ms(500));
         let (mut source, mut numbers, mut read) = (Vec::new(), BTreeMap::<String, u64>::new(), [0; 2]);
         let (mut expected, mut all, mut hung) = (Vec::new(), Vec::new(), None);
-        let mut serials = [0; 100];
         for phase in 0..9 {
             let which = rng.random_range(0..2);
             bus.net.heal();
@@ -186,9 +190,8 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
                 bus.pause(members[*hung.insert(which)]);
             }
             for _ in 0..rng.random_range(30..350) {
-                let (name, retires) = (rng.random_range(0..[3, 100][seed as usize % 2]), rng.random_bool(0.3));
-                let topic = format!("t.{name}.{}", serials[name as usize]);
-                serials[name as usize] += u32::from(retires);
+                let (topic, retires) =
+                    (format!("t.{}", rng.random_range(0..[3, 100][seed as usize % 2])), rng.random_bool(0.3));
                 let number = *numbers.entry(topic.clone()).and_modify(|it| *it += 1).or_insert(1);
                 expected.push(format!("{topic} {number}"));
                 if retires {

@@ -476,6 +476,8 @@ fn a_refused_members_picture_gives_way_to_one_with_lower_numbers() {
     world.bus.declare(stray, STATE);
     world.change(stray, 1 << 40, ("wrong".into(), Some("x".into())));
     world.bus.complete(stray);
+    let now = world.bus.now();
+    world.bus.feed(stray).publisher.note_alive(now);
     world.run(1000);
     assert!(world.bus.get(desk, STATE, "wrong").is_some());
     crate::rights::allow(&mut world.bus, desk, ">", &[0]);

@@ -1,378 +1,294 @@
 //! One feed of several members, as the application sees it: a publisher with epochs, topics and notices of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
 
-use super::member::Members;
-use super::sequence::{Carrier, Outcome};
-use super::topic::Topic;
-use crate::member::{MAX_NUMBER, split_number};
+use super::cover::{Cover, Doubt};
+use super::lag::Lag;
+use super::lives::Lives;
+use super::member::{Member, Members, Vitals};
+use super::name::Name;
+use super::scene::{History, Scene};
+use super::sequence::Carrier;
+use super::spares::Spares;
+use super::track::{Reading, Track};
+use super::voice::{Output, Teller, Voice};
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
-use crate::time::ms;
-use crate::wire::Record;
-use crate::{Cause, Epoch, Instant, Loss, MAX_TOPICS, SubscriberCounters, TopicId, TopicMap};
+use crate::{Cause, Instant, Loss, MAX_TOPICS, TopicKind};
 
-/// When a desk's link blinks, members go and come back up to a heartbeat apart. That is no lost spare.
-const MISSED_AFTER: Duration = ms(120);
-
-/// Members that are fed by different sources disagree about everything.
-const ALARMS_PER_SECOND: u32 = 64;
-
-/// Where a feed's events go.
-pub struct Output<'a> {
-    pub inbox: &'a mut Inbox,
-    pub counters: &'a mut SubscriberCounters,
-    /// What may wait behind the gaps of one feed.
-    pub room_bytes: usize,
-}
-
-/// A loss in the numbering of a member's own stream.
-#[derive(Debug, Clone, Copy)]
-pub struct MemberLoss {
-    pub first: u64,
-    pub last: Option<u64>,
-    pub cause: Cause,
-}
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct Group {
     pub name: CompactString,
     pub slots: Vec<usize>,
-    /// Present from its `NewEpoch` on.
-    epoch: Option<Epoch>,
-    epochs: u64,
-    pub(super) topics: TopicMap<Topic>,
-    topics_begun: u32,
-    /// Oldest first. A name has several only if a member that never retired it has declared it again.
-    pub(super) by_name: FxHashMap<CompactString, Vec<TopicId>>,
-    /// Those that are not retired.
-    pub(super) live: BTreeSet<TopicId>,
-    pub(super) swept_at: Instant,
+    pub history: History,
+    /// How often every member has closed.
+    pub generation: u32,
+    pub names: Slab<(Name, Lag)>,
+    /// By the name, and whether it keeps state.
+    by_name: FxHashMap<(CompactString, bool), usize>,
+    /// The names that reviews look at.
+    active: BTreeSet<usize>,
+    pub voice: Voice,
+    spares: Spares,
+    /// The member in whose name a doubt about the list of topics is told.
+    doubter: usize,
     lag_of_unnamed: Option<Duration>,
-    /// The members that are not live though another is: since when, and whether that has been told.
-    missed: BTreeMap<CompactString, (Instant, bool)>,
-    /// How many disagreements have been told since a time.
-    alarms: (u32, Instant),
-    pub(super) reviewed_at: Instant,
+    swept_at: Instant,
 }
 
 impl Group {
-    pub fn new(now: Instant, name: &str) -> Self {
-        Self { name: name.into(), reviewed_at: now, ..Self::default() }
+    pub fn new(name: &str, history: History, voice: Voice) -> Self {
+        Self { name: name.into(), history, voice, ..Self::default() }
     }
 
-    /// The feed's number for a member's topic. There is none if the feed has more topics than a publisher can.
+    pub fn scene<'a>(&'a self, members: &'a Members) -> Scene<'a> {
+        Scene { now: self.history.reviewed_at, members, slots: &self.slots, history: &self.history }
+    }
+
+    pub fn state_named(&self, name: &str) -> Option<&Name> {
+        self.by_name.get(&(name.into(), true)).map(|&key| &self.names[key].0)
+    }
+
+    /// The group's number for the name of a member's topic, which is tracked from now on.
     #[inline]
-    pub fn find(&mut self, carrier: Carrier, names: &Directory, members: &mut Members) -> Option<TopicId> {
-        let known = members[carrier.slot].topics.get(&carrier.topic).filter(|&&id| self.topics.get(id).is_some());
-        known.copied().or_else(|| self.find_by_name(carrier, names.names(carrier.topic).0, members))
+    pub fn find(&mut self, carrier: Carrier, names: &Directory, members: &mut Members) -> usize {
+        let known = members[carrier.slot].topics.get(&carrier.topic).copied();
+        known.unwrap_or_else(|| {
+            // The earlier topics of its stream have the same name.
+            let namesakes = names.stream_of(carrier.topic).into_iter().flat_map(|it| names.topics_of(it).iter().rev());
+            let earlier = namesakes.filter(|&&it| it < carrier.topic);
+            let unknown = Vec::from_iter(earlier.take_while(|it| !members[carrier.slot].topics.contains_key(it)));
+            unknown.into_iter().rev().for_each(|&topic| _ = self.add(Carrier { topic, ..carrier }, names, members));
+            self.add(carrier, names, members)
+        })
     }
 
-    #[cold]
-    pub(super) fn find_by_name(&mut self, carrier: Carrier, name: &str, members: &mut Members) -> Option<TopicId> {
-        let namesakes = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
-        let same = namesakes.iter().copied().find(|&id| !self.topic(id).is_before(carrier, &members[carrier.slot]));
-        let (id, follows) = (same.unwrap_or(TopicId(self.topics_begun)), namesakes.last().copied());
-        if same.is_none() {
-            self.topics_begun = self.topics_begun.checked_add(1).filter(|_| self.live.len() < MAX_TOPICS)?;
-            self.topics.push(id, Topic::new(name));
-            self.topic_mut(id).follows = follows;
-            self.by_name.entry(name.into()).or_default().push(id);
-            self.live.insert(id);
+    /// Lets a name act on one of its tracks, of which it is given the index.
+    #[inline]
+    pub fn with_track(
+        &mut self,
+        (key, carrier): (usize, Carrier),
+        members: &Members,
+        out: &mut Output<'_>,
+        act: impl FnOnce(&mut Name, usize, Scene<'_>, &mut Teller<'_>),
+    ) {
+        if self.names[key].0.tracks.is_empty() {
+            self.active.insert(key);
         }
-        self.topic_mut(id).track(carrier);
-        members[carrier.slot].topics.insert(carrier.topic, id);
-        Some(id)
+        let (names, scene, mut teller) = self.parts(members, out);
+        let name = &mut names[key].0;
+        if let Some(index) = name.wake(carrier) {
+            act(name, index, scene, &mut teller);
+        }
     }
 
-    #[inline]
-    pub fn topic(&self, id: TopicId) -> &Topic {
-        self.topics.get(id).expect("a topic outlives all mention of it")
+    pub fn forget(&mut self, (key, carrier): (usize, Carrier), members: &Members, out: &mut Output<'_>) {
+        let (names, scene, mut teller) = self.parts(members, out);
+        names[key].0.forget(carrier, scene, &mut teller);
     }
 
-    #[inline]
-    pub(super) fn topic_mut(&mut self, id: TopicId) -> &mut Topic {
-        self.topics.get_mut(id).expect("a topic outlives all mention of it")
-    }
-
+    /// Says false, and does nothing, while something that the member brought has yet to be told.
     pub fn release(&mut self, slot: usize) -> bool {
-        if self.live.iter().any(|&id| self.topic(id).sequence.holds_any_of(slot)) {
+        let is_doubter = self.history.cover.doubt.is_some() && self.doubter == slot;
+        if is_doubter || self.active.iter().any(|&key| self.names[key].0.holds_any_of(slot)) {
             return false;
         }
-        for topic in self.topics.values_mut() {
-            topic.tracks.retain(|it| it.carrier.slot != slot);
-            topic.passed_by.retain(|&it| it != slot);
-        }
+        self.names.iter_mut().for_each(|(_, (name, _))| name.release(slot));
         self.slots.retain(|&it| it != slot);
         true
     }
 
-    pub fn start_anew(&mut self, is_new: impl Fn(&str) -> bool) {
-        for topic in self.topics.values_mut().filter(|it| is_new(&it.name)) {
-            (topic.starts_anew, topic.began_at) = (topic.sequence.next().is_some(), None);
+    /// Until this time, a member may have had topics that will never be known here.
+    pub fn doubt_list(&mut self, slot: usize, member: &mut Member, until: Instant, cause: Cause) {
+        let from = member.vouched_until(member.listed_until()).unwrap_or(member.listed_until());
+        // One that was only unheard names them all if it comes back in time.
+        if cause == Cause::Expired {
+            member.broken_at = until.max(self.history.reviewed_at + Duration::from_nanos(1));
+        }
+        let doubt = Doubt { from, until, cause };
+        (self.history.cover.doubt, self.doubter) = (Some(doubt.and(self.history.cover.doubt)), slot);
+        // They may be topics that other members have named.
+        for &key in &self.active {
+            let Name { tracks, lives: Lives { present: life, .. }, .. } = &mut self.names[key].0;
+            let is_kept = |it: &Track| life.has(it) && it.reading.is_wanted && it.open_until > from;
+            if life.track_of(slot, tracks).is_none() && tracks.iter().any(is_kept) {
+                life.cover.add_doubt(Some(doubt));
+            }
         }
     }
 
-    #[inline]
-    pub fn message(
-        &mut self,
-        (id, carrier): (TopicId, Carrier),
-        (record, payload): (&Record<'_>, &[u8]),
-        members: &mut Members,
-        out: &mut Output<'_>,
-    ) {
-        let Some((number, payload)) = split_number(payload) else { return out.counters.dropped_malformed += 1 };
-        let Some(id) = self.pass_retired((id, carrier), (number, payload), members) else { return };
-        if !members[carrier.slot].has_brought_any {
-            self.meet(id, carrier, (number, payload), members, out);
+    /// `read` says how a member's topic stands.
+    pub fn review(&mut self, members: &mut Members, read: &impl Fn(Carrier, &Inbox) -> Reading, out: &mut Output<'_>) {
+        self.history.window = self.slots.iter().map(|&it| members[it].vitals.window).max().unwrap_or_default();
+        let (active, mut room_bytes) = (Vec::from_iter(self.active.iter().copied()), out.room_bytes);
+        let (names, scene, mut teller) = self.parts(members, out);
+        for &key in &active {
+            let name = &mut names[key].0;
+            name.tracks.iter_mut().for_each(|it| it.read(read(it.carrier, teller.inbox), &members[it.carrier.slot]));
+            name.settle(false, scene, &mut teller);
+            name.review(scene, &mut teller);
         }
-        self.make_way(id, (carrier, number), members, out);
-        let (now, may_alarm) = (self.reviewed_at, self.alarms.0 < ALARMS_PER_SECOND);
-        members[carrier.slot].brought_at = now;
-        let (topic, mut tell) = self.teller(id, members, out);
-        let track = topic.track(carrier);
-        track.first_brought.get_or_insert(number);
-        let (lost, follows_another) = (std::mem::take(&mut track.lost), track.reached.is_some());
-        (track.reached, track.seq, track.doubt) = (Some(number), record.position.seq, None);
-        if topic.sequence.next().is_some_and(|next| number < next) {
-            if let Some(began_at) = topic.began_at.filter(|&it| number < it) {
-                topic.began_at = Some(number);
-                tell(carrier, Outcome::Loss { first: number, last: Some(began_at - 1), cause: Cause::Overtaken });
-            } else if may_alarm && topic.sequence.agrees(number, payload) == Some(false) {
-                drop(tell);
-                self.alarms.0 += 1;
-                out.inbox.push(carrier.slot, QueuedEvent::Disagreement { topic: carrier.topic, seq: number });
-            }
-            return;
+        self.review_list(members, out);
+        while self.close_if_all_have(members, out) {}
+        let generation = self.generation;
+        let (names, scene, mut teller) = self.parts(members, out);
+        for &key in &active {
+            let (name, lag) = &mut names[key];
+            name.settle(true, scene, &mut teller);
+            room_bytes = name.trim(room_bytes, scene, &mut teller);
+            lag.measure(name, generation, scene);
         }
-        let is_members_first = record.position.seq == 1 && number > 1;
-        // Those that follow a member's first wait with it, for another member may have lower numbers.
-        if topic.sequence.next().is_none() && (is_members_first || follows_another) {
-            topic.began_at = Some(topic.began_at.map_or(number, |it| it.min(number)));
-        } else if topic.sequence.next().is_none() || std::mem::take(&mut topic.starts_anew) {
-            topic.began_at = None;
-            topic.sequence.start_at(number.saturating_sub(lost).max(1), &mut tell);
-            if lost > 0 && number > 1 {
-                topic.sequence.note_lost(now, carrier, number - 1, Cause::Expired);
+        for &key in &active {
+            let (name, lag) = &mut self.names[key];
+            lag.note_who_trails(self.history.reviewed_at, name, members);
+            if name.tracks.is_empty() && lag.value.is_none() {
+                self.active.remove(&key);
             }
         }
-        topic.sequence.offer(now, carrier, (number, record.stamp, payload), &mut tell);
-        if topic.sequence.first_early().is_some() {
-            drop(tell);
-            self.give_up_gaps(id, members, out);
-        }
-    }
-
-    pub fn loss(
-        &mut self,
-        (id, carrier): (TopicId, Carrier),
-        loss: MemberLoss,
-        members: &Members,
-        out: &mut Output<'_>,
-    ) {
-        let (now, MemberLoss { first, last, cause }) = (self.reviewed_at, loss);
-        let (topic, mut tell) = self.teller(id, members, out);
-        let track = topic.track(carrier);
-        match (last, track.reached) {
-            (Some(last), Some(reached)) if cause == Cause::Overtaken => {
-                let [first, last] = [first, last].map(|seq| reached.saturating_sub(track.seq.saturating_sub(seq)));
-                if topic.overtaken.replace((first, last)).is_none_or(|told| first < told.0 || last > told.1) {
-                    tell(carrier, Outcome::Loss { first, last: Some(last), cause });
-                }
-            }
-            (Some(last), Some(reached)) => {
-                let reached = reached.saturating_add(last + 1 - first).min(MAX_NUMBER);
-                (track.reached, track.seq) = (Some(reached), last);
-                topic.sequence.note_lost(now, carrier, reached, cause);
-            }
-            (Some(last), None) => {
-                (track.lost, track.doubt) = (track.lost.saturating_add(last + 1 - first), Some(cause))
-            }
-            (None, _) => (track.doubt, track.is_refused) = (Some(cause), cause == Cause::Refused),
-        }
-    }
-
-    pub fn note_lag(&mut self, id: TopicId, carrier: Carrier, lag: Duration, max_age: Duration) {
-        let topic = self.topic_mut(id);
-        topic.max_age = Some(max_age).filter(|&it| it < Duration::MAX);
-        let track = topic.track(carrier);
-        (track.surveyed, track.is_refused) = (Some(lag), false);
-    }
-
-    pub fn review(&mut self, now: Instant, members: &mut Members, out: &mut Output<'_>) {
-        self.reviewed_at = now;
-        if now - self.alarms.1 >= Duration::from_secs(1) {
-            self.alarms = (0, now);
-        }
-        let mut room_bytes = out.room_bytes;
-        for id in Vec::from_iter(self.live.iter().copied()) {
-            self.topic_mut(id).tracks.iter_mut().for_each(|it| it.lag = it.surveyed.take());
-            self.give_up_gaps(id, members, out);
-            let (topic, mut tell) = self.teller(id, members, out);
-            while topic.sequence.held_bytes() > room_bytes {
-                topic.sequence.give_up_gap(&mut tell);
-            }
-            room_bytes -= topic.sequence.held_bytes();
-            if topic.sequence.first_early().is_none()
-                && let Some((carrier, cause)) = topic.settle_doubts(now, members)
-            {
-                tell(carrier, Outcome::Loss { first: topic.sequence.next().unwrap_or(1), last: None, cause });
-            }
-            drop(tell);
-            if self.topic(id).may_retire(members) {
-                self.end_topic(id, members, out);
-            }
-        }
-        self.sweep(members);
-        self.tell_of_unseen(members, out);
-        self.close_if_all_have(members, out.inbox);
-        for &id in &self.live {
-            let Some(topic) = self.topics.get_mut(id) else { continue };
-            topic.finish_survey(now, members);
-            topic.note_who_trails(now, members);
-        }
-        for &slot in &self.slots {
-            if !members[slot].vitals.is_live {
-                members[slot].trailed_at = now;
-            }
-        }
-        let open = self.slots.iter().map(|&slot| members[slot].vitals).filter(|it| !it.is_gone);
-        self.lag_of_unnamed = open.map(|it| it.lag_of_unnamed).min();
-        self.tell_of_spares(now, members, out.inbox);
+        let is_wanted = self.active.iter().any(|&key| self.names[key].1.value.is_some());
+        let all = self.slots.iter().map(|&slot| (slot, &members[slot]));
+        let missable = all.filter(|(_, it)| it.generation >= generation || !it.vitals.is_gone);
+        self.spares.review(self.history.reviewed_at, missable, is_wanted, out.inbox);
+        self.sweep(members, out);
     }
 
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
-        let named = self.live.iter().map(|&id| self.topic(id)).filter_map(|it| Some((it.name.as_str(), it.lag?)));
+        let named = self
+            .active
+            .iter()
+            .map(|&key| &self.names[key])
+            .filter_map(|(it, lag)| Some((it.text.as_str(), lag.value?)));
         let all = named.chain(self.lag_of_unnamed.map(|lag| (Loss::UNNAMED, lag)));
-        all.map(move |(topic, lag)| (topic, lag.saturating_add(now - self.reviewed_at)))
+        all.map(move |(topic, lag)| (topic, lag.saturating_add(now - self.history.reviewed_at)))
     }
 
-    /// A member brings its first message. If every other had gone before it was born, and it gives an old number to
-    /// something new, the source has begun its numbering again.
-    #[cold]
-    fn meet(
-        &mut self,
-        id: TopicId,
-        carrier: Carrier,
-        message: (u64, &[u8]),
-        members: &mut Members,
-        out: &mut Output<'_>,
-    ) {
-        let ((number, payload), born_at) = (message, members[carrier.slot].born_at);
-        let mut earlier = self.slots.iter().map(|&slot| &members[slot]).filter(|it| it.has_brought_any);
-        let sequence = &self.topic(id).sequence;
-        if earlier.all(|it| it.vitals.open_until < born_at && !it.vitals.is_live)
-            && sequence.next().is_none_or(|next| number < next && sequence.agrees(number, payload) != Some(true))
-            && self.epoch.is_some()
-        {
-            self.end_epoch(carrier.slot, members, out);
-        }
-        members[carrier.slot].has_brought_any = true;
-    }
-
-    /// The members that have gone may have published more than came.
-    fn end_epoch(&mut self, heir: usize, members: &mut Members, out: &mut Output<'_>) {
-        for id in Vec::from_iter(self.live.iter().copied()) {
-            let (topic, mut tell) = self.teller(id, members, out);
-            while topic.sequence.first_early().is_some() {
-                topic.sequence.give_up_gap(&mut tell);
-            }
-            let carrier = topic.tracks.iter().map(|it| it.carrier).find(|it| it.slot != heir);
-            if let Some((carrier, first)) = carrier.zip(topic.sequence.next()) {
-                tell(carrier, Outcome::Loss { first, last: None, cause: Cause::PublisherGone });
-            }
-        }
-        self.forget_numbers(members);
-    }
-
-    fn forget_numbers(&mut self, members: &mut Members) {
-        self.topics.values_mut().for_each(Topic::forget_numbers);
-        self.slots.iter().for_each(|&slot| members[slot].has_brought_any = false);
-        self.epoch = None;
-    }
-
-    fn give_up_gaps(&mut self, id: TopicId, members: &Members, out: &mut Output<'_>) {
-        let now = self.reviewed_at;
-        while self.topic(id).has_hopeless_gap(now, &self.slots, members) || self.topic_mut(id).runs_out_of_time(now) {
-            let (topic, mut tell) = self.teller(id, members, out);
-            topic.sequence.give_up_gap(&mut tell);
-        }
-    }
-
-    /// A topic, and the way to tell the application of it.
     #[inline]
-    pub(super) fn teller<'a>(
+    fn parts<'a>(
         &'a mut self,
-        id: TopicId,
         members: &'a Members,
         Output { inbox, counters, .. }: &'a mut Output<'_>,
-    ) -> (&'a mut Topic, impl FnMut(Carrier, Outcome<'_>)) {
-        let Self { topics, epoch, epochs, .. } = self;
-        let tell = move |Carrier { slot, topic }, outcome: Outcome<'_>| {
-            let epoch = *epoch.get_or_insert_with(|| {
-                *epochs += 1;
-                let epoch = Epoch(members[slot].epoch.0.wrapping_add(*epochs));
-                inbox.push(slot, QueuedEvent::FeedBegan(epoch));
-                epoch
-            });
-            match outcome {
-                Outcome::Message { number, stamp, payload } => {
-                    counters.messages_delivered += 1;
-                    counters.bytes_delivered += payload.len() as u64;
-                    let event = |payload| QueuedEvent::FeedMessage { epoch, topic, id, seq: number, stamp, payload };
-                    inbox.push_with_payload(slot, payload, event);
-                }
-                Outcome::Loss { first, last, cause } => {
-                    counters.count_loss(cause, last.map_or(0, |it| it + 1 - first));
-                    inbox.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
-                }
-                Outcome::Retired(stamp) => inbox.push(slot, QueuedEvent::FeedRetired { epoch, topic, id, stamp }),
-            }
+    ) -> (&'a mut Slab<(Name, Lag)>, Scene<'a>, Teller<'a>) {
+        let Self { names, slots, history, voice, .. } = self;
+        (names, Scene { now: history.reviewed_at, members, slots, history }, Teller { voice, inbox, counters, members })
+    }
+
+    #[cold]
+    fn add(&mut self, carrier: Carrier, names: &Directory, members: &mut Members) -> usize {
+        let (text, keeps_state) = (names.names(carrier.topic).0, names.kind(carrier.topic) != TopicKind::Plain);
+        let scene = Scene { now: self.history.reviewed_at, members, slots: &self.slots, history: &self.history };
+        let entry = self.by_name.entry((text.into(), keeps_state));
+        let key = *entry.or_insert_with(|| self.names.insert((Name::new(text, keeps_state, scene), Lag::default())));
+        let seen_at = scene.now.max(self.history.subscribed_at).max(members[carrier.slot].broken_at);
+        let mut track = Track::new(carrier, seen_at, &members[carrier.slot], self.history.subscribed_at);
+        if !self.names[key].0.lives.present.has_begun && track.declared_after.is_none() {
+            // It may be far older than its name is here.
+            self.names[key].0.lives.present.cover = Cover::default();
+        }
+        track.reading.retired_at = names.retired_at(carrier.topic);
+        track.reading.has_ended = names.retired_at(carrier.topic).is_some() && !names.is_wanted(carrier.topic);
+        self.names[key].0.add(track);
+        self.active.insert(key);
+        members[carrier.slot].topics.insert(carrier.topic, key);
+        key
+    }
+
+    /// Does for the topics that are not known what a life does for its numbers.
+    fn review_list(&mut self, members: &Members, out: &mut Output<'_>) {
+        let (scene, mut cover) = (self.scene(members), self.history.cover);
+        let witness = |(_, it): (usize, &Member)| {
+            scene.witness(it, if it.vitals.is_barred { Instant::NEVER } else { it.whole_since() }, it.listed_until())
         };
-        (topics.get_mut(id).expect("a topic outlives all mention of it"), tell)
-    }
-
-    fn tell_of_spares(&mut self, now: Instant, members: &Members, inbox: &mut Inbox) {
-        let mut by_name = BTreeMap::new();
-        for &slot in self.slots.iter().filter(|&&it| members[it].vitals.has_answered && !members[it].is_retired) {
-            let best = by_name.entry(&members[slot].name).or_insert(slot);
-            *best = std::cmp::max_by_key(*best, slot, |&it| (members[it].vitals.is_live, members[it].born_at));
+        let witnesses: SmallVec<[_; 4]> = scene.all().map(witness).collect();
+        cover.advance(self.history.owed_from, &witnesses);
+        let mut uncovered_for = cover.doubt.filter(|it| it.until > cover.until).map(|_| scene.now - cover.until);
+        if let Some(cause) = cover.take_hopeless_doubt(self.history.owed_from, &witnesses) {
+            out.counters.loss_notices += 1;
+            out.inbox.push(self.doubter, QueuedEvent::LossOfUnnamed(cause));
         }
-        self.missed.retain(|name, (_, is_told)| *is_told || by_name.contains_key(name));
-        let is_fed = by_name.values().any(|&slot| members[slot].vitals.is_live)
-            && self.live.iter().any(|&id| self.topic(id).lag.is_some());
-        for (name, slot) in by_name {
-            match self.missed.get_mut(name) {
-                Some((_, true)) if members[slot].is_spare(now) => {
-                    self.missed.remove(name);
-                    inbox.push(slot, QueuedEvent::SpareBack);
-                }
-                Some((_, true)) => {}
-                _ if members[slot].vitals.is_live || !is_fed => _ = self.missed.remove(name),
-                Some((since, is_told)) if now - *since >= MISSED_AFTER => {
-                    *is_told = true;
-                    inbox.push(slot, QueuedEvent::SpareLost);
-                }
-                Some(_) => {}
-                None => _ = self.missed.insert(name.clone(), (now, false)),
-            }
+        for (_, Member { vitals, .. }) in scene.all() {
+            let most = if vitals.is_unnamed_waiting { Duration::MAX } else { scene.now - cover.until };
+            uncovered_for = uncovered_for.max(vitals.lag_of_unnamed.map(|it| it.min(most)));
         }
-    }
-
-    /// A feed has closed once none of its members is left, if the last of them closed.
-    fn close_if_all_have(&mut self, members: &mut Members, inbox: &mut Inbox) {
-        let last = self.slots.iter().copied().max_by_key(|&slot| members[slot].vitals.open_until);
-        if let Some(last) = last.filter(|&slot| members[slot].vitals.is_closed && !members[slot].is_retired)
-            && self.slots.iter().all(|&slot| members[slot].vitals.is_gone)
+        // One that was given up while another stood in for it has had no notice, and may be all that is left.
+        let has = |test: fn(&Vitals) -> bool| scene.all().any(|it| test(&it.1.vitals));
+        if has(|it| it.is_gone && !it.is_over && !it.is_barred)
+            && has(|it| it.has_lapsed && !it.is_gone)
+            && !has(|it| it.is_live)
         {
-            self.epoch.into_iter().for_each(|epoch| inbox.push(last, QueuedEvent::FeedClosed(epoch)));
-            self.slots.iter().for_each(|&slot| members[slot].is_retired = true);
-            self.forget_numbers(members);
+            uncovered_for = uncovered_for.map(|it| it.max(scene.now - cover.until));
+        }
+        (self.lag_of_unnamed, self.history.cover) = (uncovered_for, cover);
+    }
+
+    /// A feed has closed if at some time none of its members was left, and the last of them closed. Says whether that is news.
+    fn close_if_all_have(&mut self, members: &mut Members, out: &mut Output<'_>) -> bool {
+        let spans_close = |it: &Vitals| it.born_by <= self.history.closed_at && self.history.closed_at < it.open_until;
+        if self.slots.iter().any(|&slot| spans_close(&members[slot].vitals)) {
+            // It had not been met yet.
+            self.history.closed_at = Instant::default();
+        }
+        let is_open = |it: &Member| it.generation >= self.generation || !it.vitals.is_gone;
+        let mut open: SmallVec<[_; 8]> = self.slots.iter().copied().filter(|&it| is_open(&members[it])).collect();
+        open.sort_by_key(|&slot| members[slot].vitals.born_by);
+        let mut last = None;
+        let Some(count) =
+            (1..=open.len()).take_while(|&count| members[open[count - 1]].vitals.is_gone).find(|&count| {
+                last = last.max(Some((members[open[count - 1]].vitals.open_until, open[count - 1])));
+                last.is_some_and(|(at, slot)| {
+                    members[slot].vitals.has_closed
+                        && open.get(count).is_none_or(|&next| at < members[next].vitals.born_by)
+                })
+            })
+        else {
+            // One that was left for dead at a close, and is live again, belongs with those that came after.
+            open.retain(|slot| members[*slot].vitals.is_live);
+            open.into_iter().for_each(|slot| members[slot].generation = self.generation);
+            return false;
+        };
+        let Some((closed_at, last)) = last else { return false };
+        // One that is only unheard may come back with the same numbers.
+        if self.slots.iter().map(|&slot| &members[slot].vitals).all(|it| it.is_over || it.born_by > closed_at) {
+            self.history.closed_at = closed_at;
+        }
+        if let Some(epoch) = self.voice.epoch.take_if(|_| self.voice.youngest <= closed_at) {
+            out.inbox.push(last, QueuedEvent::FeedClosed(epoch));
+        }
+        self.generation += 1;
+        open[count..].iter().for_each(|&slot| members[slot].generation = self.generation);
+        true
+    }
+
+    /// Drops the lives of which no member can bring more, and more if a member stays away for too many.
+    fn sweep(&mut self, members: &mut Members, out: &mut Output<'_>) {
+        let now = self.history.reviewed_at;
+        if now - self.swept_at < SWEEP_INTERVAL {
+            return;
+        }
+        self.swept_at = now;
+        let kept = self.names.iter().filter(|it| !it.1.0.has_tracks()).count();
+        let is_crowded = kept.max(self.names.iter().map(|it| it.1.0.lives.ended.len()).sum()) > 2 * MAX_TOPICS;
+        let (names, scene, _) = self.parts(members, out);
+        names.iter_mut().for_each(|(_, (name, _))| name.sweep(is_crowded, scene));
+        let is_idle =
+            |it: &Name| !it.has_tracks() && it.lives.ended.is_empty() && (is_crowded || !it.lives.present.has_begun);
+        for key in Vec::from_iter(self.names.iter().filter(|it| is_idle(&it.1.0)).map(|it| it.0)) {
+            let (name, _) = self.names.remove(key);
+            self.by_name.remove(&(name.text, name.lives.keeps_state));
+            self.active.remove(&key);
+        }
+        for &slot in self.slots.iter().filter(|_| is_crowded) {
+            if !members[slot].vitals.is_live {
+                members[slot].broken_at = now;
+            }
         }
     }
 }

@@ -1,31 +1,48 @@
 //! Makes one publisher of the members of a feed, between their streams and the inbox.
 //!
-//! Every member is always followed, and none is preferred. A `group` is one feed. Each of its `topic`s knows how far every
-//! `member` has got, and puts their numbers in one `sequence`. Changes to keyed state pass by, for a watcher to merge.
-//! A topic's `retirement` is told once, as its messages are.
+//! Every `member` is always followed, and none is preferred. A `group` is one feed, and speaks with one `voice`. Each `name`
+//! of it has a `track` for each member's topic. A name may be retired and used again, and `lives` says which `life` a track
+//! is. A life puts its numbers in one `sequence`, and its `cover` says for which times one member stands in for another.
+//! Changes to keyed state pass by, for a watcher to merge, which is told only their lives.
 
+mod cover;
 mod group;
+mod lag;
+mod life;
+mod lives;
 mod member;
-mod retirement;
+mod name;
+mod scene;
 mod sequence;
-mod topic;
+mod spares;
+mod track;
+mod voice;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use self::group::Group;
-pub use self::group::{MemberLoss, Output};
 pub use self::member::Vitals;
 use self::member::{Member, Members};
+use self::name::Name;
+use self::scene::History;
 pub use self::sequence::Carrier;
+use self::track::Track;
+pub use self::track::{MemberLoss, Reading};
+pub use self::voice::Output;
+use self::voice::Voice;
+use crate::member::{Placing, feed_of, split_number};
 use crate::subscriber::presence::Directory;
-use crate::wire::{Record, Stamp};
-use crate::{Instant, Source};
+use crate::subscriber::streams::inbox::Inbox;
+use crate::subscriber::streams::subscriptions::JoinPoint;
+use crate::wire::{Pledge, Record};
+use crate::{Cause, Instant, Source, TopicId, topic};
 
 #[derive(Debug, Default)]
 pub struct Merger {
     groups: Vec<Group>,
+    groups_begun: u32,
     members: Members,
+    subscribed_at: Instant,
 }
 
 impl Merger {
@@ -38,18 +55,27 @@ impl Merger {
         self.groups.is_empty()
     }
 
-    /// The epoch in this slot says that it is a member.
-    pub fn join(&mut self, now: Instant, slot: usize, source: Source<'_>, born_at: Instant) {
-        let Some(feed) = crate::member::feed_of(source.publisher).filter(|_| !self.has(slot)) else { return };
+    /// The epoch in this slot says, at this uptime, that it is a member.
+    pub fn join(&mut self, now: Instant, (slot, source): (usize, Source<'_>), uptime: Duration, pledge: Pledge) {
+        let Some(feed) = feed_of(source.publisher).filter(|_| !self.has(slot)) else { return };
         let group = self.groups.iter().position(|it| it.name == feed).unwrap_or_else(|| {
-            self.groups.push(Group::new(now, feed));
+            let history =
+                History { met_at: now, reviewed_at: now, subscribed_at: self.subscribed_at, ..History::default() };
+            self.groups.push(Group::new(feed, history, Voice::new(self.groups_begun)));
+            self.groups_begun = self.groups_begun.wrapping_add(1);
             self.groups.len() - 1
         });
         self.groups[group].slots.push(slot);
-        self.members.insert(slot, Member::new(group, source, born_at));
+        self.members.insert(slot, Member::new(group, source, (now, uptime), pledge));
+        self.members[slot].generation = self.groups[group].generation;
     }
 
-    /// Frees a slot, unless messages that it brought wait behind a gap. Says whether it is free.
+    /// Takes in the pledge of a member's heartbeat.
+    pub fn hear(&mut self, now: Instant, slot: usize, uptime: Duration, pledge: Pledge) {
+        self.members[slot].hear(now, uptime, pledge);
+    }
+
+    /// Frees a slot, unless something that it brought has yet to be told. Says whether it is free.
     pub fn release(&mut self, slot: usize) -> bool {
         let Some(index) = self.members.get(slot).map(|it| it.group) else { return true };
         if !self.groups[index].release(slot) {
@@ -64,80 +90,182 @@ impl Merger {
         true
     }
 
-    /// Whether a publisher of this name would belong to a feed that another member keeps up.
-    pub fn stands_in_for(&self, publisher: &str) -> bool {
-        let feed = crate::member::feed_of(publisher);
-        let slots = self.groups.iter().filter(|it| Some(it.name.as_str()) == feed).flat_map(|it| &it.slots);
-        slots.map(|&slot| &self.members[slot]).any(|it| it.name != publisher && it.vitals.is_live)
+    /// Whether a publisher of this name would belong to a feed that other members have kept up from this time until now.
+    pub fn stands_in_for(&self, publisher: &str, since: Instant) -> bool {
+        self.group(feed_of(publisher).unwrap_or_default()).is_some_and(|group| {
+            let scene = group.scene(&self.members);
+            scene.is_kept_up_since(since) && scene.all().any(|(_, it)| it.name != publisher && it.vitals.is_live)
+        })
     }
 
     /// Takes in the next message of a member's plain stream.
     #[inline]
-    pub fn message(&mut self, slot: usize, message: (&Record<'_>, &[u8]), names: &Directory, out: &mut Output<'_>) {
-        let (group, carrier) = (&mut self.groups[self.members[slot].group], Carrier { slot, topic: message.0.topic });
-        if let Some(topic) = group.find(carrier, names, &mut self.members) {
-            group.message((topic, carrier), message, &mut self.members, out);
+    pub fn message(
+        &mut self,
+        slot: usize,
+        (record, payload): (&Record<'_>, &[u8]),
+        names: &Directory,
+        out: &mut Output<'_>,
+    ) {
+        let Some((number, payload)) = split_number(payload).filter(|it| it.0 > 0) else {
+            return out.counters.dropped_malformed += 1;
+        };
+        let (group, carrier) = (&mut self.groups[self.members[slot].group], Carrier { slot, topic: record.topic });
+        let (key, now) = (group.find(carrier, names, &mut self.members), group.history.reviewed_at);
+        self.members[slot].brought_at = now;
+        group.with_track((key, carrier), &self.members, out, |name, index, scene, teller| {
+            name.take_message(index, (record, number, payload), scene, teller);
+        });
+    }
+
+    /// A change of a member's state is about to be put in the inbox, so a watcher will ask which life it is of.
+    #[inline]
+    pub fn note_change(&mut self, carrier: Carrier, names: &Directory, out: &mut Output<'_>) {
+        if !self.members[carrier.slot].topics.contains_key(&carrier.topic) {
+            self.update(carrier, names, out, |_, _, _| {});
         }
     }
 
     /// The first message of a member's plain stream, up to this one, whose number may not have had its turn.
     pub fn first_needed(&self, slot: usize, record: &Record<'_>) -> Option<u64> {
-        let member = &self.members[slot];
-        self.groups[member.group].topics.get(*member.topics.get(&record.topic)?)?.first_needed(slot, record)
+        let (name, carrier) =
+            (self.name_of(Carrier { slot, topic: record.topic })?, Carrier { slot, topic: record.topic });
+        let (number, _) = split_number(record.bytes).filter(|_| record.position.piece == 0)?;
+        // A member's numbers rise with each message, so this one's bounds those of the messages before it.
+        let life = &name.lives.present;
+        name.track(carrier).filter(|it| life.has(it))?.reached?;
+        Some(record.position.seq.saturating_sub(number.saturating_sub(life.sequence.next())))
     }
 
     /// Takes in a loss on a member's plain stream.
     pub fn loss(&mut self, carrier: Carrier, loss: MemberLoss, names: &Directory, out: &mut Output<'_>) {
-        let group = &mut self.groups[self.members[carrier.slot].group];
-        if let Some(topic) = group.find(carrier, names, &mut self.members) {
-            group.loss((topic, carrier), loss, &self.members, out);
-        }
+        self.update(carrier, names, out, |track, now, member| track.note_loss(loss, now, member));
     }
 
-    /// Takes in the end of a member's plain topic.
-    pub fn retire(&mut self, carrier: Carrier, stamp: Stamp, names: &Directory, out: &mut Output<'_>) {
-        let group = &mut self.groups[self.members[carrier.slot].group];
-        if let Some(topic) = group.find(carrier, names, &mut self.members) {
-            group.retire((topic, carrier), stamp, &self.members, out);
-        }
+    /// Takes in the end of a member's topic.
+    pub fn retire(&mut self, carrier: Carrier, names: &Directory, out: &mut Output<'_>) {
+        self.update(carrier, names, out, |track, _, _| {
+            (track.is_end_owed, track.reading.has_ended, track.reading.lag) = (true, true, None);
+        });
     }
 
     /// The member has forgotten the topic, and no later event may mention it.
     pub fn forget(&mut self, carrier: Carrier, out: &mut Output<'_>) {
-        if let Some(topic) = self.members[carrier.slot].topics.remove(&carrier.topic) {
-            self.groups[self.members[carrier.slot].group].forget((topic, carrier), &self.members, out);
+        if let Some(key) = self.members[carrier.slot].topics.remove(&carrier.topic) {
+            self.groups[self.members[carrier.slot].group].forget((key, carrier), &self.members, out);
         }
     }
 
-    /// In this time a member may have had topics that it has since forgotten.
-    pub fn note_unseen(&mut self, slot: usize, time: Range<Instant>) {
-        (self.members[slot].unseen, self.members[slot].is_unseen_in_doubt) = (Some(time), true);
+    /// Until this time a member may have had topics that will never be known here. That is told unless others had them.
+    pub fn doubt_list(&mut self, slot: usize, until: Instant, cause: Cause) {
+        self.groups[self.members[slot].group].doubt_list(slot, &mut self.members[slot], until, cause);
     }
 
-    /// These topics were not wanted, and now are.
-    pub fn start_anew(&mut self, is_new: impl Fn(&str) -> bool) {
-        self.groups.iter_mut().for_each(|group| group.start_anew(&is_new));
+    /// A subscription is about to begin. `is_wanted` says whether a name is without it.
+    pub fn note_subscription(
+        &mut self,
+        now: Instant,
+        (pattern, join): (&str, JoinPoint),
+        is_wanted: impl Fn(&str) -> bool,
+    ) {
+        self.look_again(now);
+        let from = join.since - join.rewind;
+        for group in &mut self.groups {
+            group.history.owed_from = group.history.owed_from.min(from);
+            for (_, (name, _)) in group.names.iter_mut().filter(|it| topic::matches(pattern, &it.1.0.text)) {
+                name.note_subscription(from, !is_wanted(&name.text), !join.rewind.is_zero());
+            }
+        }
     }
 
-    /// A survey shows it every member, then [the lag](Self::note_lag) of each wanted topic, and ends in a review.
-    pub fn note_vitals(&mut self, slot: usize, vitals: Vitals) {
+    /// Topics that were declared long ago may have come to be wanted.
+    pub fn look_again(&mut self, now: Instant) {
+        self.subscribed_at = now;
+        self.groups.iter_mut().for_each(|it| it.history.subscribed_at = now);
+        self.members.iter_mut().for_each(|it| it.topics_seen = 0);
+    }
+
+    /// A survey shows it every member, and ends in a review. Those of the member's topics are tracked that `matter`.
+    pub fn note_member(&mut self, slot: usize, vitals: Vitals, names: &Directory, matters: impl Fn(TopicId) -> bool) {
+        let group = &mut self.groups[self.members[slot].group];
+        for topic in names.topics_from(self.members[slot].topics_seen).filter(|&it| matters(it)) {
+            group.find(Carrier { slot, topic }, names, &mut self.members);
+        }
         let member = &mut self.members[slot];
-        (member.vitals, member.is_retired) = (vitals, member.is_retired && vitals.is_gone);
+        (member.vitals, member.topics_seen) = (vitals, names.topic_count());
     }
 
-    pub fn note_lag(&mut self, carrier: Carrier, lag: Duration, max_age: Duration, names: &Directory) {
-        let group = &mut self.groups[self.members[carrier.slot].group];
-        if let Some(topic) = group.find(carrier, names, &mut self.members) {
-            group.note_lag(topic, carrier, lag, max_age);
+    /// No subscription is owed anything from before `owed_from`. `read` says how a member's topic stands.
+    pub fn review(
+        &mut self,
+        (now, owed_from): (Instant, Instant),
+        read: impl Fn(Carrier, &Inbox) -> Reading,
+        out: &mut Output<'_>,
+    ) {
+        self.members.iter_mut().filter(|it| !it.vitals.is_live).for_each(|it| it.trailed_at = now);
+        for group in &mut self.groups {
+            (group.history.reviewed_at, group.history.owed_from) = (now, owed_from);
+            group.review(&mut self.members, &read, out);
         }
     }
 
-    pub fn review(&mut self, now: Instant, out: &mut Output<'_>) {
-        self.groups.iter_mut().for_each(|group| group.review(now, &mut self.members, out));
+    /// Whether a message has been put in the inbox since the last call that may be older than its topic's lag.
+    #[inline]
+    pub fn take_old_news(&mut self) -> bool {
+        self.groups.iter_mut().fold(false, |any, it| std::mem::take(&mut it.voice.has_old_news) | any)
     }
 
     /// The lag of each wanted topic of each feed, and of `>`.
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         self.groups.iter().flat_map(move |group| group.lags(now))
+    }
+
+    /// Which life a member's topic is, for a reader that has taken the inbox's events before this number.
+    pub fn placing(&self, carrier: Carrier, taken: u64) -> Placing {
+        let placing = |name: &Name| name.placing(carrier, &self.members[carrier.slot], taken);
+        self.name_of(carrier).map_or(Placing::Unknown, placing)
+    }
+
+    /// The life that a feed's state of this name has now, if it has one. It is absent if no member of the feed is known.
+    pub fn present_life(&self, feed: &str, name: &str) -> Option<Option<u64>> {
+        let life = self.group(feed)?.state_named(name).map(|it| &it.lives.present);
+        Some(life.filter(|it| it.has_begun).map(|it| it.label.serial))
+    }
+
+    /// A time before which a member's source gave nothing that it had not published by `read_until`.
+    pub fn sworn_until(&self, slot: usize, read_until: Instant) -> Option<Instant> {
+        self.members.get(slot)?.sworn_until(read_until)
+    }
+
+    /// The same if it did not hang within its pledge.
+    pub fn vouched_until(&self, slot: usize, read_until: Instant) -> Option<Instant> {
+        self.members.get(slot)?.vouched_until(read_until)
+    }
+
+    fn group(&self, feed: &str) -> Option<&Group> {
+        self.groups.iter().find(|it| it.name == feed)
+    }
+
+    fn name_of(&self, carrier: Carrier) -> Option<&Name> {
+        let member = self.members.get(carrier.slot)?;
+        Some(&self.groups[member.group].names[*member.topics.get(&carrier.topic)?].0)
+    }
+
+    #[cold]
+    fn update(
+        &mut self,
+        carrier: Carrier,
+        names: &Directory,
+        out: &mut Output<'_>,
+        change: impl FnOnce(&mut Track, Instant, &Member),
+    ) {
+        let group = &mut self.groups[self.members[carrier.slot].group];
+        let key = group.find(carrier, names, &mut self.members);
+        group.with_track((key, carrier), &self.members, out, |name, index, scene, teller| {
+            let track = &mut name.tracks[index];
+            track.reading.retired_at = names.retired_at(carrier.topic).or(track.reading.retired_at);
+            change(track, scene.now, &scene.members[carrier.slot]);
+            name.follow_up(index, scene, teller);
+        });
     }
 }

@@ -1,0 +1,264 @@
+//! One life of a name, from the source's declaring it to its retirement: when a gap in it is a loss, and when it is whole.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::cover::{Cover, Witness};
+use super::member::Member;
+use super::scene::{MET_WITHIN, Scene};
+use super::sequence::{Arrival, Carrier, Lost, Outcome, Sequence};
+use super::track::{Ending, Place, Track};
+use super::voice::{Label, Teller};
+use crate::member::SKEW;
+use crate::subscriber::streams::subscriptions::Subscriptions;
+use crate::wire::Stamp;
+use crate::{Cause, Instant};
+
+#[derive(Debug, Default)]
+pub struct Life {
+    /// It counts the lives of the name that the desk has met.
+    pub index: u64,
+    /// Some member's topic has been found to be this life.
+    pub has_begun: bool,
+    pub label: Label,
+    pub sequence: Sequence,
+    pub cover: Cover,
+    /// A time in which the member that began it was level, and had yet to declare it.
+    pub lead_in: Option<(Instant, Instant)>,
+    /// A member has had both it and the life before, with none between.
+    pub follows_on: bool,
+    /// A member that was level has had it.
+    pub was_live: bool,
+    /// When the last message that moved its cursor was published.
+    pub advanced_at: Instant,
+    /// Present once a member has retired it.
+    pub ending: Option<Ending>,
+    /// Since when that has waited for other members.
+    pub retired_since: Option<Instant>,
+    /// The application is to be told of that.
+    pub is_end_owed: bool,
+    /// Once it is over, the number after the last event that its members then had in the inbox.
+    pub over_at: u64,
+}
+
+impl Life {
+    pub fn successor(&self, scene: Scene<'_>) -> Self {
+        Self { index: self.index + 1, cover: Cover { doubt: None, ..scene.history.cover }, ..Self::default() }
+    }
+
+    pub fn has(&self, track: &Track) -> bool {
+        track.place == Place::In(self.index)
+    }
+
+    /// Whether a track shows that the life goes on, for as long as its member is level.
+    pub fn is_kept_by(&self, track: &Track) -> bool {
+        self.has(track) && !track.is_retired() && !track.is_unproven
+    }
+
+    pub fn tell_of_open_loss(&mut self, carrier: Carrier, cause: Cause, teller: &mut Teller<'_>) {
+        teller.tell(&mut self.label, carrier, Outcome::Loss { first: self.sequence.next(), last: None, cause });
+    }
+
+    /// Takes in a member's copy of a number.
+    #[inline]
+    pub fn take_message(
+        &mut self,
+        arrival: Arrival,
+        message: (u64, Stamp, &[u8]),
+        scene: Scene<'_>,
+        teller: &mut Teller<'_>,
+    ) {
+        let (Self { sequence, label, .. }, (number, _, payload)) = (&mut *self, message);
+        if number >= sequence.next() && !label.is_final {
+            sequence.offer(arrival, message, &mut |carrier, outcome| teller.tell(label, carrier, outcome));
+            if sequence.next() > number {
+                self.advanced_at = self.advanced_at.max(arrival.published_at);
+            }
+        } else if let Some(skip) = sequence.skip_of(number) {
+            let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(label, carrier, outcome);
+            if number >= sequence.unowed_before {
+                sequence.name_skipped(skip, arrival.carrier, tell);
+            } else if arrival.published_at + SKEW < scene.history.owed_from {
+                // It was owed to a subscription that has ended.
+                sequence.name_skipped(number..number + 1, arrival.carrier, tell);
+            }
+        } else if number >= sequence.next() {
+            self.take_lost(Lost { first: number, last: number, cause: Cause::Overtaken }, arrival, teller);
+        } else if teller.may_alarm(scene.now) && sequence.agrees(number, payload) == Some(false) {
+            teller.tell_of_disagreement(scene.now, arrival.carrier, number);
+        }
+    }
+
+    /// Takes in all that one of its tracks has been keeping.
+    pub fn take_news(&mut self, track: &mut Track, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let news = std::mem::take(&mut track.news);
+        if track.reading.is_refused {
+            self.sequence.withdraw(track.carrier);
+        }
+        self.sequence.unowed_before = self.sequence.unowed_before.max(news.unowed_before);
+        self.cover.add_doubt(news.doubt);
+        news.lost.into_iter().for_each(|(lost, arrival)| self.take_lost(lost, arrival, teller));
+        for held in news.messages {
+            self.take_message(held.arrival, (held.number, held.stamp, &held.payload), scene, teller);
+        }
+    }
+
+    /// Passes each gap that no member can fill in time.
+    pub fn settle_gaps(&mut self, tracks: &[Track], scene: Scene<'_>, teller: &mut Teller<'_>) {
+        while let Some((number, arrival)) = self.sequence.first_early() {
+            let (waited, cause) = (scene.now - arrival.since, self.sequence.cause_of_gap());
+            let may_wait = |age: Duration| if cause == Cause::TooOld { Subscriptions::patience(age) } else { age / 2 };
+            let max_age = tracks.iter().find_map(|it| it.reading.max_age);
+            let is_awaited = match self.sequence.first_known().filter(|_| self.sequence.may_skip()) {
+                Some(first) => self.may_begin_before(first, arrival, tracks, scene),
+                None => self.awaited_for(number, arrival.since, tracks, scene).next().is_some(),
+            };
+            if !is_awaited || waited >= scene.patience() {
+                self.pass_gap(cause, teller);
+            } else if max_age.is_some_and(|age| waited >= may_wait(age)) {
+                self.pass_gap(Cause::TooOld, teller);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// Goes on to the first number that waits. Those before it are named, unless they may be from before the subscription.
+    pub fn pass_gap(&mut self, cause: Cause, teller: &mut Teller<'_>) {
+        let Some((first, (_, arrival))) = self.sequence.first_known().zip(self.sequence.first_early()) else { return };
+        let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(&mut self.label, carrier, outcome);
+        if self.sequence.may_skip() {
+            self.sequence.skip_to(first, tell)
+        } else {
+            self.sequence.give_up_gap(cause, tell)
+        }
+        self.advanced_at = self.advanced_at.max(arrival.published_at);
+    }
+
+    pub fn pass_gaps_while(&mut self, test: impl Fn(&Sequence) -> bool, teller: &mut Teller<'_>) {
+        while self.sequence.first_early().is_some() && test(&self.sequence) {
+            self.pass_gap(self.sequence.cause_of_gap(), teller);
+        }
+    }
+
+    /// The members that may yet bring a number below this one, which the source had given by this time.
+    pub fn awaited_for<'a>(
+        &'a self,
+        number: u64,
+        time: Instant,
+        tracks: &'a [Track],
+        scene: Scene<'a>,
+    ) -> impl Iterator<Item = (&'a Member, Option<&'a Track>)> {
+        self.able_members(number, tracks, scene).filter(move |&(member, track)| match track {
+            Some(track) if track.first.is_some() => !member.is_past(time, track.reading.read_until),
+            _ => member.vouched_until(read_until(member, track)) < Some(time + SKEW),
+        })
+    }
+
+    /// What each member has to say of it.
+    pub fn witnesses(&self, tracks: &[Track], scene: Scene<'_>) -> SmallVec<[Witness; 4]> {
+        let all = scene.all().map(|(slot, member)| (member, self.track_of(slot, tracks)));
+        let witnesses =
+            all.filter(|(_, track)| track.is_none_or(|it| !it.reading.is_refused)).map(|(member, track)| {
+                let from = match track {
+                    Some(track) if !self.has(track) => Instant::NEVER,
+                    // Numbers that run on show that nothing came between.
+                    Some(track) if self.has_last_number(track) && member.level_since() < Instant::NEVER => {
+                        track.in_doubt_until
+                    }
+                    Some(track) => member.level_since().max(track.in_doubt_until),
+                    None if self.may_be_unknown_to(member) => member.whole_since(),
+                    None => Instant::NEVER,
+                };
+                scene.witness(member, from, read_until(member, track))
+            });
+        witnesses.collect()
+    }
+
+    /// Whether a track's last number is the life's.
+    pub fn has_last_number(&self, track: &Track) -> bool {
+        track.reached == Some(self.sequence.next() - 1) && self.sequence.first_early().is_none()
+    }
+
+    /// A member need not declare a topic on which it has had nothing to publish yet.
+    pub fn may_be_unknown_to(&self, member: &Member) -> bool {
+        !member.vitals.is_barred
+            && (member.whole_since() + SKEW > self.advanced_at || member.listed_until() < self.advanced_at + SKEW)
+    }
+
+    /// A member's topic that is this life, or may be.
+    pub fn track_of<'a>(&self, slot: usize, tracks: &'a [Track]) -> Option<&'a Track> {
+        tracks.iter().find(|it| it.carrier.slot == slot && (self.has(it) || it.place == Place::Unknown))
+    }
+
+    fn take_lost(&mut self, lost: Lost, arrival: Arrival, teller: &mut Teller<'_>) {
+        let Self { sequence, label, .. } = self;
+        let (is_over, carrier) = (label.is_final, arrival.carrier);
+        let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(label, carrier, outcome);
+        let first = if lost.cause == Cause::Overtaken { lost.first } else { lost.first.max(sequence.unowed_before) };
+        sequence.name_skipped(first..lost.last.saturating_add(1), carrier, tell);
+        if lost.last == u64::MAX {
+            // A rewind has reached messages of a member whose numbers are not known. One notice serves for all members.
+            if sequence.may_skip() && sequence.unowed_before == 0 {
+                sequence.unowed_before = 1;
+                tell(carrier, Outcome::Loss { first: sequence.next(), last: None, cause: lost.cause });
+            }
+        } else if is_over && lost.cause == Cause::Overtaken && lost.last >= sequence.next().max(sequence.unowed_before)
+        {
+            // More may follow, and one notice serves for all.
+            sequence.unowed_before = u64::MAX;
+            tell(carrier, Outcome::Loss { first: sequence.next(), last: None, cause: Cause::Overtaken });
+        } else if !is_over {
+            sequence.note_lost(arrival, lost);
+        }
+    }
+
+    /// Whether a member may yet bring an owed number below the first of the subscription.
+    fn may_begin_before(&self, first: u64, arrival: Arrival, tracks: &[Track], scene: Scene<'_>) -> bool {
+        if first <= self.sequence.unowed_before.max(self.sequence.next()) {
+            return false;
+        }
+        let mut able = self.able_members(first, tracks, scene);
+        // Members that start together are met in any order, and any of them may begin with the lowest number.
+        let births = scene.all().filter(|it| !it.1.vitals.is_gone).map(|it| it.1.vitals.born_by);
+        let age = scene.now - births.min().unwrap_or_default();
+        let level_since = scene.members[arrival.carrier.slot].level_since();
+        if age < 2 * MET_WITHIN {
+            return age < MET_WITHIN || able.next().is_some();
+        }
+        let joined_by = level_since.min(arrival.published_at) + MET_WITHIN;
+        let is_short = |(member, track): (&Member, Option<&Track>)| {
+            let read_until = read_until(member, track);
+            track.is_some_and(|it| it.news.first().is_some())
+                || member.vouched_until(read_until).unwrap_or(read_until) < joined_by
+        };
+        level_since + MET_WITHIN > scene.history.owed_from
+            && (scene.now - scene.history.met_at < MET_WITHIN || able.any(is_short))
+    }
+
+    /// The members that have yet to reach a number, and have not been out of action for a window.
+    fn able_members<'a>(
+        &'a self,
+        number: u64,
+        tracks: &'a [Track],
+        scene: Scene<'a>,
+    ) -> impl Iterator<Item = (&'a Member, Option<&'a Track>)> {
+        scene.all().map(move |(slot, member)| (member, self.track_of(slot, tracks))).filter(move |&(member, track)| {
+            let is_short = |it: &Track| match it.news.first() {
+                Some((first, _)) => first < number,
+                None => !it.reading.has_ended && !it.reading.is_refused && it.reached < Some(number),
+            };
+            let idle_for = member.hung_for(scene.now).max(scene.now - member.listed_until().max(scene.history.met_at));
+            !member.vitals.is_gone && idle_for < scene.patience() && track.is_none_or(is_short)
+        })
+    }
+}
+
+/// All that a member published on a name before this time has left its streams.
+pub fn read_until(member: &Member, track: Option<&Track>) -> Instant {
+    let Some(Track { reading, .. }) = track else { return member.listed_until() };
+    reading
+        .read_until
+        .max(reading.retired_at.filter(|_| reading.has_ended).map(|it| member.time_of(it)).unwrap_or_default())
+}

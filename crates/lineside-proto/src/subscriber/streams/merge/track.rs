@@ -1,0 +1,290 @@
+//! One member's topic: how far it has got, in the source's numbers, and what it has brought that no life has taken yet.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::cover::Doubt;
+use super::member::Member;
+use super::sequence::{Arrival, Carrier, Lost, Sequence};
+use crate::member::{MAX_NUMBER, SKEW};
+use crate::wire::Stamp;
+use crate::{Cause, Instant};
+
+/// A member that says that it is level, and is not, is assumed to trail by less than this.
+pub const COPIES_COME_WITHIN: Duration = Duration::from_secs(10);
+
+/// A loss in the numbering of a member's own stream.
+#[derive(Debug, Clone, Copy)]
+pub struct MemberLoss {
+    pub first: u64,
+    pub last: Option<u64>,
+    pub cause: Cause,
+}
+
+/// What a survey finds of a member's topic.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Reading {
+    pub is_wanted: bool,
+    /// Present if the topic is wanted and its stream has more to give.
+    pub lag: Option<Duration>,
+    /// All that the member published on it before this time has left its stream.
+    pub read_until: Instant,
+    pub max_age: Option<Duration>,
+    /// The member may not publish it.
+    pub is_refused: bool,
+    /// The uptime at which it was retired, unless it is forgotten.
+    pub retired_at: Option<Duration>,
+    /// It is retired, and its stream has no more to give.
+    pub has_ended: bool,
+}
+
+/// Which life of its name a topic is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Place {
+    Unknown,
+    In(u64),
+    /// One that has ended.
+    Past,
+}
+
+/// The source ended a life between these times.
+#[derive(Debug, Clone, Copy)]
+pub struct Ending {
+    pub after: Instant,
+    pub by: Instant,
+}
+
+#[derive(Debug)]
+pub struct Held {
+    pub arrival: Arrival,
+    pub number: u64,
+    pub stamp: Stamp,
+    pub payload: Box<[u8]>,
+}
+
+/// What a track has yet to hand to its life.
+#[derive(Debug, Default)]
+pub struct News {
+    pub messages: VecDeque<Held>,
+    pub bytes: usize,
+    pub lost: Option<(Lost, Arrival)>,
+    pub doubt: Option<Doubt>,
+    /// As in a [`Sequence`].
+    pub unowed_before: u64,
+}
+
+#[derive(Debug)]
+pub struct Track {
+    pub carrier: Carrier,
+    pub place: Place,
+    /// That was found by counting, or by its messages. Otherwise it stands only until something says otherwise.
+    pub is_sure: bool,
+    /// It was placed for want of a level member, and its own has not been level since.
+    pub is_guess: bool,
+    /// It was placed across a time that no member covers, with no message to go by. So it shows nothing of the life.
+    pub is_unproven: bool,
+    pub seen_at: Instant,
+    /// A time at which its member was level and had yet to declare it, while the desk was looking.
+    pub declared_after: Option<Instant>,
+    /// The last times at which its member had not retired it, and kept its pledge or said that it was level.
+    pub open_until: Instant,
+    pub sworn_open_at: Instant,
+    pub reading: Reading,
+    /// Its stream has told of its retirement, which the application is therefore owed.
+    pub is_end_owed: bool,
+    /// It has had the message with which an earlier life ended.
+    pub is_repeat: bool,
+    /// Its first number and its last, or after a loss the least that this can be. Each goes with its place in the member's stream.
+    pub first: Option<(u64, u64)>,
+    pub reached: Option<u64>,
+    seq: u64,
+    /// The last number that it had before its stream last jumped, and that number's place.
+    before_jump: Option<(u64, u64)>,
+    has_jumped: bool,
+    /// How many messages it has lost since then, while no number was known.
+    unnumbered: Option<(u64, Cause)>,
+    /// It may have had numbers until then that no later one has revealed.
+    pub in_doubt_until: Instant,
+    /// The first number that it has brought since the last review.
+    pub first_brought: Option<u64>,
+    pub news: News,
+}
+
+impl Held {
+    fn bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.payload.len()
+    }
+}
+
+impl News {
+    /// Its lowest number, and when that came.
+    pub fn first(&self) -> Option<(u64, Arrival)> {
+        let message = self.messages.front().map(|it| (it.number, it.arrival));
+        message.into_iter().chain(self.lost.map(|(lost, arrival)| (lost.first, arrival))).min_by_key(|it| it.0)
+    }
+
+    pub fn push(&mut self, held: Held) {
+        self.bytes += held.bytes();
+        self.messages.push_back(held);
+    }
+
+    pub fn pop_if(&mut self, test: impl FnOnce(&Held) -> bool) -> Option<Held> {
+        self.messages.pop_front_if(|it| test(it)).inspect(|it| self.bytes -= it.bytes())
+    }
+
+    pub fn add_lost(&mut self, lost: Lost, arrival: Arrival) {
+        self.lost = Some(self.lost.map_or((lost, arrival), |(earlier, arrival)| (lost.and(Some(earlier)), arrival)));
+    }
+
+    /// Whether its messages are those that a sequence delivered, as far as can be told. Any life may begin with the same greeting.
+    pub fn agrees_with(&self, sequence: &Sequence) -> Option<bool> {
+        let latest = self.messages.partition_point(|it| it.number < sequence.next()).checked_sub(1)?;
+        let [first, last] = [0, latest].map(|index| &self.messages[index]).map(|it| {
+            sequence.agrees(it.number, &it.payload).filter(|&agrees| !agrees || it.number > 1 || sequence.next() == 2)
+        });
+        first.filter(|agrees| !agrees).or(last).or(first)
+    }
+}
+
+impl Track {
+    pub fn new(carrier: Carrier, now: Instant, member: &Member, subscribed_at: Instant) -> Self {
+        let listed_until = member.listed_until();
+        let is_new = !member.vitals.listed_until.is_zero()
+            && listed_until >= subscribed_at
+            && carrier.topic.0 >= member.topics_seen;
+        let declared_after = member.vouched_until(listed_until).filter(|_| is_new);
+        Self {
+            carrier,
+            place: Place::Unknown,
+            is_sure: false,
+            is_guess: false,
+            is_unproven: false,
+            seen_at: now,
+            declared_after: declared_after.filter(|&it| it >= subscribed_at),
+            open_until: declared_after.unwrap_or_default(),
+            sworn_open_at: member.sworn_until(listed_until).filter(|_| is_new).unwrap_or_default(),
+            reading: Reading { read_until: listed_until, ..Reading::default() },
+            is_end_owed: false,
+            is_repeat: false,
+            first: None,
+            reached: None,
+            seq: 0,
+            before_jump: None,
+            has_jumped: false,
+            unnumbered: None,
+            in_doubt_until: Instant::default(),
+            first_brought: None,
+            news: News::default(),
+        }
+    }
+
+    pub fn read(&mut self, reading: Reading, member: &Member) {
+        let retired_at = reading.retired_at.or(self.reading.retired_at);
+        let read_until = match reading.lag {
+            Some(_) => reading.read_until,
+            // Its stream was cut short.
+            None if member.vitals.is_over && !member.vitals.has_closed => self.reading.read_until,
+            None => member.listed_until(),
+        };
+        self.reading = Reading { retired_at, read_until, has_ended: reading.has_ended || self.is_end_owed, ..reading };
+        if !self.is_retired() {
+            self.open_until = member.vouched_until(member.listed_until()).unwrap_or_default();
+            self.sworn_open_at = member.sworn_until(member.listed_until()).unwrap_or_default();
+        }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.reading.retired_at.is_some() || self.reading.has_ended
+    }
+
+    /// Whether its member was level as it retired it, or else when it was last known to have it.
+    pub fn is_timely(&self, member: &Member) -> bool {
+        // A backlog is published before the sign of life that follows it, though the clock may not show that.
+        let before_end = self.reading.retired_at.map(|it| it.checked_sub(Duration::from_nanos(1)));
+        before_end.unwrap_or(Some(member.vitals.listed_until)).is_some_and(|it| member.was_level_at(it))
+    }
+
+    /// Present if it is retired.
+    pub fn ending(&self, now: Instant, member: &Member) -> Option<Ending> {
+        let Some(by) = self.reading.retired_at.map(|it| member.time_of(it)) else {
+            let by = (now - member.vitals.window).max(self.open_until);
+            return self.reading.has_ended.then_some(Ending { after: self.open_until, by });
+        };
+        Some(Ending { after: if self.is_timely(member) { by } else { self.open_until }, by })
+    }
+
+    /// Whether its member still had it, and was level, too long after a life's end for it to be that life.
+    pub fn outlives(&self, end: Ending, is_sure: bool, member: &Member) -> bool {
+        if is_sure || self.seen_at + SKEW < end.after {
+            return self.seen_at > end.by && self.sworn_open_at > end.by + COPIES_COME_WITHIN;
+        }
+        let retired_at = self.reading.retired_at.filter(|_| self.is_timely(member)).map(|it| member.time_of(it));
+        let may_have_missed_it = member.whole_since() + SKEW > end.after || self.open_until == Instant::default();
+        end.by + SKEW < if may_have_missed_it { retired_at.unwrap_or(self.open_until) } else { self.sworn_open_at }
+    }
+
+    /// Takes in that its stream's message `seq` has this number. Says whether it simply follows the last.
+    #[inline]
+    pub fn note_number(&mut self, seq: u64, number: u64, arrival: Arrival) -> bool {
+        let is_next = seq == self.seq + 1 && self.reached.is_some();
+        if !is_next {
+            self.begin_run(seq, number, arrival);
+        }
+        self.first_brought.get_or_insert(number);
+        (self.reached, self.seq, self.in_doubt_until) = (Some(number), seq, Instant::default());
+        is_next
+    }
+
+    pub fn note_loss(&mut self, MemberLoss { first, last, cause }: MemberLoss, now: Instant, member: &Member) {
+        let arrival = Arrival { carrier: self.carrier, published_at: self.reading.read_until.min(now), since: now };
+        let from = member.vouched_until(self.reading.read_until).unwrap_or(self.reading.read_until);
+        match last {
+            Some(last) if cause == Cause::Overtaken => {
+                // The member may have skipped numbers, so its first and its latest bound those between.
+                let number_of =
+                    |seq: u64, (number, at): (u64, u64)| number.saturating_add(seq).saturating_sub(at).max(1);
+                let latest = self.reached.map(|it| (it, self.seq)).or(self.before_jump);
+                let lost = match self.first.zip(latest) {
+                    Some((earliest, latest)) => (number_of(first, earliest), number_of(last, latest).min(MAX_NUMBER)),
+                    None => (1, u64::MAX),
+                };
+                return self.news.add_lost(Lost { first: lost.0, last: lost.1, cause }, arrival);
+            }
+            Some(last) => {
+                self.follow(first);
+                self.seq = last;
+                if let Some(reached) = self.reached {
+                    let last = reached.saturating_add(last + 1 - first).min(MAX_NUMBER);
+                    self.reached = Some(last);
+                    return self.news.add_lost(Lost { first: last.min(reached + 1), last, cause }, arrival);
+                }
+                self.unnumbered = Some((self.unnumbered.map_or(0, |it| it.0).saturating_add(last + 1 - first), cause));
+            }
+            None if cause == Cause::Refused => (self.reading.is_refused, self.news) = (true, News::default()),
+            None => {}
+        }
+        // Later than any time for which a member has been read.
+        self.in_doubt_until = now + Duration::from_nanos(1);
+        self.news.doubt = Some(Doubt { from, until: self.in_doubt_until, cause }.and(self.news.doubt));
+    }
+
+    /// Its stream passes over what no subscription is owed, and nothing says how many numbers that was.
+    fn follow(&mut self, seq: u64) {
+        if seq > self.seq + 1 {
+            self.before_jump = self.reached.take().map(|it| (it, self.seq)).or(self.before_jump);
+            self.has_jumped = true;
+        }
+    }
+
+    #[cold]
+    fn begin_run(&mut self, seq: u64, number: u64, arrival: Arrival) {
+        self.follow(seq);
+        self.first.get_or_insert((number, seq));
+        let has_jumped = std::mem::take(&mut self.has_jumped);
+        if let Some((count, cause)) = self.unnumbered.take().filter(|_| number > 1) {
+            self.news.add_lost(Lost { first: number.saturating_sub(count).max(1), last: number - 1, cause }, arrival);
+        } else if has_jumped {
+            self.news.unowed_before = number;
+        }
+    }
+}
