@@ -28,7 +28,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 **The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·
 [restarts and dropped topics](restarts-and-dropped-topics.md) · [lives that were not seen whole](unseen-lives.md) · [the beacon](beacon.md) · [exactly what was asked for](exactly-what-was-asked-for.md) · [hostile networks](hostile-networks.md)
 
-**The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [following the network](following-the-network.md) · [the neighbour table](neighbour-table.md) · [the publish call](publish-call.md) · [back-pressure](back-pressure.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
+**The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [following the network](following-the-network.md) · [the neighbour table](neighbour-table.md) · [the publish call](publish-call.md) · [back-pressure](back-pressure.md) · [the host's own queue](own-queue.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
 [source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
 [finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md) · [shared topics](shared-topics.md) · [two formats](two-formats.md)
 

@@ -83,6 +83,17 @@ impl Repeater {
         Some(transmit)
     }
 
+    /// The same for a driver whose link is full: it gives only heartbeats, and what goes with them.
+    pub fn poll_announcement(
+        &mut self,
+        now: Instant,
+        publisher: &mut Publisher,
+        buffer: &mut [u8],
+    ) -> Option<Transmit> {
+        (!self.due.is_empty() || publisher.is_announcement_due(now))
+            .then(|| self.poll_transmit(now, publisher, buffer))?
+    }
+
     fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
         let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&self.copy) else { return None };
         let beacon = Heartbeat { neighbour: None, sighting: None, last_end: None, streams: List::default(), ..beat };

@@ -13,6 +13,7 @@ mod members;
 mod networks;
 mod outputs;
 mod own_link;
+mod own_queue;
 mod pub_sub;
 mod recordings;
 mod rights;

@@ -7,13 +7,13 @@ use lineside_testnet::{Direction, Link, Namespace, Network, Process, Rate, morta
 
 use crate::shell::{LINESIDE, counter, eventually, feed, finish, listening, reading, start, start_with_log};
 
-fn code_and_log(mut publisher: Process) -> (Option<i32>, String) {
+pub fn code_and_log(mut publisher: Process) -> (Option<i32>, String) {
     drop(publisher.stdin.take());
     let log = std::io::read_to_string(publisher.stderr.take().unwrap()).unwrap();
     (publisher.wait().unwrap().code(), log)
 }
 
-fn bytes_sent(network: &Network) -> u64 {
+pub fn bytes_sent(network: &Network) -> u64 {
     network
         .host(0)
         .shell("tc -s qdisc show dev eth0 | awk '/Sent/ { print $2; exit }'")

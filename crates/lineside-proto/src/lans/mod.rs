@@ -71,6 +71,18 @@ pub enum Role {
     Observer,
 }
 
+/// What one of a publisher's two LANs is to its desks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// No desk is heard on it.
+    #[default]
+    Nobody,
+    /// Each that is, is heard on the other too.
+    Shared,
+    /// Some desk has no other way.
+    Sole,
+}
+
 /// One process's side of it. A process on one LAN has one too, to read the labels of those on two.
 #[derive(Debug)]
 pub struct Lans {
@@ -485,6 +497,18 @@ impl Lans {
     /// groups there again. The protocol would not, since it misses nothing.
     pub fn reminder(&self, lan: usize) -> Option<Ipv4Addr> {
         self.peers.values().filter(|it| it.paths[lan].needs_reminder).find_map(|it| Some(*it.heard_from[lan]?.ip()))
+    }
+
+    /// What each LAN is to these peers.
+    pub fn reach(&self, peers: impl Iterator<Item = SocketAddrV4>) -> [Reach; 2] {
+        let mut reach = [Reach::Nobody; 2];
+        for peer in peers.filter_map(|name| self.peers.get(&name)) {
+            let is_on = |lan: usize| peer.heard_from[lan].is_some() && peer.fault(lan) != Some(PathFault::Inbound);
+            for lan in (0..2).filter(|&lan| is_on(lan)) {
+                reach[lan] = reach[lan].max(if is_on(1 - lan) { Reach::Shared } else { Reach::Sole });
+            }
+        }
+        reach
     }
 
     /// Whether a peer is on two LANs, whether or not this process is.

@@ -67,6 +67,21 @@ impl Publisher {
         self.lanes.playhead.first_waiting().map_or(0, |(stream, seq)| self.window.bytes_from(stream, seq))
     }
 
+    /// Whether any message has yet to be sent for the first time, even one that is in a packet already.
+    pub fn has_unsent(&self) -> bool {
+        self.lanes.unsent_from(&self.window).is_some()
+    }
+
+    /// Whether the next datagram is a heartbeat, or goes with one.
+    pub(crate) fn is_announcement_due(&self, now: Instant) -> bool {
+        self.digest.is_due() || now >= self.heartbeat_timer.deadline()
+    }
+
+    /// The subscribers that have lately said that they want some of its topics.
+    pub fn listeners(&self) -> impl Iterator<Item = std::net::SocketAddrV4> {
+        self.audience.listeners().map(|it| it.0)
+    }
+
     /// Whether it is routed and new, and as yet multicasts only on the control group.
     pub fn is_starting_quietly(&self) -> bool {
         self.quiet_start.is_some()

@@ -1,6 +1,7 @@
 //! System calls behind safe faces. All of the library's `unsafe` is in this module.
 
 mod batch;
+mod departures;
 mod forks;
 mod heap;
 mod kernel;
@@ -18,6 +19,7 @@ use std::os::fd::BorrowedFd;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::batch::{Inbox, Outbox};
+pub(crate) use self::departures::{Departure, DepartureReader};
 pub(crate) use self::forks::Uninherited;
 pub use self::forks::{Birthplace, PerProcess};
 pub(crate) use self::heap::give_back_free_memory;

@@ -1,4 +1,4 @@
-//! Messages that the kernel refused for a while. Their window runs from then, and they leave only as desks fetch them.
+//! Messages that the kernel refused for a while, or dropped. Their window runs from then, and they leave only as desks fetch them.
 //!
 //! Nobody may want them, so that they were not sent again is no failure. It is one if a desk was still waiting for any
 //! message when their time ran out, or if desks had had no time to ask.
@@ -12,6 +12,9 @@ use super::{Datagram, Purpose};
 /// After an outage, a desk that lacks something has asked by then.
 const TIME_TO_FETCH: Duration = Duration::from_millis(1500);
 
+/// A desk that misses a few packets has had them again by then.
+const TIME_TO_REPAIR: Duration = Duration::from_millis(250);
+
 pub(super) struct Arrears {
     pub(super) problem: String,
     first_at: Instant,
@@ -24,6 +27,15 @@ pub(super) struct Arrears {
 impl Arrears {
     pub(super) fn new(now: Instant, problem: String) -> Self {
         Self { problem, first_at: now, last_at: now, unasked_since: None, has_missed_request: false }
+    }
+
+    /// More have been dropped, and the earlier ones have done no harm so far.
+    pub(super) fn begin_again(&mut self, now: Instant) {
+        (self.first_at, self.last_at) = (now, now);
+    }
+
+    pub(super) fn are_too_new_to_repair(&self, now: Instant) -> bool {
+        now - self.last_at < TIME_TO_REPAIR
     }
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>) {

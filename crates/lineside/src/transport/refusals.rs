@@ -7,6 +7,7 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 use super::arrears::Arrears;
+use super::shut_out::ShutOut;
 use super::{Datagram, Destination, Purpose};
 use crate::log;
 
@@ -27,7 +28,8 @@ pub(super) struct Refusals {
     /// Why messages stayed here for the whole of their window.
     expired: Option<String>,
     arrears: Option<Arrears>,
-    blinks_since: Option<Instant>,
+    dropped: Option<Arrears>,
+    shut_out: ShutOut,
 }
 
 /// It stands until such a datagram is sent.
@@ -41,11 +43,22 @@ struct Refusal {
 
 impl Refusals {
     pub(super) fn new(window: Duration) -> Self {
-        Self { window, standing: [None, None], logged: [None; 2], expired: None, arrears: None, blinks_since: None }
+        Self {
+            window,
+            standing: [None, None],
+            logged: [None; 2],
+            expired: None,
+            arrears: None,
+            dropped: None,
+            shut_out: ShutOut::default(),
+        }
     }
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>, error: &io::Error, interface: &str) {
         let (is_multicast, code) = (is_multicast(datagram), error.raw_os_error());
+        if let (Destination::Peer(peer), Some(libc::EPERM | libc::EACCES)) = (datagram.to, code) {
+            self.shut_out.note_refused(now, peer);
+        }
         // Anything else is the trouble of one peer, or of an address that a stranger has claimed.
         if !is_multicast && !matches!(code, Some(libc::EPERM | libc::EMSGSIZE)) {
             return;
@@ -66,30 +79,42 @@ impl Refusals {
             };
             self.arrears.get_or_insert_with(|| Arrears::new(now, problem()));
         }
-        self.arrears.iter_mut().for_each(|it| it.note_refused(now, datagram));
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
         }
+        self.all_arrears().for_each(|it| it.note_refused(now, datagram));
     }
 
-    pub(super) fn is_in_blink(&self) -> bool {
-        self.blinks_since.is_some()
-    }
-
-    /// Says whether messages should go on waiting for a full link that is down. After a window they are let go.
-    pub(super) fn note_blink(&mut self, now: Instant, is_down: bool, interface: &str) -> bool {
-        self.blinks_since = is_down.then(|| self.blinks_since.unwrap_or(now));
-        if self.blinks_since.take_if(|since| now - *since >= self.window).is_some() {
-            let problem = explain(true, &io::Error::other(NO_CARRIER), interface);
-            self.expired = Some(format!("for a whole window, {problem}"));
+    /// The host has dropped messages for which it gave no refusal, or a LAN that some desk needs has had no room for them.
+    pub(super) fn note_dropped(&mut self, now: Instant, interface: &str) {
+        match &mut self.dropped {
+            Some(dropped) if !dropped.are_unpaid(self.window) => dropped.begin_again(now),
+            Some(_) => {}
+            None => {
+                let problem = format!(
+                    "{interface} has dropped messages, for want of room or of a carrier, and they could not all be sent \
+                     again in time; check its speed, its queue and its cable"
+                );
+                self.dropped = Some(Arrears::new(now, problem));
+            }
         }
-        self.is_in_blink()
+    }
+
+    /// Whether datagrams for groups are being refused.
+    pub(super) fn stand_for_groups(&self) -> bool {
+        self.standing[1].is_some()
+    }
+
+    fn all_arrears(&mut self) -> impl Iterator<Item = &mut Arrears> {
+        self.arrears.iter_mut().chain(&mut self.dropped)
     }
 
     /// These are all for groups, or all for peers.
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         let Some(first) = sent.first() else { return };
-        self.arrears.iter_mut().for_each(|it| it.note_sent(now, sent, self.window));
+        let window = self.window;
+        self.all_arrears().for_each(|it| it.note_sent(now, sent, window));
+        self.shut_out.note_sent(sent);
         let standing = &mut self.standing[usize::from(is_multicast(first))];
         if let Some(over) = standing.take_if(|it| sent.iter().any(|datagram| datagram.bytes.len() >= it.shortest))
             && over.first_message_at.is_some_and(|at| now - at >= self.window)
@@ -99,17 +124,22 @@ impl Refusals {
     }
 
     pub(super) fn note_missed_request(&mut self) {
-        self.arrears.iter_mut().for_each(|it| it.has_missed_request = true);
+        self.all_arrears().for_each(|it| it.has_missed_request = true);
     }
 
     fn unpaid(&self) -> Option<String> {
-        self.arrears.as_ref().filter(|it| it.are_unpaid(self.window)).map(|it| it.problem.clone())
+        self.arrears.iter().chain(&self.dropped).find(|it| it.are_unpaid(self.window)).map(|it| it.problem.clone())
     }
 
     pub(super) fn tend(&mut self, now: Instant, interface: &str) {
-        if self.arrears.as_ref().is_some_and(|it| it.are_over(now, self.window)) {
-            (self.expired, self.arrears) = (self.expired.take().or(self.unpaid()), None);
+        for arrears in [&mut self.arrears, &mut self.dropped] {
+            if let Some(over) =
+                arrears.take_if(|it| it.are_over(now, self.window)).filter(|it| it.are_unpaid(self.window))
+            {
+                self.expired.get_or_insert(over.problem);
+            }
         }
+        self.shut_out.forget_before(now - self.window);
         for (logged, standing) in self.logged.iter_mut().zip(&self.standing) {
             if logged.take_if(|at| standing.is_none() && now - *at >= QUIET).is_some() {
                 log::info(format!("sending on {interface} again"));
@@ -121,7 +151,9 @@ impl Refusals {
     pub(super) fn verdict(&self, now: Instant, closing_for: Duration) -> Option<String> {
         let matters = |it: &&Refusal| it.first_message_at.is_some() || now - it.since + TIME_TO_ASK >= closing_for;
         let standing = self.standing.iter().rev().flatten().find(matters).map(|it| &it.problem);
-        standing.or(self.expired.as_ref()).cloned().or_else(|| self.unpaid())
+        let just_dropped = self.dropped.as_ref().filter(|it| it.are_too_new_to_repair(now)).map(|it| &it.problem);
+        let problem = standing.or(self.expired.as_ref()).or(just_dropped).cloned();
+        problem.or_else(|| self.unpaid()).or_else(|| self.shut_out.verdict(now + TIME_TO_ASK - closing_for))
     }
 }
 

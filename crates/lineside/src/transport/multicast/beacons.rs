@@ -19,6 +19,7 @@ impl Multicast {
         self.counters.send_calls += 1;
         if self.to_groups.send_to_with_flags(&labelled, &to, libc::MSG_DONTWAIT).is_ok() && self.has_carrier {
             self.counters.datagrams_sent += 1;
+            self.gauge.iter_mut().for_each(|it| it.queue.note_sent(crate::clock::now(), &[*beacon], 1));
         }
     }
 }

@@ -89,7 +89,7 @@ impl Multicast {
         size_buffers([&to_groups], self.buffer_bytes)?;
         to_groups.set_tos_v4(self.to_groups.tos_v4()?)?;
         self.replace_peers(peers)?;
-        (self.local_address, self.to_groups) = (local_address, to_groups);
+        (self.local_address, self.to_groups, self.gauge) = (local_address, to_groups, None);
         self.arrive_at(interface);
         Ok(())
     }
@@ -98,6 +98,7 @@ impl Multicast {
     fn arrive_at(&mut self, interface: Interface) {
         if interface.index != self.interface.index {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
+            self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);
         _ = if self.is_one_of_two { self.joiner.change_soon(change) } else { self.joiner.change(change) };

@@ -5,6 +5,7 @@ mod following;
 mod fresh_port;
 pub(super) mod pair;
 mod receiving;
+mod room;
 mod scout;
 mod sending;
 mod sockets;
@@ -17,12 +18,14 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
+use lineside_proto::Instant;
 use lineside_proto::wire::BASE_DATAGRAM;
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
 use self::fresh_port::FreshPort;
+use self::room::Gauge;
 use self::scout::Scout;
 use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
@@ -37,7 +40,7 @@ use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
-use super::{Datagram, Destination, Group, Interface, SocketCounters, Transport};
+use super::{Datagram, Destination, Group, Interface, Room, SocketCounters, Transport};
 use crate::error::Doing;
 use crate::peers::LookUp;
 use crate::sys::{self, Inbox, Outbox, Uninherited};
@@ -83,10 +86,12 @@ pub struct Multicast {
     marking: Marking,
     counters: SocketCounters,
     egress: Egress,
+    gauge: Option<Gauge>,
     refusals: Refusals,
     neighbours: NeighbourWatch,
-    /// Without one, the kernel takes datagrams and drops them. `tend` sees it go, and `send` sees it come back.
+    /// Without one, the kernel takes datagrams and drops them.
     has_carrier: bool,
+    carrier_seen_at: Instant,
     /// It is one of a [`Pair`](pair::Pair), so its unicast must keep to its interface, whatever the routes say.
     is_one_of_two: bool,
 }
@@ -154,6 +159,8 @@ impl Multicast {
             outbox: Outbox::new(&to_groups),
             marking: Marking::new(config),
             egress: Egress::default(),
+            gauge: None,
+            carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),
             second_choice: SecondChoice::start(config, look_up)?,
@@ -221,10 +228,19 @@ impl Transport for Multicast {
         self.egress.is_full(crate::clock::now())
     }
 
-    fn is_blinking(&mut self) -> bool {
+    fn room(&mut self) -> Room {
         let now = crate::clock::now();
-        let is_down = (self.refusals.is_in_blink() || self.egress.is_full(now)) && !self.look_for_carrier();
-        self.refusals.note_blink(now, is_down, &self.interface.name)
+        if self.follow_queue(now) {
+            self.refusals.note_dropped(now, &self.interface.name);
+        }
+        self.known_room(now)
+    }
+
+    fn drain(&mut self) {
+        room::drain(|| {
+            self.room();
+            self.undrained_bytes()
+        });
     }
 
     fn note_missed_request(&mut self) {
@@ -232,7 +248,7 @@ impl Transport for Multicast {
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
-        self.refusals.verdict(crate::clock::now(), closing_for)
+        self.refusals.verdict(crate::clock::now(), closing_for).or_else(|| self.why_undrained())
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {

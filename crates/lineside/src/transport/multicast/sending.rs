@@ -4,15 +4,18 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_proto::Group;
+use lineside_proto::{Group, Instant};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
 use crate::transport::refusals::{NO_CARRIER, is_multicast};
-use crate::transport::{Datagram, Destination, clog};
+use crate::transport::{Datagram, Destination, clog, egress};
 use crate::{clock, sys};
+
+/// A carrier that has been seen is taken to be there for this long.
+const CARRIER_STANDS_FOR: Duration = Duration::from_millis(1);
 
 /// How far a batch has got.
 #[derive(Default)]
@@ -23,6 +26,8 @@ pub(super) struct Progress {
     pub(super) sent: u64,
     /// Why the last was refused.
     pub(super) error: Option<io::Error>,
+    /// So many of the next have reached this host's own sockets. The kernel does that before its queue can refuse them.
+    looped_back: usize,
 }
 
 impl Multicast {
@@ -35,9 +40,7 @@ impl Multicast {
 
     /// Goes on with a batch until the link has no room, and then says how long to sleep before another try.
     pub(super) fn offer(&mut self, batch: &[Datagram<'_>], progress: &mut Progress) -> Option<Duration> {
-        if !self.has_carrier {
-            self.look_for_carrier();
-        }
+        self.follow_carrier(clock::now());
         let classes = self.marking.classes;
         let is_beacon = |it: &Datagram<'_>| it.to == Destination::Group(Group::BEACON);
         let kind = |it: &Datagram<'_>| (is_multicast(it), is_beacon(it), classes.dscp(it));
@@ -54,7 +57,7 @@ impl Multicast {
 
     /// Called about once a second.
     pub(super) fn tend_sending(&mut self) {
-        self.look_for_carrier();
+        self.follow_carrier(clock::now());
         self.neighbours.tend();
         self.egress.tend(clock::now());
         self.refusals.tend(clock::now(), &self.interface.name);
@@ -70,9 +73,52 @@ impl Multicast {
         socket.set_tos_v4(self.peers.tos_v4().ok()?).ok().map(|()| socket)
     }
 
-    pub(super) fn look_for_carrier(&mut self) -> bool {
-        self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
-        self.has_carrier
+    pub(super) fn follow_carrier(&mut self, now: Instant) {
+        if !self.has_carrier || now - self.carrier_seen_at >= CARRIER_STANDS_FOR {
+            self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
+            self.carrier_seen_at = now;
+        }
+    }
+
+    /// How long a datagram that finds no room is tried for.
+    fn patience(&self, multicast: bool) -> Duration {
+        if multicast && self.gauge.is_some() && !self.egress.has_given_up() && self.neighbours.overflows() == 0 {
+            egress::LONG_PATIENCE
+        } else if sys::unsent_bytes(&self.to_groups) > 0 {
+            egress::PATIENCE
+        } else {
+            egress::SHORT_PATIENCE
+        }
+    }
+
+    /// Keeps track of what the kernel has made of the last call, which offered it these datagrams for groups.
+    fn note_multicast(
+        &mut self,
+        now: Instant,
+        offered: &[Datagram<'_>],
+        outcome: &io::Result<usize>,
+        progress: &mut Progress,
+    ) {
+        let (count, mut packets) = (*outcome.as_ref().unwrap_or(&0), self.outbox.packets());
+        let (mut taken, mut datagrams) = (0, 0);
+        while datagrams < count
+            && let Some(length) = packets.next()
+        {
+            (taken, datagrams) = (taken + 1, datagrams + length);
+        }
+        let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
+        match &mut self.gauge {
+            Some(gauge) if is_refused_by_queue => gauge.queue.note_refused(),
+            Some(gauge) if count > 0 && self.has_carrier => gauge.queue.note_sent(now, &offered[..count], taken),
+            _ => {}
+        }
+        progress.looped_back = progress.looped_back.saturating_sub(count);
+        // A call that has sent some does not say why it stopped.
+        if let Some(length) = packets.next()
+            && (is_refused_by_queue || (count > 0 && !sys::is_send_buffer_half_full(&self.to_groups)))
+        {
+            progress.looped_back = progress.looped_back.max(length);
+        }
     }
 
     /// Sends datagrams of one class that are all for groups, or all for peers.
@@ -87,14 +133,24 @@ impl Multicast {
         let (mut may_bypass, mut bypass) = (self.may_bypass && !multicast, None);
         let mut wait = None;
         while let Some(first) = rest.first() {
-            let addressed = rest.iter().map(|datagram| (self.addresses.of(datagram.to), datagram.bytes));
+            let is_repeat = progress.looped_back > 0;
+            let offered = if is_repeat { &rest[..progress.looped_back] } else { rest };
+            let addressed = offered.iter().map(|datagram| (self.addresses.of(datagram.to), datagram.bytes));
             self.counters.send_calls += 1;
             let may_make_trains = rest.len() > 1
                 && self
                     .egress
                     .may_make_trains(self.interface.address.is_loopback(), || sys::unsent_bytes(&self.to_groups));
-            let outcome = self.outbox.send(bypass.as_ref().unwrap_or(usual), addressed, may_make_trains);
+            let socket = bypass.as_ref().unwrap_or(if multicast { &self.to_groups } else { &self.peers });
+            let is_unlooped = is_repeat && socket.set_multicast_loop_v4(false).is_ok();
+            let outcome = self.outbox.send(socket, addressed, may_make_trains);
+            if is_unlooped {
+                _ = socket.set_multicast_loop_v4(true);
+            }
             let now = clock::now();
+            if multicast {
+                self.note_multicast(now, offered, &outcome, progress);
+            }
             let (count, refusal) = match outcome {
                 Ok(count) if !self.has_carrier => (count, Some(io::Error::other(NO_CARRIER))),
                 Ok(count) => (count, None),
@@ -108,12 +164,13 @@ impl Multicast {
                         // The buffer for peers can be full of datagrams for one that is absent.
                         code => code == Some(libc::EAGAIN) && multicast,
                     };
-                    if is_for_want_of_room
-                        && let Some(pause) = self.egress.pause(now, first.to, sys::unsent_bytes(&self.to_groups) > 0)
+                    if let Some(patience) = is_for_want_of_room.then(|| self.patience(multicast))
+                        && let Some(pause) = self.egress.pause(now, first.to, patience)
                     {
                         wait = Some(pause);
                         break;
                     }
+                    progress.looped_back = progress.looped_back.saturating_sub(1);
                     (1, Some(error))
                 }
             };
@@ -132,8 +189,8 @@ impl Multicast {
             (rest, progress.done) = (later, progress.done + count);
         }
         if shares_full_link {
-            _ = setsockopt(usual, sockopt::Ipv4RecvErr, &false);
-            _ = usual.take_error();
+            _ = setsockopt(&*self.peers, sockopt::Ipv4RecvErr, &false);
+            _ = self.peers.take_error();
         }
         wait
     }

@@ -148,6 +148,14 @@ impl Transport for Metered {
         self.transport.may_have_waited_for_link()
     }
 
+    fn room(&mut self) -> lineside::transport::Room {
+        self.transport.room()
+    }
+
+    fn note_reach(&mut self, reach: [lineside::transport::Reach; 2]) {
+        self.transport.note_reach(reach);
+    }
+
     fn overflow_drops(&self) -> u64 {
         self.transport.overflow_drops()
     }

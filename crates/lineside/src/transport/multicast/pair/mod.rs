@@ -1,34 +1,27 @@
-//! The sockets of a process on two LANs. Neither interface ever waits for the other.
+//! The sockets of a process on two LANs.
+
+mod sending;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use lineside_proto::Instant;
 use lineside_proto::lans::ABSENT;
 use nix::sys::epoll::Epoll;
 
-use super::Multicast;
-use super::sending::Progress;
+use super::{Multicast, room};
 use crate::error::Doing;
 use crate::transport::refusals::Refusals;
 use crate::transport::{
-    BATCH, Datagram, DeliverOnLan, Destination, Group, Membership, Routes, SocketCounters, Transport,
+    BATCH, Datagram, DeliverOnLan, Group, Membership, Reach, Room, Routes, SocketCounters, Transport,
 };
 use crate::{Config, Error, Result, clock, log, sys};
 
 /// How often to look for an interface that was not there at the start.
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Between tries for room. It is short, since the other side's queue may run dry meanwhile.
-const PAUSE: Duration = Duration::from_micros(100);
-
-/// A thread that is held up for so long within a batch can give one side a head start, which the other may make up.
-const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
 
 type Open = fn(&Config) -> Result<Multicast>;
 
@@ -45,6 +38,7 @@ pub(in crate::transport) struct Pair {
     names: String,
     /// For how much longer each side is waited for, since it began late and need be no slower.
     grace: [Duration; 2],
+    reach: [Reach; 2],
 }
 
 impl Pair {
@@ -74,6 +68,7 @@ impl Pair {
             refusals: Refusals::new(configs[0].window),
             names: names.join(" and "),
             grace: Default::default(),
+            reach: Default::default(),
             sides,
             readable,
         })
@@ -106,46 +101,6 @@ impl Pair {
         let lan = usize::from(self.sides[0].is_some());
         self.sides[lan] = Some(side);
     }
-
-    /// A peer that has never been heard has the same address on both. That is of no use on another subnet than its own.
-    fn without_strays(&self, mut routes: Routes) -> Routes {
-        if let [Some(Destination::Peer(first)), Some(Destination::Peer(second))] = routes
-            && first == second
-        {
-            let is_near =
-                self.sides.each_ref().map(|it| it.as_ref().is_some_and(|it| it.follower.is_near(*first.ip())));
-            routes = [0, 1].map(|lan| routes[lan].filter(|_| is_near[lan] || !is_near[1 - lan]));
-        }
-        routes
-    }
-
-    /// Gives each side as much of its share as it has room for.
-    fn offer(&mut self, shares: &mut [Share<'_>; 2], last_ran_at: &mut Instant) {
-        let before = shares.each_ref().map(|it| it.progress.done);
-        for (side, share) in self.sides.iter_mut().zip(&mut *shares) {
-            side.as_mut().and_then(|it| it.offer(&share.datagrams[..share.len], &mut share.progress));
-        }
-        let now = clock::now();
-        let took = now - std::mem::replace(last_ran_at, now);
-        for ((grace, share), before) in self.grace.iter_mut().zip(shares).zip(before) {
-            // One that still has little room is slow.
-            if took >= *HEAD_START.start() && 2 * (share.progress.done - before) > share.len {
-                *grace = took.clamp(*grace, *HEAD_START.end());
-            }
-        }
-    }
-
-    /// Takes one pause from a side's grace, if it has that much.
-    fn spend_grace(&mut self, lan: usize) -> bool {
-        self.grace[lan].checked_sub(PAUSE).map(|left| self.grace[lan] = left).is_some()
-    }
-
-    /// Whether a side has a queue to send, and has lately been full or is half as full as the other.
-    fn has_backlog(&self, lan: usize) -> bool {
-        let (Some(side), Some(other)) = (&self.sides[lan], &self.sides[1 - lan]) else { return false };
-        let least = if side.egress.is_full(clock::now()) { 0 } else { sys::unsent_bytes(&other.to_groups) / 2 };
-        sys::unsent_bytes(&side.to_groups) > least
-    }
 }
 
 /// Whether an interface or its address is at fault, as with too small an MTU. A limit on the whole process is no such thing.
@@ -177,40 +132,6 @@ fn await_interface(config: Config, open: Open) -> Result<(mpsc::Receiver<Multica
     Ok((arrivals, running))
 }
 
-/// One side's part of a batch.
-struct Share<'a> {
-    datagrams: [Datagram<'a>; BATCH],
-    /// Where each is in the batch.
-    places: [u8; BATCH],
-    len: usize,
-    progress: Progress,
-}
-
-impl<'a> Share<'a> {
-    fn new(batch: &[Datagram<'a>], destinations: impl Iterator<Item = Option<Destination>>) -> Self {
-        let mut share =
-            Self { datagrams: [batch[0]; BATCH], places: [0; BATCH], len: 0, progress: Progress::default() };
-        for (place, to) in destinations.enumerate().filter_map(|(place, to)| Some((place, to?))) {
-            (share.datagrams[share.len], share.places[share.len]) = (Datagram { to, ..batch[place] }, place as u8);
-            share.len += 1;
-        }
-        share
-    }
-
-    /// A bit for the place in the batch of each that is chosen.
-    fn places_of(&self, is_chosen: impl Fn(usize) -> bool) -> u64 {
-        (0..self.len).filter(|&index| is_chosen(index)).fold(0, |bits, index| bits | 1 << self.places[index])
-    }
-
-    fn sent(&self) -> u64 {
-        self.places_of(|index| self.progress.sent >> index & 1 == 1)
-    }
-
-    fn waiting(&self) -> u64 {
-        self.places_of(|index| index >= self.progress.done)
-    }
-}
-
 impl Transport for Pair {
     fn local_address(&self) -> SocketAddrV4 {
         self.any_side().local_address
@@ -226,49 +147,26 @@ impl Transport for Pair {
         }
     }
 
-    /// It waits for room on one side only while the other is full too, and still has a queue to send. So links of one speed
-    /// each carry everything, and a slower one loses what it has no room for.
     fn send_on_lans(&mut self, batch: &[Datagram<'_>], routes: &[Routes]) {
-        if batch.is_empty() {
-            return;
+        self.send_batch(batch, routes);
+    }
+
+    fn room(&mut self) -> Room {
+        self.find_room()
+    }
+
+    fn note_reach(&mut self, reach: [Reach; 2]) {
+        // Desks that have all gone quiet may only be paused.
+        if reach != [Reach::Nobody; 2] {
+            self.reach = reach;
         }
-        let mut shares = [0, 1].map(|lan| {
-            Share::new(
-                batch,
-                routes.iter().map(|&it| self.without_strays(it)[lan].filter(|_| self.sides[lan].is_some())),
-            )
+    }
+
+    fn drain(&mut self) {
+        room::drain(|| {
+            self.find_room();
+            self.undrained().filter_map(Multicast::undrained_bytes).reduce(u32::saturating_add)
         });
-        // One for a peer on a single LAN would hold up the other.
-        let is_for_both = routes.iter().map(|it| it.iter().all(Option::is_some) || self.latecomer.is_some());
-        let may_wait = is_for_both.rev().fold(0, |bits, is_so| bits << 1 | u64::from(is_so));
-        let (mut last_try, mut last_ran_at) = (None, clock::now());
-        let sent = loop {
-            self.offer(&mut shares, &mut last_ran_at);
-            let sent = shares[0].sent() | shares[1].sent();
-            let waiting = shares.each_ref().map(|it| it.waiting() & may_wait);
-            let mut is_free_to_wait =
-                |lan: usize| waiting[lan] != 0 && (self.has_backlog(1 - lan) || self.spend_grace(lan));
-            if (waiting[0] | waiting[1]) & !sent != 0 || is_free_to_wait(0) || is_free_to_wait(1) {
-                last_try = None;
-                std::thread::sleep(PAUSE);
-            } else if waiting == [0; 2] || last_try.replace(waiting) == Some(waiting) {
-                // Not before one more try: both queues may have emptied while this thread was not running.
-                break sent;
-            }
-        };
-        for (side, share) in self.sides.iter_mut().zip(&shares) {
-            side.iter_mut().for_each(|it| it.counters.send_failures += (share.len - share.progress.done) as u64);
-        }
-        let (now, error) = (clock::now(), shares.iter().find_map(|it| it.progress.error.as_ref()));
-        for (place, datagram) in batch.iter().enumerate() {
-            if sent >> place & 1 == 1 {
-                self.refusals.note_sent(now, &[*datagram]);
-            } else if let Some(error) =
-                error.filter(|_| may_wait >> place & 1 == 1 && datagram.to != Destination::Group(Group::BEACON))
-            {
-                self.refusals.note_refused(now, datagram, error, &self.names);
-            }
-        }
     }
 
     fn note_missed_request(&mut self) {
@@ -276,7 +174,7 @@ impl Transport for Pair {
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
-        self.refusals.verdict(clock::now(), closing_for)
+        self.refusals.verdict(clock::now(), closing_for).or_else(|| self.undrained().find_map(Multicast::why_undrained))
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
@@ -346,13 +244,6 @@ impl Transport for Pair {
             }
         }
         self.refusals.tend(clock::now(), &self.names);
-    }
-
-    fn is_blinking(&mut self) -> bool {
-        let now = clock::now();
-        let was_full = self.refusals.is_in_blink() || self.present().any(|it| it.egress.is_full(now));
-        let is_down = was_full && !self.present().any(Multicast::look_for_carrier);
-        self.refusals.note_blink(now, is_down, &self.names)
     }
 
     fn is_stranded(&self) -> bool {

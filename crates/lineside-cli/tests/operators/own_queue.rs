@@ -1,0 +1,195 @@
+//! Faults of a publisher's host that give it no refusal. The kernel's counters judge, so no test depends on speed.
+
+use std::io::Write;
+use std::process::Stdio;
+
+use lineside_testnet::{Network, Process};
+
+use crate::own_link::{bytes_sent, code_and_log};
+use crate::shell::{counter, eventually, feed, listening, parse_lines, run, start, start_with_log};
+
+const BOTH: &str = "--interface eth0,eth1";
+
+fn shape(network: &Network, card: &str, rate: &str, queue: &str) {
+    let root = format!("tc qdisc replace dev {card} root handle 1: tbf rate {rate} burst 6000 limit 1");
+    network.host(0).shell(&format!("{root} && tc qdisc replace dev {card} parent 1:1 handle 2: {queue}")).unwrap();
+}
+
+fn refuse(network: &Network, rule: &str) {
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    network.host(0).shell(&format!("nft '{chain}; add rule ip t c {rule} drop'")).unwrap();
+}
+
+/// A publisher that has sent its first message.
+fn publishing(network: &Network, settings: &str) -> Process {
+    let mut publisher = start_with_log(network.host(0), &format!("pub news {settings}"), Stdio::piped());
+    feed(&mut publisher, "first\n");
+    eventually("it has been sent", || (counter(&publisher, "data_sent") > 0).then_some(()));
+    publisher
+}
+
+fn kilobytes(count: usize) -> String {
+    (0..count).map(|n| format!("{n:0999}\n")).collect()
+}
+
+fn pull_cable(lan: &Network, card: &str) {
+    lan.switches().shell("ip link set host0 down").unwrap();
+    let state = || lan.host(0).shell(&format!("ip link show {card}")).unwrap();
+    eventually("the kernel has noticed", || state().contains("NO-CARRIER").then_some(()));
+}
+
+#[track_caller]
+fn assert_ends_well_after(bytes: u64, network: &Network, publisher: Process) {
+    let ((code, log), sent) = (code_and_log(publisher), bytes_sent(network));
+    assert!(code == Some(0) && sent > bytes, "{code:?} after {sent} bytes: {log}");
+}
+
+#[track_caller]
+fn assert_fails_for(cause: &str, publisher: Process) {
+    let (code, log) = code_and_log(publisher);
+    assert!(code == Some(1) && log.contains(cause), "{code:?}: {log}");
+}
+
+#[test]
+fn pub_keeps_a_deep_queue_short() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "2mbit", "pfifo limit 1000");
+    let mut publisher = publishing(&network, "");
+    feed(&mut publisher, kilobytes(600));
+    eventually("the file has left", || {
+        let queues = parse_lines(&network.host(0).shell("tc -s -j qdisc show dev eth0").unwrap());
+        let queued = queues[0][0]["backlog"].as_u64().unwrap();
+        assert!(queued < 150_000, "heartbeats wait behind {queued} bytes");
+        (bytes_sent(&network) > 600_000).then_some(())
+    });
+    assert_ends_well_after(600_000, &network, publisher);
+}
+
+#[test]
+fn pub_sends_all_of_a_file_through_a_queue_that_drops_from_its_head() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "4mbit", "pfifo_head_drop limit 150");
+    let mut publisher = publishing(&network, "");
+    feed(&mut publisher, kilobytes(1000));
+    assert_ends_well_after(1_000_000, &network, publisher);
+}
+
+/// So it is when the queue is full of other senders' packets.
+#[test]
+fn pub_sends_all_of_a_file_though_its_queue_refuses_everything_for_a_while() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "8mbit", "pfifo limit 20");
+    let mut publisher = publishing(&network, "");
+    shape(&network, "eth0", "8mbit", "pfifo limit 0");
+    feed(&mut publisher, kilobytes(1500));
+    std::thread::sleep(std::time::Duration::from_millis(700));
+    shape(&network, "eth0", "8mbit", "pfifo limit 20");
+    assert_ends_well_after(1_500_000, &network, publisher);
+}
+
+#[test]
+fn a_tight_loop_of_long_messages_is_held_back_by_a_full_link() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "20mbit", "pfifo limit 50");
+    let mut publisher = publishing(&network, "");
+    let (mut input, line) = (publisher.stdin.take().unwrap(), "x".repeat(1_000_000) + "\n");
+    std::thread::spawn(move || (0..60).try_for_each(|_| input.write_all(line.as_bytes())));
+    eventually("eight have left", || {
+        let (accepted, sent) = (counter(&publisher, "messages_published"), bytes_sent(&network) / 1_000_000);
+        assert!(accepted < sent + 12, "{accepted} MB were accepted, and {sent} have left");
+        (sent >= 8).then_some(())
+    });
+}
+
+#[test]
+fn pub_on_a_full_link_does_not_take_its_own_datagrams_for_replays() {
+    let (network, folder) = (Network::with_hosts(1).unwrap(), tempfile::tempdir().unwrap());
+    let key = folder.path().join("key").display().to_string();
+    assert_eq!(run(network.host(0), &format!("keygen {key}")).0, 0);
+    shape(&network, "eth0", "4mbit", "pfifo limit 3");
+    let mut publisher = publishing(&network, &format!("--set key_file={key}"));
+    let desk = listening(network.host(0), &format!("news --set key_file={key}"));
+    feed(&mut publisher, kilobytes(500));
+    eventually("the file has come", || (counter(&desk, "messages_delivered") > 500).then_some(()));
+    assert_eq!([&publisher, &desk].map(|it| counter(it, "dropped_replayed")), [0; 2]);
+}
+
+#[test]
+fn pub_fails_if_its_last_message_is_in_a_stuck_queue_that_has_room() {
+    let network = Network::with_hosts(1).unwrap();
+    let mut publisher = publishing(&network, "--set window=2s");
+    network.host(0).shell("tc qdisc replace dev eth0 root tbf rate 8bit burst 1600 limit 1500000").unwrap();
+    let queue = || network.host(0).shell("tc -s qdisc show dev eth0").unwrap();
+    eventually("the queue has stuck", || (!queue().contains("backlog 0b")).then_some(()));
+    feed(&mut publisher, "danger\n");
+    assert_fails_for("queue is stuck", publisher);
+}
+
+#[test]
+fn pub_fails_if_its_cable_was_pulled_just_before_its_last_message() {
+    let network = Network::with_hosts(1).unwrap();
+    let mut publisher = publishing(&network, "--set close_linger=0s");
+    pull_cable(&network, "eth0");
+    feed(&mut publisher, "danger\n");
+    assert_fails_for("cable", publisher);
+}
+
+#[test]
+fn pub_that_is_given_a_file_while_its_cable_is_out_sends_it_afterwards() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "40mbit", "pfifo limit 100");
+    let mut publisher = publishing(&network, "");
+    pull_cable(&network, "eth0");
+    feed(&mut publisher, kilobytes(3500));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    network.switches().shell("ip link set host0 up").unwrap();
+    assert_ends_well_after(3_000_000, &network, publisher);
+}
+
+#[test]
+fn pub_fails_if_its_firewall_shuts_out_one_desk_of_two() {
+    let network = Network::with_hosts(3).unwrap();
+    refuse(&network, &format!("ip daddr {}", network.host(1).address()));
+    let publisher = publishing(&network, "");
+    let _desks = [start(network.host(1), "sub news"), listening(network.host(2), "news")];
+    eventually("answers are refused", || (counter(&publisher, "socket_send_failures") >= 3).then_some(()));
+    assert_fails_for("firewall", publisher);
+}
+
+#[test]
+fn pub_on_two_lans_fails_if_its_firewall_shuts_out_a_desk_on_one() {
+    let network = Network::with_hosts(2).unwrap();
+    let _spare = network.second_lan().unwrap();
+    refuse(&network, "ip protocol udp ip daddr != 224.0.0.0/4");
+    let publisher = publishing(&network, BOTH);
+    let _desk = start(network.host(1), "sub news --interface eth0");
+    eventually("answers are refused", || (counter(&publisher, "socket_send_failures") >= 3).then_some(()));
+    assert_fails_for("firewall", publisher);
+}
+
+#[test]
+fn pub_sends_all_of_a_file_on_one_lan_when_the_others_cable_is_pulled() {
+    let network = Network::with_hosts(1).unwrap();
+    let spare = network.second_lan().unwrap();
+    ["eth0", "eth1"].iter().for_each(|card| shape(&network, card, "8mbit", "pfifo limit 100"));
+    let mut publisher = publishing(&network, BOTH);
+    pull_cable(&spare, "eth1");
+    feed(&mut publisher, kilobytes(1500));
+    assert_ends_well_after(1_500_000, &network, publisher);
+}
+
+#[test]
+fn pub_keeps_to_the_slower_of_two_lans_if_only_that_has_a_desk() {
+    let network = Network::with_hosts(2).unwrap();
+    let _spare = network.second_lan().unwrap();
+    shape(&network, "eth0", "8mbit", "pfifo limit 20");
+    let mut publisher = publishing(&network, BOTH);
+    let _desk = listening(network.host(1), "news --interface eth0");
+    eventually("the desk has reported", || (counter(&publisher, "subscribers") > 0).then_some(()));
+    let beats = counter(&publisher, "socket_datagrams_sent");
+    eventually("the LANs have been judged", || {
+        (counter(&publisher, "socket_datagrams_sent") > beats + 20).then_some(())
+    });
+    feed(&mut publisher, kilobytes(1500));
+    assert_ends_well_after(1_500_000, &network, publisher);
+}

@@ -1,0 +1,83 @@
+//! The kernel's word that a packet has left the host's queue for the driver: software transmit timestamps.
+//!
+//! See Documentation/networking/timestamping.rst in the kernel's source. They need no privilege.
+
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+use std::{io, mem, ptr};
+
+use nix::sys::socket::{TimestampingFlag as Flag, setsockopt, sockopt};
+use socket2::Socket;
+
+use crate::transport::BATCH;
+
+/// What one unread report takes of the socket's receive buffer, at most.
+const BYTES_PER_REPORT: usize = 1280;
+
+/// One datagram, or one train, has reached a driver.
+#[derive(Clone, Copy)]
+pub(crate) struct Departure {
+    /// The socket numbers what it builds from 0, and so also some that are then refused.
+    pub(crate) id: u32,
+    /// By the wall clock.
+    pub(crate) at: Duration,
+}
+
+/// The two control messages of a report.
+#[repr(C)]
+struct Report {
+    times_header: libc::cmsghdr,
+    times: [libc::timespec; 3],
+    error_header: libc::cmsghdr,
+    error: libc::sock_extended_err,
+    offender: libc::sockaddr_in,
+}
+
+/// Room for one batch of reports.
+pub(crate) struct DepartureReader {
+    reports: Box<[Report; BATCH]>,
+    messages: Box<[libc::mmsghdr; BATCH]>,
+    /// So many unread reports are sure to fit in the socket.
+    capacity: usize,
+}
+
+// SAFETY: the pointers are followed only by the kernel, during a call that borrows what they point to.
+unsafe impl Send for DepartureReader {}
+
+impl DepartureReader {
+    /// Asks for a report of all that the socket sends from now on.
+    pub(crate) fn start(socket: &Socket) -> io::Result<Self> {
+        let times = Flag::SOF_TIMESTAMPING_TX_SOFTWARE | Flag::SOF_TIMESTAMPING_SOFTWARE;
+        let form = Flag::SOF_TIMESTAMPING_OPT_ID | Flag::SOF_TIMESTAMPING_OPT_TSONLY;
+        setsockopt(socket, sockopt::Timestamping, &(times | form))?;
+        // SAFETY: these are C structures of integers and pointers, valid when zeroed.
+        let (reports, messages) = unsafe { (Box::new(mem::zeroed()), Box::new(mem::zeroed())) };
+        Ok(Self { reports, messages, capacity: socket.recv_buffer_size()? / BYTES_PER_REPORT })
+    }
+
+    /// Reads every report that waits. Says whether there was room for all since the last call.
+    pub(crate) fn read(&mut self, socket: &Socket, mut take: impl FnMut(Departure)) -> bool {
+        let mut total = 0;
+        loop {
+            for (message, report) in self.messages.iter_mut().zip(self.reports.iter_mut()) {
+                message.msg_hdr.msg_control = ptr::from_mut(report).cast();
+                message.msg_hdr.msg_controllen = size_of::<Report>() as _;
+            }
+            let (messages, flags) = (self.messages.as_mut_ptr(), libc::MSG_ERRQUEUE);
+            // SAFETY: each header points only at its own report, which is exclusively borrowed with `self`.
+            let outcome =
+                unsafe { libc::recvmmsg(socket.as_raw_fd(), messages, BATCH as _, flags as _, ptr::null_mut()) };
+            let count = outcome.max(0) as usize;
+            for Report { times_header, times: [time, ..], error, .. } in &self.reports[..count] {
+                // The socket's errors come the same way.
+                if (times_header.cmsg_level, times_header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPING) {
+                    take(Departure { id: error.ee_data, at: Duration::new(time.tv_sec as u64, time.tv_nsec as u32) });
+                }
+            }
+            total += count;
+            if count < BATCH {
+                return total < self.capacity;
+            }
+        }
+    }
+}

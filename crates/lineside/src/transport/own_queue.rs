@@ -1,0 +1,367 @@
+//! How much of a publisher's multicast waits in its host's queue, and how much may.
+//!
+//! A queue may hold seconds, or drop without a word, so its refusals bound nothing. A publisher therefore sends in *flights*.
+//! Once a flight has queued up, it waits until that has nearly left, and sizes the next by how quickly it went.
+//! CoDel drops only from a queue that stays long for 100 ms, and so leaves flights alone. See journal/own-queue.md.
+//!
+//! It goes by the kernel's reports of departures. The socket's count of unsent bytes would not do: across a veth it also
+//! has what waits at a slow desk's port, and no publisher may wait for that. But when that count is 0, nothing is queued.
+
+use std::time::Duration;
+
+use lineside_proto::Instant;
+
+use super::{BATCH, Datagram, Purpose, Room};
+use crate::sys::Departure;
+
+/// A flight takes the link between half of this and all of it.
+const FLIGHT: Duration = Duration::from_millis(40);
+
+/// In packets. It takes two departures to tell a speed.
+const LEAST_LIMIT: usize = 2;
+const FIRST_LIMIT: usize = 8;
+
+/// The next flight follows when no more than one packet in so many is left, so that the link is not idle.
+const OVERLAP: usize = 16;
+
+/// After the queue has dropped packets unsaid, flights do not grow for this long.
+const WARY_FOR: Duration = Duration::from_secs(1);
+
+/// A link of 10 kbit/s sends a packet in this time.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+/// Each virtual device on a packet's way reports it again. So many of the latest are known apart.
+const REMEMBERED: usize = 1024;
+
+/// What the reports are worth on this interface.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reports {
+    Awaited,
+    Complete,
+    /// The driver makes none, so only refusals hold the sender back.
+    Absent,
+    /// The queue frees the socket of packets that it still holds, as netem does. So none is known to be dropped.
+    Late,
+}
+
+/// A flight that is being waited for.
+struct Flight {
+    size: usize,
+    departed: usize,
+    /// When the first and the latest of those left.
+    times: Option<(Duration, Duration)>,
+}
+
+pub(super) struct OwnQueue {
+    queued: usize,
+    limit: usize,
+    flight: Option<Flight>,
+    /// Whether more than heartbeats have been sent since the last flight.
+    is_loaded: bool,
+    /// Whether messages have been sent since the queue was last empty.
+    holds_messages: bool,
+    /// When it was last empty, or a flight ended.
+    short_at: Instant,
+    moved_at: Instant,
+    wary_until: Instant,
+    reports: Reports,
+    /// The departures since the last review.
+    recent: Flight,
+    /// The socket's next number is at least this.
+    next_id: u32,
+    has_newest_left: bool,
+    /// The queue was found empty with packets unreported, when this was the next number.
+    written_off_before: Option<u32>,
+    /// For each remainder, the number after the latest that was reported.
+    seen: Box<[u32; REMEMBERED]>,
+}
+
+impl Flight {
+    fn of(size: usize) -> Self {
+        Self { size, departed: 0, times: None }
+    }
+
+    fn note(&mut self, at: Duration) {
+        self.departed += 1;
+        self.times = Some((self.times.map_or(at, |it| it.0), at));
+    }
+
+    /// How many packets would leave in [`FLIGHT`] at its speed.
+    fn fitting(&self) -> Option<usize> {
+        let (first, last) = self.times.filter(|_| self.departed >= LEAST_LIMIT)?;
+        Some(((self.departed - 1) as f64 * FLIGHT.div_duration_f64(last.saturating_sub(first))) as usize)
+    }
+}
+
+fn is_before(id: u32, other: u32) -> bool {
+    (id.wrapping_sub(other) as i32) < 0
+}
+
+impl OwnQueue {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            queued: 0,
+            limit: FIRST_LIMIT,
+            flight: None,
+            is_loaded: false,
+            holds_messages: false,
+            short_at: now,
+            moved_at: now,
+            wary_until: now,
+            reports: Reports::Awaited,
+            recent: Flight::of(0),
+            next_id: 0,
+            has_newest_left: true,
+            written_off_before: None,
+            seen: Box::new([0; REMEMBERED]),
+        }
+    }
+
+    /// The same socket sends through another driver from now on.
+    pub(super) fn note_new_interface(&mut self) {
+        (self.reports, self.limit) = (Reports::Awaited, FIRST_LIMIT);
+    }
+
+    /// The kernel has taken these, as so many packets.
+    pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>], packets: usize) {
+        if self.queued == 0 {
+            (self.short_at, self.moved_at) = (now, now);
+        }
+        self.queued += packets;
+        (self.next_id, self.has_newest_left) = (self.next_id.wrapping_add(packets as u32), false);
+        self.is_loaded |= sent.iter().any(|it| it.purpose != Purpose::Control);
+        self.holds_messages |= sent.iter().any(|it| it.purpose == Purpose::Data);
+    }
+
+    /// The queue has refused a packet, which has used up a number.
+    pub(super) fn note_refused(&mut self) {
+        self.next_id = self.next_id.wrapping_add(1);
+    }
+
+    pub(super) fn note_departure(&mut self, now: Instant, Departure { id, at }: Departure) {
+        let (seen, after) = (&mut self.seen[id as usize % REMEMBERED], id.wrapping_add(1));
+        if is_before(id, *seen) {
+            return;
+        }
+        *seen = after;
+        if self.written_off_before.take().is_some_and(|it| is_before(id, it)) {
+            self.reports = Reports::Late;
+        } else if self.reports != Reports::Late {
+            self.reports = Reports::Complete;
+        }
+        if !is_before(after, self.next_id) {
+            (self.next_id, self.has_newest_left) = (after, true);
+        }
+        (self.queued, self.moved_at) = (self.queued.saturating_sub(1), now);
+        self.flight.iter_mut().chain([&mut self.recent]).for_each(|it| it.note(at));
+    }
+
+    /// The socket had nothing unsent before the last reports were read. Says whether messages may have been dropped.
+    pub(super) fn note_socket_empty(&mut self, now: Instant, has_all_reports: bool) -> bool {
+        let missing = std::mem::take(&mut self.queued);
+        if missing == 0 || !has_all_reports {
+            return false;
+        }
+        self.written_off_before = Some(self.next_id);
+        if self.reports == Reports::Awaited {
+            self.reports = Reports::Absent;
+        }
+        if self.reports != Reports::Complete {
+            return false;
+        }
+        if let Some(flight) = self.flight.take() {
+            self.limit = flight.departed.clamp(LEAST_LIMIT, self.limit);
+        } else {
+            self.limit = (self.limit / 2).max(LEAST_LIMIT);
+        }
+        self.wary_until = now + WARY_FOR;
+        self.holds_messages
+    }
+
+    /// Call it when all reports have been read.
+    pub(super) fn review(&mut self, now: Instant) {
+        // What the newest has overtaken, and does not follow, is gone, though a port further on may still hold others.
+        if self.has_newest_left && now - self.moved_at >= FLIGHT {
+            self.queued = 0;
+        }
+        let most = if self.has_dropped_lately(now) { self.limit } else { usize::MAX };
+        let recent = std::mem::replace(&mut self.recent, Flight::of(0));
+        if let Some(flight) = self.flight.take_if(|it| self.queued == 0 || it.departed >= it.size - it.size / OVERLAP) {
+            self.limit = flight.fitting().unwrap_or(self.limit).clamp(LEAST_LIMIT, most.min(2 * self.limit));
+            (self.short_at, self.is_loaded) = (now, false);
+        } else if let Some(fitting) = recent.fitting().filter(|_| self.queued == 0) {
+            self.limit = self.limit.max(fitting.min(2 * recent.departed).min(BATCH).min(most));
+        }
+        if self.queued == 0 {
+            (self.is_loaded, self.holds_messages) = (false, false);
+        }
+        // The link may have become slower since the limit was set.
+        let is_lasting = self.queued > BATCH && now - self.short_at >= FLIGHT;
+        if self.flight.is_none() && self.is_loaded && (2 * self.queued > self.limit || is_lasting) {
+            self.flight = Some(Flight::of(self.queued));
+        }
+    }
+
+    /// A link that has shown itself wide can take a whole batch.
+    pub(super) fn room(&self, now: Instant, is_wide: bool) -> Room {
+        match self.flight {
+            _ if matches!(self.reports, Reports::Absent | Reports::Late) => Room::For(BATCH),
+            _ if self.queued > 0 && now - self.moved_at >= STUCK_AFTER => {
+                Room::Stuck { holds_messages: self.holds_messages }
+            }
+            Some(_) => Room::Full,
+            None if is_wide && !self.has_dropped_lately(now) => Room::For(BATCH),
+            None => Room::For(self.limit.saturating_sub(self.queued).max(1)),
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queued == 0
+    }
+
+    pub(super) fn holds_messages(&self) -> bool {
+        self.holds_messages
+    }
+
+    pub(super) fn has_dropped_lately(&self, now: Instant) -> bool {
+        now < self.wary_until
+    }
+
+    /// Whether it has been given far more than it had room for, as the slower of two LANs is.
+    pub(super) fn is_overfull(&self) -> bool {
+        self.reports == Reports::Complete && self.queued >= 2 * self.limit + BATCH
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::transport::{Destination, Group};
+
+    const DATA: Datagram<'_> = Datagram { to: Destination::Group(Group(1)), purpose: Purpose::Data, bytes: b"" };
+
+    /// A tight loop in front of a queue that drops from its head. Times are in microseconds.
+    struct Host {
+        gauge: OwnQueue,
+        now: u64,
+        /// The number of each queued packet, and when it came.
+        queue: VecDeque<(u32, u64)>,
+        free_at: u64,
+        sent: u32,
+        dropped: u32,
+        drops_noticed: u32,
+        /// When each packet left, and how long it had waited.
+        waits: Vec<(u64, u64)>,
+    }
+
+    fn at(micros: u64) -> Instant {
+        Instant::from_nanos(micros * 1000)
+    }
+
+    fn departure(id: u32, micros: u64) -> Departure {
+        Departure { id, at: Duration::from_micros(micros) }
+    }
+
+    /// Ten seconds on a link that takes so long for a packet, behind a queue that holds so many.
+    fn flood(packet_time: u64, depth: usize) -> Host {
+        let (queue, waits) = Default::default();
+        let gauge = OwnQueue::new(at(0));
+        let mut it = Host { gauge, now: 0, queue, free_at: 0, sent: 0, dropped: 0, drops_noticed: 0, waits };
+        while it.now < 10_000_000 {
+            if let Room::For(count) = it.gauge.room(at(it.now), false) {
+                for _ in 0..count.min(BATCH) {
+                    it.dropped += u32::from(it.queue.len() == depth && it.queue.pop_front().is_some());
+                    it.queue.push_back((it.sent, it.now));
+                    it.gauge.note_sent(at(it.now), &[DATA], 1);
+                    it.sent += 1;
+                }
+            }
+            it.now += 100;
+            while let Some((id, came_at)) = it.queue.pop_front_if(|head| it.free_at.max(head.1) + packet_time <= it.now)
+            {
+                it.free_at = it.free_at.max(came_at) + packet_time;
+                it.waits.push((it.free_at, it.free_at - came_at));
+                it.gauge.note_departure(at(it.now), departure(id, it.free_at));
+            }
+            it.drops_noticed += u32::from(it.queue.is_empty() && it.gauge.note_socket_empty(at(it.now), true));
+            it.gauge.review(at(it.now));
+        }
+        it
+    }
+
+    /// It has sent one packet that has left, and then so many more.
+    fn having_sent(packets: usize) -> OwnQueue {
+        let mut queue = OwnQueue::new(at(0));
+        queue.note_sent(at(0), &[DATA], 1 + packets);
+        queue.note_departure(at(0), departure(0, 0));
+        queue.review(at(0));
+        queue
+    }
+
+    #[test]
+    fn a_flood_fills_a_link_of_any_speed_and_keeps_its_queue_short() {
+        for packet_time in [10, 100, 1000, 10_000] {
+            let Host { waits, .. } = flood(packet_time, 1_000_000);
+            let longest = waits.iter().map(|it| it.1).max().unwrap();
+            assert!(longest <= 80_000, "{longest} µs at {packet_time} µs a packet");
+            assert!(waits.len() as u64 * packet_time > 9_500_000, "{} left at {packet_time} µs each", waits.len());
+        }
+    }
+
+    /// CoDel's defaults are 5 and 100 ms.
+    #[test]
+    fn a_flood_never_keeps_its_queue_long_for_codels_interval() {
+        for packet_time in [10, 100, 1000] {
+            let short = Vec::from_iter(flood(packet_time, 1_000_000).waits.into_iter().filter(|it| it.1 < 5000));
+            let times = Vec::from_iter(short.iter().map(|it| it.0).chain([10_000_000]));
+            assert!(times.windows(2).all(|it| it[1] - it[0] < 100_000), "at {packet_time} µs a packet");
+        }
+    }
+
+    #[test]
+    fn a_flood_loses_little_in_a_queue_that_is_shorter_than_a_flight() {
+        for (packet_time, depth) in [(10, 100), (250, 100), (250, 10), (1000, 3)] {
+            let Host { sent, dropped, drops_noticed, .. } = flood(packet_time, depth);
+            assert!(dropped * 50 < sent, "{dropped} of {sent} with room for {depth}");
+            assert_eq!(drops_noticed > 0, dropped > 0);
+        }
+    }
+
+    #[test]
+    fn packets_that_are_reported_again_further_on_make_no_room() {
+        let mut queue = having_sent(8);
+        (0..8).for_each(|_| queue.note_departure(at(100), departure(0, 100)));
+        queue.review(at(100));
+        assert_eq!(queue.room(at(100), false), Room::Full);
+        assert_eq!(queue.room(at(0) + STUCK_AFTER, false), Room::Stuck { holds_messages: true });
+    }
+
+    #[test]
+    fn a_dropped_packet_is_not_waited_for_while_a_desks_port_keeps_the_socket_from_emptying() {
+        let mut queue = having_sent(8);
+        queue.note_departure(at(100), departure(8, 100));
+        queue.review(at(100) + FLIGHT);
+        assert!(matches!(queue.room(at(100) + STUCK_AFTER, false), Room::For(_)) && !queue.holds_messages());
+    }
+
+    #[test]
+    fn a_driver_that_reports_nothing_neither_drops_nor_holds_back() {
+        let mut queue = OwnQueue::new(at(0));
+        queue.note_sent(at(0), &[DATA], 8);
+        assert!(!queue.note_socket_empty(at(0), true));
+        queue.note_sent(at(0), &[DATA], 100);
+        queue.review(at(0));
+        assert_eq!(queue.room(at(0) + STUCK_AFTER, false), Room::For(BATCH));
+    }
+
+    #[test]
+    fn a_queue_that_frees_the_socket_early_is_not_taken_to_drop_once_a_packet_has_turned_up() {
+        let mut queue = having_sent(1);
+        assert!(queue.note_socket_empty(at(0), true));
+        queue.note_sent(at(100), &[DATA], 8);
+        queue.note_departure(at(100), departure(1, 100));
+        assert!(!queue.note_socket_empty(at(100), true));
+    }
+}
