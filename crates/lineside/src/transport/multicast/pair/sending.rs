@@ -18,18 +18,25 @@ use crate::{clock, sys};
 /// Between tries for room. It is short, since the other side's queue may run dry meanwhile.
 const PAUSE: Duration = Duration::from_micros(100);
 
+/// The most that a batch waits for one side after the other has sent it. Nothing is read meanwhile, and no heartbeat goes.
+const MOST_PAUSES: u32 = 1000;
+
 /// A thread that is held up for so long within a batch can give one side a head start, which the other may make up.
 const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
 
 impl Pair {
-    pub(super) fn find_room(&mut self) -> Room {
-        let now = clock::now();
+    fn follow_queues(&mut self, now: Instant) {
         let have_dropped = self.sides.each_mut().map(|it| it.as_mut().is_some_and(|it| it.follow_queue(now)));
         for lan in (0..2).filter(|&lan| have_dropped[lan]) {
             if self.reach[lan] == Reach::Sole || !self.sides[1 - lan].as_ref().is_some_and(|it| it.is_sound(now)) {
                 self.note_dropped(now, lan);
             }
         }
+    }
+
+    pub(super) fn find_room(&mut self) -> Room {
+        let now = clock::now();
+        self.follow_queues(now);
         let sets_pace = self.pacemakers(now);
         let sides = || (0..2).filter(|&lan| sets_pace[lan]).filter_map(|lan| self.sides[lan].as_ref());
         let count = |side: &Multicast| if let Room::For(count) = side.known_room(now) { Some(count) } else { None };
@@ -100,13 +107,15 @@ impl Pair {
     /// A side whose queue refuses is waited for if it alone sets the pace, or while the other still has a queue to send.
     fn send_shares(&mut self, shares: &mut [Share<'_>; 2], may_wait: u64, sets_pace: [bool; 2]) {
         let (mut last_try, mut last_ran_at) = (None, clock::now());
-        loop {
+        for pauses in 0.. {
             self.offer(shares, &mut last_ran_at);
             let sent = shares[0].sent() | shares[1].sent();
             let waiting =
                 [0, 1].map(|lan| shares[lan].waiting() & if sets_pace[1 - lan] { may_wait } else { u64::MAX });
             let mut is_waited_for = |lan: usize| {
-                waiting[lan] != 0 && (!sets_pace[1 - lan] || self.has_backlog(1 - lan) || self.spend_grace(lan))
+                waiting[lan] != 0
+                    && pauses < MOST_PAUSES
+                    && (!sets_pace[1 - lan] || self.has_backlog(1 - lan) || self.spend_grace(lan))
             };
             if (waiting[0] | waiting[1]) & !sent != 0 || is_waited_for(0) || is_waited_for(1) {
                 last_try = None;
@@ -171,10 +180,13 @@ impl Pair {
     }
 
     /// Whether a side has a queue to send, and has lately been full or is half as full as the other.
-    fn has_backlog(&self, lan: usize) -> bool {
+    fn has_backlog(&mut self, lan: usize) -> bool {
+        if self.any_side().gauge.is_some() {
+            self.follow_queues(clock::now());
+        }
         let (Some(side), Some(other)) = (&self.sides[lan], &self.sides[1 - lan]) else { return false };
         let least = if side.egress.is_full(clock::now()) { 0 } else { sys::unsent_bytes(&other.to_groups) / 2 };
-        sys::unsent_bytes(&side.to_groups) > least
+        !side.queue_is(OwnQueue::is_empty) && sys::unsent_bytes(&side.to_groups) > least
     }
 }
 
