@@ -252,3 +252,17 @@ fn a_desk_tries_every_path_to_a_publisher_that_has_gone_quiet() {
     take(&mut remote, Instant::default(), 0, address(1, 1), &beat);
     assert_eq!(paths_tried(&mut remote), [(0, to(0)), (0, to(1))].into());
 }
+
+#[test]
+#[should_panic(expected = "the stranger has the desk's answers")]
+fn a_label_that_is_forged_as_from_a_desk_takes_none_of_its_answers() {
+    let (desk, stranger, now) = (address(0, 2), address(1, 9), Instant::default());
+    let (mut feed, mut forger) =
+        (on_both(Role::Publisher, 1), Lans::two(Role::Subscriber, desk, [desk, stranger], [9; 32]));
+    take(&mut feed, now, 0, desk, b"hello");
+    let claim = labelled(&mut forger, Destination::Peer(address(0, 1)), b"hello");
+    take(&mut feed, now, 0, desk, &claim);
+    take(&mut feed, now, 1, stranger, &claim);
+    let routes = feed.routes(Destination::Peer(desk));
+    assert!(!routes.contains(&Some(Destination::Peer(stranger))), "the stranger has the desk's answers");
+}

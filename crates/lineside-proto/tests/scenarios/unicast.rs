@@ -1013,3 +1013,18 @@ fn a_desk_that_never_had_multicast_blames_no_switch_when_its_copies_of_lanes_sta
     assert_eq!((counters.silent_lanes, counters.times_forgotten), (0, 0));
     finish(&mut bus, feed, &[desk]);
 }
+
+#[test]
+#[should_panic(expected = "passed for current")]
+fn a_publisher_that_the_network_shuts_out_makes_a_desk_behind_in_time() {
+    let (mut bus, _, desk) = Bus::pair();
+    bus.net.host = 2;
+    let hidden = bus.start_publisher("hidden");
+    bus.net.lose(move |it| it.from == hidden && it.to == desk);
+    bus.publish(hidden, "a", 1);
+    let millis = (0..3000).position(|_| {
+        bus.run(ms(1));
+        bus.screen(desk).is_behind(">")
+    });
+    assert!(millis.unwrap() <= 275, "the screen passed for current for {millis:?} ms");
+}
