@@ -133,7 +133,8 @@ impl Streams {
             self.streams[id.index()].progress.note_expiry(declared_after);
         }
         let topic = self.directory.add(entry, generation);
-        if entry.kind == TopicKind::Snapshots || self.refusals.refuse_new(topic, entry.topic, generation.base + 1) {
+        let first = self.streams[id.index()].next().seq.max(generation.base + 1);
+        if entry.kind == TopicKind::Snapshots || self.refusals.refuse_new(topic, entry.topic, first) {
             return Some(());
         }
         // A subscription can have ended before a name comes, and still be owed something.

@@ -5,7 +5,6 @@ use crate::harness::ms;
 use crate::rights::set_list;
 
 #[test]
-#[should_panic(expected = "a 1..2 Refused")]
 fn a_name_declared_again_while_it_is_refused_gets_a_notice_of_only_its_new_messages() {
     for pause in [0, 500] {
         let (mut bus, feed, desk) = pair();
