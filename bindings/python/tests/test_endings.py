@@ -189,7 +189,8 @@ def test_a_subscriber_closes_after_the_loop_of_its_reader_has_closed(subscriber:
 
 
 WARNING_PROGRAM = """
-import fcntl, os, signal, threading, time, lineside
+import fcntl, os, signal, threading, time, warnings, lineside
+warnings.simplefilter("ignore", DeprecationWarning)
 
 # With no interface, each opening warns. The thread's warning sticks in a full pipe.
 del os.environ["LINESIDE_INTERFACE"]

@@ -6,6 +6,7 @@ mod chaos;
 mod diary;
 mod endings;
 mod forged_names;
+mod late_readers;
 mod liveness;
 mod members;
 mod other_formats;

@@ -1,0 +1,34 @@
+//! An application that is late by just about `behind_after`, where each of its streams turns stale at another moment.
+
+use std::time::Duration;
+
+use lineside_state::Pace;
+
+use crate::bus::{Bus, Desk};
+
+/// Each look at freshness goes through every stream. With a look for every few updates it would never catch up.
+#[test]
+fn a_late_reader_of_many_streams_can_read_for_a_while_between_two_looks_at_freshness() {
+    let mut bus = Bus::with_defaults(1);
+    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
+    let topics = Vec::from_iter((0..300).map(|n| format!("train.{n}")));
+    topics.iter().for_each(|topic| bus.put(feed, topic, "km", "0"));
+    bus.complete(feed);
+    let watch = bus.watch(desk, "train.>", &["box"]);
+    bus.run(2000);
+    bus.desk(desk).portion = 0;
+    for topic in &topics[1..] {
+        bus.put(feed, topic, "km", "1");
+        bus.run(1);
+    }
+    let mut looks = Vec::from_iter((0..100).map(|_| {
+        bus.run(1);
+        let (now, Desk { watches, subscriber, .. }) = (bus.now(), bus.desk(desk));
+        watches.freshness_holds_until(now, subscriber, 0)
+    }));
+    looks.dedup();
+    assert!(looks.len() <= 15, "{} looks in 100 ms", looks.len());
+    bus.desk(desk).portion = usize::MAX;
+    bus.run(100);
+    assert!(topics.iter().all(|topic| !bus.pane(desk, watch, "box", topic).is_stale));
+}
