@@ -28,6 +28,8 @@ It only ever grows at its end. Three details were not obvious.
 - A list that nobody reads takes its events with it. Filling it in the usual way would swallow a `Behind` that fell due later, so it gets only what the poll found.
 - `len` takes nothing, or `log(len(events))` before a slow loop would end the judging.
 
+A random mix of ways to read, on a lossy link with cuts, found one more. Another thread could end a watch between the poll and the check of what the list was owed, and indexing then ran past its end. Both are now done under one lock.
+
 An extension that reads a list's memory directly sees only what has been reached.
 
 ## C's array

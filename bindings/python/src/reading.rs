@@ -168,7 +168,7 @@ impl Claim {
         self.left.min(self.room)
     }
 
-    pub fn is_unread(&self) -> bool {
+    fn is_unread(&self) -> bool {
         self.is_given && !self.is_looped
     }
 

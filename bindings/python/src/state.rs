@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use crate::collector::Collector;
 use crate::error::exception;
 use crate::events::fit;
-use crate::handle::Handle;
+use crate::handle::{Handle, closed};
 use crate::reading::{Item, Part, Source};
 use crate::receiver::Receiver;
 use crate::updates::UpdateMaker;
@@ -44,11 +44,11 @@ impl Watcher {
         call(this, |watcher| Ok(watcher.watch_expecting(pattern, &borrowed(&expected))?.0))
     }
 
-    /// A list that has been returned and not yet read keeps that watch's updates.
+    /// A list that has been returned and not yet read keeps that watch's updates. One that is about to be returned is empty.
     fn unwatch(this: &Bound<'_, Self>, id: u64) -> PyResult<bool> {
         let (py, watch) = (this.py(), WatchId(id));
-        this.as_super().get().read(py, |reading| {
-            let owed = reading.claim().filter(|it| it.is_unread()).map_or(0, |it| it.len());
+        let existed = this.as_super().get().read(py, |reading| {
+            let owed = reading.claim().filter(|it| !it.is_looped).map_or(0, |it| it.len());
             let has_drawn = reading.drawn.iter().take(owed).any(|it| it.watch == Some(watch));
             if has_drawn
                 || reading
@@ -62,9 +62,9 @@ impl Watcher {
                 reading.end_list(py)?;
             }
             reading.drawn.retain(|it| it.watch != Some(watch));
-            Ok(())
+            Ok(reading.source::<Open>().watcher.unwatch(watch))
         })?;
-        call(this, |watcher| Ok(watcher.unwatch(watch)))
+        existed.ok_or_else(closed)
     }
 
     fn forget(this: &Bound<'_, Self>, publisher: &str) -> PyResult<()> {

@@ -4,6 +4,7 @@ import copy
 import gc
 import json
 import operator
+import sys
 import time
 import tracemalloc
 from collections.abc import Callable
@@ -194,6 +195,19 @@ def test_a_watchers_list_that_was_put_by_keeps_its_updates_through_an_unwatch(pu
         length = len(updates)
         watcher.unwatch(*watcher._ids)
         assert len([*updates]) == length and seqs(updates, Put)[0] in range(last - 48)
+
+
+def test_a_list_has_its_length_though_a_watch_ends_while_the_poll_returns(publisher: Publisher) -> None:
+    def unwatch(_: object, event: str, function: object) -> None:
+        if event == "c_return" and getattr(function, "__name__", "") == "begin_list":
+            watcher.unwatch(*watcher._ids)
+
+    with synced_watcher(publisher) as watcher:
+        let_arrive(watcher, 5, lambda: publisher.put("points", "P1", b""))
+        sys.setprofile(unwatch)
+        updates = watcher.poll(0)
+        sys.setprofile(None)
+        assert len(updates) == len(updates[:]) and not watcher._ids
 
 
 def test_a_length_that_was_asked_for_stays_true_when_behind_is_put_in(subscriber: Subscriber, publisher: Publisher) -> None:
