@@ -1,7 +1,5 @@
 //! An application that is late by just about `behind_after`, where each of its streams turns stale at another moment.
 
-use std::time::Duration;
-
 use lineside_state::Pace;
 
 use crate::bus::{Bus, Desk};
