@@ -35,7 +35,8 @@ local layouts = {
         "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
         "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
         "askers number", "replayed number", "audience number", "shadow_speed number",
-        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "sighting ?Sighting", "turnover !Turnover", "last_end ?LastEnd",
+        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "keepers !number",
+        "sighting ?Sighting", "turnover !Turnover", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
     Turnover = { "live_topics number", "forgotten number" },
@@ -72,7 +73,7 @@ local layouts = {
     Located = { "nonce tag", "uptime time", "start *Start" },
     SnapshotNeed = { "stream number", "since_change number" },
     SnapshotRequest = { "token tag", "need *SnapshotNeed" },
-    Snapshot = { "stream number", "first_seq number", "until_seq number", "since_change number", "through_change number", "expires_at time" },
+    Snapshot = { "stream number", "snapshots_topic number", "first_seq number", "until_seq number", "since_change number", "through_change number", "expires_at time" },
     SnapshotOffer = { "snapshot *Snapshot" },
 
     Knock = { "bus tag", "padding rest" },

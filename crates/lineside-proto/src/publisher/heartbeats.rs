@@ -198,6 +198,7 @@ impl Publisher {
             pledge: Rare(self.watchdog.as_ref().map(Watchdog::pledge)),
             neighbour: None,
             neighbour_uptime: None,
+            keepers: Rare(Some(self.witness.keepers).filter(|&it| it > 0)),
             sighting: None,
             turnover: Rare(self.catalog.turnover(self.snapshots.count())),
             last_end: None,

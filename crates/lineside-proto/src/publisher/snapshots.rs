@@ -134,7 +134,15 @@ impl Snapshots {
     pub fn begin(&mut self, now: Instant, stream: StreamId, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
         let (first, since) = (window.newest(stream) + 1, window.newest(stream.changes()));
-        let snapshot = Snapshot { stream, first, until: first, since, through: since, expires_at: Duration::ZERO };
+        let snapshot = Snapshot {
+            stream,
+            topic: shelf.topic.snapshots().0,
+            first,
+            until: first,
+            since,
+            through: since,
+            expires_at: Duration::ZERO,
+        };
         shelf.unfinished = Some((snapshot, now));
         self.lives.insert((now, stream), Life { messages: first..first, expires_at: Instant::NEVER });
         self.wanted.remove(&shelf.topic);

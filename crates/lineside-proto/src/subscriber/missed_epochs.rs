@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::freshness::Notice;
 use super::parts::{Subscriber, is_found};
-use super::presence::{Cuts, Lifetime, Lived, Rumour};
+use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER};
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
 use crate::wire::{self, Ends, Heartbeat, LastEnd};
@@ -20,8 +20,20 @@ impl Subscriber {
         self.blackouts.cuts
     }
 
-    /// Takes in what a heartbeat says of other lives, if its sender has answered and it is not an old one.
+    /// Whether some publisher hears more publishers of state than the desk does, or it is too early to take the bus for empty.
+    pub fn may_miss_a_keeper(&self) -> bool {
+        let heard = || self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
+        match heard().map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max() {
+            Some(keepers) => keepers > heard().filter(|it| it.state_topics > 0).count(),
+            None => self.listened < SILENT_AFTER,
+        }
+    }
+
+    /// Takes in what a heartbeat says of other lives. It counts only if its sender has answered and it is not an old one.
     pub(super) fn hear_of_others(&mut self, now: Instant, slot: usize, beat: &Heartbeat<'_>, is_copy: bool) {
+        if let Some(feed) = self.feeds[slot].as_mut().filter(|_| !(is_copy && self.peers.are_given())) {
+            feed.keepers = beat.keepers.0.unwrap_or(0);
+        }
         let Some(feed) = self.feeds[slot].as_ref().filter(|feed| feed.contact.token().is_some()) else { return };
         // One that has a publisher only through its `peers` may have no way to that publisher's neighbours.
         let may_seek = |host: Ipv4Addr| {

@@ -1,11 +1,12 @@
 //! What a watcher of keyed state needs of the subscriber.
 
+use super::feed::Feed;
 use super::parts::Subscriber;
 use super::presence::Lived;
 use super::state_source::StateSource;
 use super::streams::Carrier;
 use crate::member::Placing;
-use crate::{Epoch, Instant, Source, TopicId};
+use crate::{Epoch, Instant, Source, TopicId, topic};
 
 impl Subscriber {
     /// The epochs that it knows of which keep state.
@@ -17,14 +18,19 @@ impl Subscriber {
     /// Those are left out whose place a later life has taken, with its whole list of topics.
     pub fn take_unnamed_state(&mut self) -> impl Iterator<Item = Source<'_>> {
         let sources = || self.feeds.iter().flatten().map(|feed| StateSource(feed, &self.desk.inbox));
-        self.desk.unnamed_state.take_news().filter_map(move |(life, lived)| {
-            let namesakes = sources().filter(|it| it.source().publisher == life.publisher && it.source() != life);
-            let mut later = namesakes.filter(|it| match lived {
-                Lived::BornBy(at) => it.born_by() > at,
-                Lived::HeardOfAt(at) => it.0.liveness.open_until(&it.0.contact) > at,
-            });
-            (!later.any(StateSource::has_listed_its_state)).then_some(life)
-        })
+        let news = self.desk.unnamed_state.take_news();
+        news.filter_map(move |(life, lived)| (!is_succeeded(life, lived, sources())).then_some(life))
+    }
+
+    /// The lives that have ended with a topic of state that matches, and still linger with no such successor.
+    pub fn lingering_state(&self, now: Instant, pattern: &str) -> impl Iterator<Item = Source<'_>> {
+        let ended = self.state_sources().filter(move |it| it.0.is_over() && it.0.should_be_heard(now));
+        ended
+            .filter(move |it| {
+                it.state_topics_from(0).any(|(_, name)| topic::matches(pattern, name) && it.may_publish(name))
+            })
+            .filter(|it| !is_succeeded(it.source(), Lived::BornBy(it.born_by()), self.state_sources()))
+            .map(StateSource::source)
     }
 
     /// Which life of its name a member's topic is, for a watcher that has taken the events before those that wait.
@@ -84,7 +90,18 @@ impl Subscriber {
     /// Whether a message of a topic's stream after number `seq` was dropped as being outside every subscription.
     pub fn has_dropped_after(&self, epoch: Epoch, topic: TopicId, seq: u64) -> bool {
         let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
-        let stream = feed.and_then(|feed| Some(&feed.streams().all()[feed.directory().stream_of(topic)?.index()]));
-        stream.is_some_and(|it| it.last_unwanted > seq)
+        let last_unwanted =
+            |feed: &Feed| Some(feed.streams().all()[feed.directory().stream_of(topic)?.index()].last_unwanted);
+        feed.is_some_and(|feed| last_unwanted(feed) > Some(seq.saturating_add(feed.directory().base_of(topic))))
     }
+}
+
+/// Whether a later life of its name has listed its whole state.
+fn is_succeeded<'a>(life: Source<'_>, lived: Lived, sources: impl Iterator<Item = StateSource<'a>>) -> bool {
+    let namesakes = sources.filter(|it| it.source().publisher == life.publisher && it.source() != life);
+    let mut later = namesakes.filter(|it| match lived {
+        Lived::BornBy(at) => it.born_by() > at,
+        Lived::HeardOfAt(at) => it.0.liveness.open_until(&it.0.contact) > at,
+    });
+    later.any(StateSource::has_listed_its_state)
 }

@@ -52,6 +52,8 @@ layout! {
     pub struct Snapshot {
         /// A stream of snapshots.
         pub stream: StreamId,
+        /// The topic of snapshots that had the stream then. A name that is retired and declared again keeps its streams.
+        pub topic: u32,
         /// The number of its first message.
         pub first: u64,
         /// The number after that of its last, which is `first` if it is empty.
@@ -68,7 +70,7 @@ layout! {
 impl Snapshot {
     /// Says that the stream's snapshots before this message are gone, whenever they were to expire.
     pub fn withdrawal(stream: StreamId, until: u64) -> Self {
-        Self { stream, first: until, until, since: 0, through: 0, expires_at: Duration::ZERO }
+        Self { stream, topic: 0, first: until, until, since: 0, through: 0, expires_at: Duration::ZERO }
     }
 
     /// Whether it says only that.

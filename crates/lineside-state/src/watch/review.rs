@@ -17,7 +17,9 @@ impl Watches {
         self.reviewed_at = now;
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
-        let is_discovering = subscriber.is_discovering();
+        // By the end of that time the others have named the one that is missed.
+        let is_discovering =
+            subscriber.is_discovering() || (subscriber.listened() < PATIENCE && subscriber.may_miss_a_keeper());
         self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
         let was_locked_out = std::mem::replace(&mut self.is_locked_out, subscriber.hears_only_other_keys());
         let unreadable = BTreeSet::from_iter(subscriber.other_formats().map(|it| it.name.clone()));
@@ -176,6 +178,16 @@ impl Watches {
 
     /// Feeds each stream from the life of its publisher that is followed, and removes those that this does not have.
     fn follow_roster(&mut self, now: Instant, subscriber: &Subscriber) {
+        // While a twin was followed, a topic may have been retired and its name given to another, whose numbers begin again.
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let has_ended = |(epoch, topic)| {
+            sources.get(&epoch).is_some_and(|from| from.is_current() && from.feed().is_none() && from.has_ended(topic))
+        };
+        for slot in
+            self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && it.origin.is_some_and(has_ended))
+        {
+            self.remove_stream(now, slot);
+        }
         let seen_before = std::mem::take(&mut self.topics_seen);
         for from in subscriber.state_sources().filter(|it| it.feed().is_none()) {
             let source = from.source();

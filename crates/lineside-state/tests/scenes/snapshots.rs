@@ -431,7 +431,15 @@ fn a_late_offer_of_an_earlier_snapshot_does_not_stand_in_for_the_rest_of_a_later
     let (buffer, expires_at) = (&mut [0; 100], Duration::from_secs(21));
     let offer = Body::SnapshotOffer(SnapshotOffer { snapshots: List::default() });
     let mut writer = offer.start(bus.feed(feed).publisher.epoch(), buffer);
-    writer.put(&Snapshot { stream: StreamId(0), first: 1, until: 4001, since: 4000, through: 4000, expires_at });
+    writer.put(&Snapshot {
+        stream: StreamId(0),
+        topic: 0,
+        first: 1,
+        until: 4001,
+        since: 4000,
+        through: 4000,
+        expires_at,
+    });
     let (len, now) = (writer.finish(), bus.now());
     bus.desk(desk).subscriber.handle_datagram(now, address(feed), &buffer[..len]);
     bus.heal(desk);

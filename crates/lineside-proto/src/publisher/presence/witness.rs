@@ -87,6 +87,8 @@ pub struct Witness {
     forgotten_ends: u64,
     hellos_due: VecDeque<Epoch>,
     first_hellos: Budget,
+    /// How many of the lives that it names have answered and have topics of state, as of the last review.
+    pub keepers: u16,
     last_named: Epoch,
     last_greeted: Epoch,
     named_at: Instant,
@@ -103,6 +105,7 @@ impl Witness {
             forgotten_ends: 0,
             hellos_due: VecDeque::new(),
             first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
+            keepers: 0,
             last_named: epoch,
             last_greeted: epoch,
             named_at: now,
@@ -166,6 +169,8 @@ impl Witness {
             self.hellos_due.push_back(life.ask(now, epoch));
             true
         });
+        let proven = self.lives.values().filter(|it| it.proof.is_some() && it.is_worth_naming(now));
+        self.keepers = proven.filter(|it| it.state_topics > 0).count() as u16;
         let excess = self.ends.len().saturating_sub(MAX_ENDS);
         self.forgotten_ends += self.ends.drain(..excess).count() as u64;
         if now - self.named_at < UNNAMED_FOR {
@@ -178,8 +183,7 @@ impl Witness {
 
     /// Moves on to the life for our next heartbeat to name.
     pub fn name_next(&mut self, now: Instant) -> Option<Epoch> {
-        let is_staying = |life: &Life| life.closing.is_none_or(|(_, at)| at > life.uptime + LEAST_CLOSE_LINGER);
-        let (epoch, _) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_fresh(now) && is_staying(it))?;
+        let (epoch, _) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_worth_naming(now))?;
         self.last_named = epoch;
         Some(epoch)
     }
@@ -279,8 +283,9 @@ impl Life {
         (self.uptime, self.alive_at) = (uptime, sent_at.min(now));
     }
 
-    fn is_fresh(&self, now: Instant) -> bool {
-        now - self.alive_at < if self.proof.is_some() { FRESH_FOR + ASKING_TAKES } else { FRESH_FOR }
+    fn is_worth_naming(&self, now: Instant) -> bool {
+        let is_staying = self.closing.is_none_or(|(_, at)| at > self.uptime + LEAST_CLOSE_LINGER);
+        is_staying && now - self.alive_at < if self.proof.is_some() { FRESH_FOR + ASKING_TAKES } else { FRESH_FOR }
     }
 
     fn ask(&mut self, now: Instant, epoch: Epoch) -> Epoch {

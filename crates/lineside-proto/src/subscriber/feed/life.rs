@@ -56,9 +56,11 @@ impl Feed {
     }
 
     /// Even with no message, one that is complete owes a watcher the news of which topics are no more.
+    /// While it lingers, it also shows a new watch which topics await its successor.
     pub fn needs_a_turn(&self, now: Instant, desk: &Desk) -> bool {
         let has_list = desk.has_watcher && self.state.is_some_and(|it| it.complete_topics.is_some());
-        self.may_owe(now, &desk.subscriptions) || (has_list && self.is_reached(now, &desk.subscriptions))
+        self.may_owe(now, &desk.subscriptions)
+            || (has_list && (self.is_reached(now, &desk.subscriptions) || self.should_be_heard(now)))
     }
 
     pub(super) fn is_reached(&self, now: Instant, subscriptions: &Subscriptions) -> bool {

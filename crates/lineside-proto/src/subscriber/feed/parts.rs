@@ -72,6 +72,8 @@ pub(in crate::subscriber) struct Feed {
     pub(super) bus: Tag,
     pub state: Option<StateSummary>,
     pub state_topics: u32,
+    /// How many other publishers of state it hears, if the desk looks for all of those.
+    pub keepers: u16,
     pub snapshots: SnapshotRequests,
     pub ends_read: EndsRead,
     /// Something has come during its silence, so it is worth a hello.
@@ -174,6 +176,7 @@ impl Feed {
             bus: beat.bus,
             state: None,
             state_topics: 0,
+            keepers: 0,
             snapshots: SnapshotRequests::new(),
             ends_read: EndsRead::default(),
             has_stirred: false,

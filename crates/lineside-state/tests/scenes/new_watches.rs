@@ -1,0 +1,72 @@
+//! A new watch that names no publishers is not complete without one that it can know of.
+
+use lineside_state::{Pace, WatchId};
+
+use crate::bus::Bus;
+
+fn start_box(bus: &mut Bus, name: &str) -> usize {
+    let (feed, phase) = (bus.start_feed(name), bus.dice.u64(..50));
+    bus.put(feed, &format!("signal.{name}"), "17", "danger");
+    bus.complete(feed);
+    bus.run(phase);
+    feed
+}
+
+fn start_watch(bus: &mut Bus, pattern: &str) -> (usize, WatchId) {
+    let desk = bus.start_desk(Pace::Every);
+    (desk, bus.watch(desk, pattern, &[]))
+}
+
+/// Whom it covers when it is first complete, if that is within so long.
+fn first_synced(bus: &mut Bus, (desk, watch): (usize, WatchId), millis: u64) -> Option<String> {
+    (0..millis).find_map(|_| {
+        bus.run(1);
+        bus.synced(desk, watch)
+    })
+}
+
+#[test]
+fn a_new_watch_on_a_lossy_link_is_not_complete_without_a_publisher_whose_multicast_has_yet_to_come() {
+    for seed in 0..100 {
+        let mut bus = Bus::new(seed);
+        let [_, south] = ["north", "south"].map(|name| start_box(&mut bus, name));
+        bus.run(500);
+        (bus.loss, bus.nodes[south].is_shut_out) = (0.4, true);
+        let watch = start_watch(&mut bus, "signal.>");
+        let early = first_synced(&mut bus, watch, 600);
+        (bus.loss, bus.nodes[south].is_shut_out) = (0.0, false);
+        let covered = early.or_else(|| first_synced(&mut bus, watch, 2000));
+        assert_eq!(covered.as_deref(), Some("north south"), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_new_watch_waits_for_the_successor_of_a_publisher_that_has_closed_and_lingers() {
+    let mut bus = Bus::with_defaults(1);
+    let [north, _] = ["north", "south"].map(|name| start_box(&mut bus, name));
+    bus.run(500);
+    bus.close(north);
+    bus.run(200);
+    let (all, other) = (start_watch(&mut bus, "signal.>"), start_watch(&mut bus, "*.south"));
+    assert_eq!(first_synced(&mut bus, all, 2000), None);
+    assert_eq!(bus.status(all.0, all.1).waiting_for, ["north"]);
+    assert_eq!(bus.synced(other.0, other.1).as_deref(), Some("south"));
+    start_box(&mut bus, "north");
+    assert_eq!(first_synced(&mut bus, all, 1000).as_deref(), Some("north south"));
+    let late = start_watch(&mut bus, "signal.>");
+    assert_eq!(first_synced(&mut bus, late, 400).as_deref(), Some("north south"));
+}
+
+#[test]
+fn a_desks_second_watch_waits_for_the_successor_of_a_publisher_that_has_closed_and_lingers() {
+    let mut bus = Bus::with_defaults(1);
+    let [north, _] = ["north", "south"].map(|name| start_box(&mut bus, name));
+    let (desk, _) = start_watch(&mut bus, "track.>");
+    bus.run(500);
+    bus.close(north);
+    bus.run(200);
+    let watch = bus.watch(desk, "signal.>", &[]);
+    assert_eq!(first_synced(&mut bus, (desk, watch), 2000), None);
+    start_box(&mut bus, "north");
+    assert_eq!(first_synced(&mut bus, (desk, watch), 1000).as_deref(), Some("north south"));
+}
