@@ -1,5 +1,6 @@
 //! Processes that their host confines: by resource limits, privileges and time namespaces.
 
+use std::io::{BufRead, BufReader};
 use std::process::{Output, Stdio};
 
 use lineside_testnet::{Namespace, Process, mortal};
@@ -63,4 +64,16 @@ fn stat_names_a_process_of_its_own_user_that_it_may_not_read() {
     let output = mortal("setpriv").args(["--bounding-set=-all", "--inh-caps=-all", LINESIDE, "stat"]).output().unwrap();
     let log = String::from_utf8_lossy(&output.stderr);
     assert!(log.contains(&format!("process {} is on a bus and is not shown", feed.id())), "{log}");
+}
+
+#[test]
+fn a_state_that_is_too_large_for_a_desks_memory_is_named_and_does_not_abort_it() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let (file, value) = (directory.path().join("state"), "x".repeat(100_000));
+    std::fs::write(&file, String::from_iter((0..600).map(|key| format!("{key}={value}\n")))).unwrap();
+    let _feed = script(&host, &format!(r#"exec "$0" put track --load {}"#, file.display()));
+    let mut desk = script(&host, r#"ulimit -d 65536; exec "$0" watch track >/dev/null"#);
+    let mut log = BufReader::new(desk.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = log.find(|it| it.contains("does not fit") || it.contains("memory allocation")).unwrap();
+    assert!(line.contains("ulimit -d"), "{line}");
 }

@@ -151,10 +151,11 @@ impl Watches {
     }
 
     /// Takes back the room of keys and joins that have been dropped.
-    fn measure_room(&mut self) {
+    pub(super) fn measure_room(&mut self) {
         let bytes = self.table.streams.iter().map(|(_, stream)| stream.bytes());
         let (kept, joining) = bytes.fold((0, 0), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
-        (self.room.to_keep, self.room.to_join) = (self.cap_bytes.saturating_sub(kept), self.cap_bytes - joining);
+        (self.room.to_keep, self.room.to_join) =
+            (self.cap_bytes.saturating_sub(kept), self.cap_bytes.saturating_sub(joining));
         self.room.has_run_out |= self.table.has_refused;
     }
 

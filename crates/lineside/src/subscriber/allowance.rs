@@ -2,6 +2,8 @@
 //!
 //! The shares are equal, so that one which is left unread takes nothing from one that is read. But a share that shrinks
 //! frees nothing until its events are read or expire, so until then a newcomer has only what is left.
+//!
+//! Its watchers' keys share an eighth. They count once, but are held again in a join, and again as updates.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -11,6 +13,7 @@ use crate::sys::{self, PerProcess};
 const LEAST_BYTES: usize = 1 << 20;
 
 static PROCESS: PerProcess<Pool> = PerProcess::unmade();
+static KEYS: PerProcess<Pool> = PerProcess::unmade();
 
 #[derive(Default)]
 struct Pool {
@@ -18,7 +21,7 @@ struct Pool {
     held_bytes: AtomicUsize,
 }
 
-pub(super) struct Allowance {
+pub(crate) struct Allowance {
     pool: &'static Pool,
     whole_bytes: usize,
     /// Rounded down, so that a subscriber that keeps up never writes to the pool.
@@ -30,12 +33,16 @@ impl Allowance {
         Self::of(PROCESS.get(), sys::memory_limit().bytes / 4)
     }
 
+    pub(crate) fn for_keys(limit_bytes: usize) -> Self {
+        Self::of(KEYS.get(), limit_bytes / 8)
+    }
+
     fn of(pool: &'static Pool, whole_bytes: usize) -> Self {
         pool.sharers.fetch_add(1, Relaxed);
         Self { pool, whole_bytes, held_bytes: 0 }
     }
 
-    pub(super) fn note_held(&mut self, bytes: usize) {
+    pub(crate) fn note_held(&mut self, bytes: usize) {
         let before = std::mem::replace(&mut self.held_bytes, bytes - bytes % LEAST_BYTES);
         if before != self.held_bytes {
             self.pool.held_bytes.fetch_add(self.held_bytes.wrapping_sub(before), Relaxed);
@@ -44,8 +51,12 @@ impl Allowance {
 
     /// It changes as other subscribers open, fill and close.
     pub(super) fn bytes(&self) -> usize {
-        let left = self.whole_bytes.saturating_sub(self.pool.held_bytes.load(Relaxed) - self.held_bytes);
-        (self.whole_bytes / self.pool.sharers.load(Relaxed)).min(left).clamp(LEAST_BYTES, DEFAULT_HELD_BYTES)
+        (self.whole_bytes / self.pool.sharers.load(Relaxed)).min(self.left()).clamp(LEAST_BYTES, DEFAULT_HELD_BYTES)
+    }
+
+    /// What the others do not hold.
+    pub(crate) fn left(&self) -> usize {
+        self.whole_bytes.saturating_sub(self.pool.held_bytes.load(Relaxed) - self.held_bytes)
     }
 }
 

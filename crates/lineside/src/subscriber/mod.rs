@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use lineside_proto::{self as proto, Freshness, Instant, Loan, SubscriberCounters, SubscriptionId};
 
+pub(crate) use self::allowance::Allowance;
 pub use self::batch::Batch;
 pub(crate) use self::batch::LONGEST_BATCH;
 use self::batch::Progress;
