@@ -32,7 +32,7 @@ local layouts = {
     Heartbeat = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
-        "closed_at !time", "is_cheapest flag", "born_on !number", "is_merged flag", "stopped_for !time", "is_hurried flag",
+        "closed_at !time", "is_cheapest flag", "born_on !time", "is_merged flag", "stopped_for !time", "is_hurried flag",
         "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
         "askers number", "replayed number", "audience number", "shadow_speed number",
         "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "keepers !number",

@@ -190,7 +190,7 @@ impl Publisher {
             is_merged: self.map.is_merged,
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
             foreigner: Rare(self.other_formats.first()),
-            born_on: Rare(self.is_dated(now).then(|| self.settings.wall_time(self.born_at).as_secs())),
+            born_on: Rare(self.is_dated(now).then(|| self.settings.wall_time(self.born_at))),
             stopped_for: Rare(None),
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,

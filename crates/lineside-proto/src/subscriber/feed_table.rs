@@ -85,7 +85,8 @@ impl Subscriber {
         });
         for feed in proven.iter_mut().filter(|feed| feed.standing == Standing::Pending) {
             let born_by = feed.contact.born_by();
-            if unproven.iter().any(|other| other.name_hash == feed.name_hash && other.contact.born_by() <= born_by) {
+            let is_elder = |it: &Feed| it.contact.born_by() <= born_by || succession::was_born_before(it, feed);
+            if unproven.iter().any(|other| other.name_hash == feed.name_hash && is_elder(other)) {
                 feed.elders.await_answer(now);
             }
         }
@@ -170,7 +171,7 @@ impl Subscriber {
             // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same clock.
             let is_earlier = |it: &Feed| {
                 it.contact.proven_addresses().any(|at| *at.ip() == host)
-                    && it.born_on.is_some_and(|on| on.saturating_add(it.liveness.beat_uptime.as_secs()) <= born_on)
+                    && it.born_on.is_some_and(|on| on.saturating_add(it.liveness.beat_uptime) <= born_on)
             };
             for elder in self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash && is_earlier(it)) {
                 elder.name_taken_at = elder.name_taken_at.max(born_at);

@@ -628,6 +628,27 @@ fn lives_that_close_during_a_cut_or_a_pause_are_delivered_in_their_order() {
 }
 
 #[test]
+fn lives_that_are_shorter_than_the_round_trips_jitter_are_delivered_in_their_order() {
+    for seed in 0..60 {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(300));
+        bus.net.filter(|_, rng| Fate::Late(Duration::from_micros(rand::Rng::random_range(rng, 0..5000))));
+        let lives = [(); 4].map(|()| {
+            let life = bus.start_publisher("feed");
+            bus.publish(life, "a", 1);
+            bus.run(Duration::from_micros(200));
+            bus.close(life);
+            bus.run(Duration::from_micros(300));
+            life
+        });
+        bus.run(ms(1000));
+        let story = lives.map(|life| [NewEpoch(life), Got(life, 1..=1), Closed(life)]).concat();
+        assert_eq!(bus.story(desk), story, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_life_that_has_missed_its_turn_is_named_and_mixes_nothing_in() {
     let mut bus = Bus::new();
     let desk = bus.start_subscriber("a");

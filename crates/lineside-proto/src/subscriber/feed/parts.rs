@@ -50,8 +50,8 @@ pub(in crate::subscriber) struct Feed {
     pub(super) leaves_open_at: Instant,
     /// How old its first heartbeat was, by its own date.
     pub apparent_age: Duration,
-    /// The second of its birth by its own wall clock, once a heartbeat has given that.
-    pub born_on: Option<u64>,
+    /// Its birth by its own wall clock, once a heartbeat has given that.
+    pub born_on: Option<Duration>,
     /// The birth of the latest life of its name that closed and left without answering.
     pub name_taken_at: Instant,
     /// It has gone without answering, and its date is old. It gets its notice, but no watch waits for its name.

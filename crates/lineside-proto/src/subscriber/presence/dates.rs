@@ -27,7 +27,7 @@ impl Dates {
     /// How long before `came_after` a heartbeat says that it was sent.
     pub fn apparent_age(&self, came_after: Instant, beat: &Heartbeat<'_>) -> Duration {
         let Some((began_at, began_on)) = self.began else { return Duration::ZERO };
-        let sent_on = Duration::from_secs(beat.born_on.0.unwrap_or_default()).saturating_add(beat.uptime);
+        let sent_on = beat.born_on.0.unwrap_or_default().saturating_add(beat.uptime);
         began_on.saturating_add(came_after - began_at).saturating_sub(sent_on)
     }
 
