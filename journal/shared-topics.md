@@ -121,6 +121,23 @@ The arbiter was told only of keys whose values differed in a snapshot. It is now
 After that, a search with recurring values, deletes, cuts and deaths passed 600 seeds. It looks only once the desk has caught up.
 In 300 more, a new desk met pauses, cuts, jitter or 30% loss as it fetched, and the earlier of two puts was never live after the other's publisher died.
 
+## Derived at each lookup
+
+Each mend above added a list to a key's contest, and each list was right only if every change reached it in order. The arbiter was rewritten to keep facts: who deleted the key and when, the order in which last changes arrived, and the put that is given.
+Keys on which all agree have no entry, where every key had a date stored twice.
+
+The search is `a_shared_key_never_goes_back_…`, on the fake clock. Two or three publishers put recurring values, delete, crash, close, restart and are cut off, as is the desk, and every 5 ms a lookup is held against the true dates.
+
+| Version | Seeds that failed |
+|---|---|
+| Four lists | 8 of 40 |
+| Derived, and not live while another is being caught up with | 12 of 150. As a cut began, one publisher went stale a heartbeat before the other, whose value was live for that moment |
+| A value disputes until its publisher has been gone for 120 ms while another was live | 9 of 600. In one, a returning publisher's repeat of the given value did not raise its date. The others were put down to publishers that had only just begun or returned, so the judge counts one once the desk could hear it for 275 ms |
+| With those | 1 of 1,200. A key that a restarted publisher lacked was dated up to its snapshot, and stayed disputed. It is dated by the restart |
+
+Only the keys that a lagging publisher is known to have could be held back. That would spare a divided topic, but leave a hung primary's value live while its standby's first state is fetched.
+A dead publisher's changes that never came count for nothing. Otherwise one lost packet at a crash would grey all of its standby's keys until each was put again.
+
 ## Limits
 
 - Order is that of publication. A standby that lags by more than `behind_after` can still give an older value after the leader dies, since its change came later. Only numbers from the source can cure that.

@@ -36,12 +36,19 @@ const REINDEX_BYTES: usize = 24;
 /// No key is empty. While a member's last change is a delete, it is kept under this one, so that snapshots have its number.
 const LAST_DELETE: &str = "";
 
+/// A topic's remembered deletes take a sixteenth of what its keys do, within these bounds. Each counts its key and 32 bytes.
+const DELETES_BYTES: (usize, usize) = (512, SLICE_BYTES);
+const DELETE_OVERHEAD_BYTES: usize = 32;
+
 #[derive(Debug, Default)]
 struct Table {
     /// The payload of each key's last put, and when that was published.
     puts: IndexMap<CompactString, (Vec<u8>, Instant)>,
     /// What they count against the cap.
     bytes: usize,
+    /// When the latest keys were deleted, and what those count for. Where publishers share a topic, a desk that missed
+    /// a delete needs its date to tell whether another's put came after it.
+    deletes: (IndexMap<CompactString, Instant>, usize),
     /// The most that the rest of the snapshot that is being written will take.
     unwritten_bytes: usize,
     /// When its last snapshot was begun.
@@ -59,6 +66,28 @@ impl Table {
             self.puts.reserve_exact(self.puts.len() / 8 + 1);
         }
         self.puts.insert(key.into(), (payload.to_vec(), published_at));
+    }
+
+    /// The older half is forgotten when they take too much.
+    fn note_delete(&mut self, key: &str, published_at: Instant) {
+        let ((deletes, bytes), cost) = (&mut self.deletes, |key: &str| key.len() + DELETE_OVERHEAD_BYTES);
+        *bytes += deletes.insert(key.into(), published_at).map_or(cost(key), |_| 0);
+        while *bytes > (self.bytes / 16).clamp(DELETES_BYTES.0, DELETES_BYTES.1) {
+            deletes.sort_by(|_, one, _, other| other.cmp(one));
+            deletes.truncate(deletes.len() / 2);
+            *bytes = deletes.keys().map(|key| cost(key)).sum();
+        }
+    }
+
+    /// They come before the puts, so a desk that goes on with a later snapshot may miss some. It loses only their dates.
+    fn write_deletes(&self, now: Instant, publisher: &mut Publisher, topic: TopicId) {
+        let (mut payload, mut message) = (Vec::new(), Vec::new());
+        for (key, &deleted_at) in self.deletes.0.iter().filter(|it| !self.puts.contains_key(it.0)) {
+            payload.clear();
+            Change { key, value: None }.write(&mut payload);
+            write_aged(now - deleted_at, &payload, &mut message);
+            publisher.add_to_snapshot(now, topic, &message);
+        }
     }
 }
 
@@ -153,7 +182,10 @@ impl Keeper {
                 table.puts[index].1 = published_at;
             }
             (None, Some(_)) => table.add(key, payload, published_at),
-            (Some(index), None) => _ = table.puts.swap_remove_index(index),
+            (Some(index), None) => {
+                table.puts.swap_remove_index(index);
+                table.note_delete(key, published_at);
+            }
             (None, None) => {}
         }
         match (Change::number_in(payload), value) {
@@ -233,6 +265,7 @@ impl Keeper {
                 table.unwritten_bytes = table.bytes;
                 self.unwritten_bytes += table.bytes;
                 publisher.begin_snapshot(now, topic);
+                table.write_deletes(now, publisher, topic);
                 self.writing.push_back(topic);
             }
         }

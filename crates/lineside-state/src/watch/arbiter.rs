@@ -1,241 +1,310 @@
 //! Which value to give for a key, where several publishers keep one topic.
 //!
-//! No numbers order two publishers' changes, so this goes by their `dates`. While they agree there is nothing to
-//! decide. The first to change a key is shown until they agree again. If it stops being live, another takes over only
-//! with a value that is known to have been published later. So a lookup does not go back, and no name decides.
+//! No numbers order two publishers' changes, so this goes by their `dates`. Whether a value is disputed is worked out at
+//! each lookup, from every publisher's last change of the key. All that is remembered is what their replicas cannot
+//! show: who deleted the key and when, and which value is given. That moves only to a later one, so a lookup does not go back.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::Instant;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxBuildHasher;
 use slab::Slab;
 
-use super::dates::{Dates, Span};
+use super::dates::Span;
+use super::replica::Value;
 use super::stream::Stream;
 
-/// When a desk's link blinks, its publishers go stale and come back up to a heartbeat apart. That is no reason to hand over.
+/// When a desk's link blinks, its publishers go stale and come back up to a heartbeat apart.
 const STEADY_AFTER: Duration = Duration::from_millis(120);
 
-/// How a key came to change.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Arrival {
-    Change,
-    /// A put of a key that its publisher did not have, so it moves on from nothing that the others said.
-    FirstPut,
-    /// A change that a snapshot of the same epoch shows.
-    Missed,
-    /// Part of an epoch's first state.
-    Snapshot,
+/// Keys that nobody has any more are forgotten once they outnumber the other contests by this many.
+const MOST_DELETED: usize = 256;
+
+/// What a contest counts for, besides its key.
+const CONTEST_BYTES: usize = 256;
+
+/// A put, without its bytes. Two values with one digest can sway only which of them is given as disputed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Put {
+    digest: u64,
+    date: Span,
+}
+
+impl Put {
+    pub fn of(value: &Value) -> Self {
+        Self { digest: FxBuildHasher.hash_one(&value.bytes), date: value.date }
+    }
+}
+
+/// A change of a key that a stream has just taken in.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Arrival {
+    /// What it replaced.
+    pub before: Option<Put>,
+    pub date: Span,
+}
+
+/// One publisher's last change of a key.
+#[derive(Debug, Clone, Copy)]
+struct Word<'a> {
+    slot: usize,
+    value: Option<&'a Value>,
+    date: Span,
+    /// Its place in the order of arrival, unless it came before the contest began.
+    turn: Option<usize>,
+}
+
+impl<'a> Word<'a> {
+    fn bytes(self) -> Option<&'a [u8]> {
+        self.value.map(Value::as_slice)
+    }
+
+    fn is_after(self, other: Self) -> bool {
+        if self.turn > other.turn { self.date.follows(other.date) } else { other.date.precedes(self.date) }
+    }
 }
 
 /// A key on which the members differ. To have deleted it is to differ, but never to have had it is not.
 #[derive(Debug, Default)]
 struct Contest {
-    /// The member whose value, or delete, is given. None if that has left and taken the key with it.
-    shown: Option<usize>,
-    /// When that was published.
-    date: Span,
-    /// The members that have changed the key since that one did.
-    heirs: Vec<usize>,
-    /// Those that may have. While they differ nothing is live, though they be dead.
-    rivals: Vec<usize>,
-    /// Those that have the value that is given, or was until its delete. The first of them to change it is shown next.
-    agreeing: Vec<usize>,
-    /// Those that still have a value from which another has moved on.
-    overtaken: Vec<usize>,
+    /// The latest put of the value that is given, or was until it was deleted.
+    given: Put,
+    /// The members that have changed the key, in the order in which their last changes arrived.
+    changes: Vec<(usize, Arrival)>,
+    /// The latest delete by one that has left since.
+    former_delete: Option<Span>,
+}
+
+#[derive(Debug, Default)]
+struct Members {
+    /// The slots of the streams that a lookup chooses among.
+    all: Vec<usize>,
+    /// Those that were neither live nor catching up, when another was last live for a steady while.
+    gone: Vec<usize>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Arbiter {
-    /// The slots of the streams that a lookup chooses among.
-    members: Vec<usize>,
+    members: Members,
     contests: IndexMap<CompactString, Contest>,
-    dates: FxHashMap<usize, Dates>,
-    /// The members that were live when that last held steady.
-    live: Vec<usize>,
-    /// Those that were live at the last review, and since when.
-    lately_live: (Vec<usize>, Instant),
+    /// How many contests were left when those of deleted keys were last dropped.
+    needed: usize,
+    bytes: usize,
+    /// The members that were neither live nor catching up at the last review, and since when. None while none is live.
+    absent: Option<(Vec<usize>, Instant)>,
+    /// All went stale together, and none has been back for so long that any other would have been heard too.
+    has_blinked: bool,
 }
 
 impl Arbiter {
     pub fn set_members(&mut self, members: Vec<usize>, streams: &Slab<Stream>) {
-        let before = std::mem::take(&mut self.members);
-        self.members.extend(before.iter().filter(|slot| members.contains(slot)));
-        if self.members.len() < before.len() {
-            self.live.retain(|slot| members.contains(slot));
-            self.lately_live.0.retain(|slot| members.contains(slot));
-            self.dates.retain(|slot, _| members.contains(slot));
-            self.settle_all(streams);
+        for slot in self.members.all.clone().into_iter().filter(|slot| !members.contains(slot)) {
+            self.withdraw(slot, true, streams);
         }
-        for slot in members.into_iter().filter(|slot| !before.contains(slot)) {
-            self.members.push(slot);
-            self.dates.insert(slot, Dates::default());
-            for (key, value) in streams[slot].replica.values() {
-                self.note(slot, key, (Arrival::Snapshot, value.date.blurred()), streams);
+        for slot in members {
+            if !self.members.all.contains(&slot) {
+                self.members.all.push(slot);
+                for (key, value) in streams[slot].replica.values() {
+                    self.note(slot, key, Arrival { before: None, date: value.date }, streams);
+                }
             }
         }
     }
 
-    /// A member's stream is about to be removed. The values that it had overtaken stay so, but for a live one's if the
-    /// application has let go of it.
+    /// A member's stream is about to be removed. The values that it had overtaken stay so, unless the application has let go of it.
     pub fn withdraw(&mut self, slot: usize, is_let_go: bool, streams: &Slab<Stream>) {
-        for (key, contest) in self.contests.iter_mut().filter(|(_, it)| it.shown == Some(slot)) {
-            let agrees = |it: &Stream| it.value(key).is_some() && it.value(key) == streams[slot].value(key);
-            contest.shown = self.members.iter().copied().find(|&other| other != slot && agrees(&streams[other]));
-            if is_let_go {
-                contest.date = Span::default();
-                contest.overtaken.clear();
+        self.members.all.retain(|&it| it != slot);
+        self.members.gone.retain(|&it| it != slot);
+        self.absent.iter_mut().for_each(|(absent, _)| absent.retain(|&it| it != slot));
+        for (key, contest) in &mut self.contests {
+            let (value, change) = (streams[slot].replica.values().get(key), contest.take_change(slot));
+            let delete = change.filter(|_| value.is_none());
+            let deletes = contest.former_delete.into_iter().chain(delete.map(|it| it.date));
+            contest.former_delete = deletes.max_by_key(|it| it.from);
+            let last_put = value.map(Put::of).or(delete.and_then(|it| it.before));
+            if is_let_go && last_put.is_some_and(|it| it.digest == contest.given.digest) {
+                contest.given.date = Span::default();
             }
         }
+        self.settle_all(streams);
     }
 
     pub fn has_contests(&self) -> bool {
         !self.contests.is_empty()
     }
 
+    /// What it counts for against the desk's cap.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// A member's key has just changed.
-    pub fn note(&mut self, slot: usize, key: &str, (arrival, date): (Arrival, Span), streams: &Slab<Stream>) {
-        let Self { members, contests, live, dates, .. } = self;
-        let Some(own) = dates.get_mut(&slot) else { return };
-        let keys = streams[slot].replica.values();
-        own.prune(keys.len() + contests.len(), |key| keys.contains_key(key) || contests.contains_key(key));
-        own.set(key, date);
-        let has_value = |slot: usize| streams[slot].value(key).is_some();
-        let index = match contests.get_index_of(key) {
+    pub fn note(&mut self, slot: usize, key: &str, mut arrival: Arrival, streams: &Slab<Stream>) {
+        if !self.members.all.contains(&slot) {
+            return;
+        }
+        let index = match self.contests.get_index_of(key) {
             Some(index) => index,
             None => {
-                let differing = members.iter().filter(|&&it| streams[it].value(key) != streams[slot].value(key));
-                let dated = differing.filter_map(|&other| Some((other, dates[&other].of(key)?)));
-                let contenders = dated.filter(|&(other, theirs)| has_value(other) || !date.follows(theirs));
-                let Some((other, date)) = contenders.max_by_key(|&(it, date)| (has_value(it), date.until)) else {
+                let others = self.members.words(key, None, streams).filter(|it| it.slot != slot);
+                let value = streams[slot].value(key);
+                if value.is_some() && others.clone().all(|it| it.bytes() == value) {
                     return;
-                };
-                let agreeing = Vec::from_iter(members.iter().copied().filter(|&it| it == slot || has_value(it)));
-                let contest = Contest { shown: Some(other), date, agreeing, ..Contest::default() };
-                contests.insert_full(key.into(), contest).0
+                }
+                let agreed = others.filter_map(|it| it.value).map(Put::of).chain(arrival.before);
+                let given = agreed.max_by_key(|it| it.date.from).unwrap_or_default();
+                self.bytes += cost(key);
+                self.contests.insert_full(key.into(), Contest { given, ..Contest::default() }).0
             }
         };
-        let contest = &mut contests[index];
-        let is_recent = matches!(arrival, Arrival::Change | Arrival::FirstPut);
-        let is_deleted = !contest.shown.is_some_and(has_value);
-        let is_first = matches!(arrival, Arrival::Change | Arrival::Missed) && contest.agreeing.contains(&slot);
-        contest.agreeing.retain(|&other| other != slot);
-        let (is_later, is_earlier) = (date.follows(contest.date), date.precedes(contest.date));
-        contest.overtaken.retain(|&other| other != slot || is_earlier);
-        if contest.shown == Some(slot) || (is_later && if is_deleted { is_recent } else { is_first }) {
-            let may_be_later = |other: &usize| dates[other].of(key).is_some_and(|it| !date.follows(it));
-            let is_later = |other: &usize| dates[other].of(key).is_some_and(|it| date.precedes(it));
-            contest.rivals.retain(|other| *other != slot && may_be_later(other));
-            contest.heirs.retain(is_later);
-            if has_value(slot) {
-                contest.overtaken.append(&mut contest.agreeing);
-            }
-            (contest.shown, contest.date) = (Some(slot), date);
-        } else {
-            contest.heirs.extend((is_later && !contest.heirs.contains(&slot)).then_some(slot));
-            contest.rivals.extend((!is_earlier && !contest.rivals.contains(&slot)).then_some(slot));
+        let contest = &mut self.contests[index];
+        let last = contest.take_change(slot);
+        arrival.before = arrival.before.or(last.and_then(|it| it.before));
+        contest.changes.reserve_exact(1);
+        contest.changes.push((slot, arrival));
+        // Only the first to move on from the given value is followed, since one that lags repeats the others' past.
+        if let (Some(before), Some(value)) = (arrival.before, streams[slot].replica.values().get(key))
+            && (before == contest.given
+                || (before.digest == contest.given.digest && value.date.follows(contest.given.date)))
+        {
+            contest.given = Put::of(value);
         }
-        if !contest.settle(key, (members, live), dates, streams) {
-            contests.swap_remove_index(index);
+        if !contest.settle(key, &self.members, streams) {
+            self.contests.swap_remove_index(index);
+            self.bytes -= cost(key);
+        } else if self.contests.len() > 2 * self.needed + MOST_DELETED {
+            self.retain(|key, _, members| members.all.iter().any(|&slot| streams[slot].value(key).is_some()));
+            self.needed = self.contests.len();
         }
     }
 
-    /// Hands over the keys of members that are no longer live.
+    /// Hands over the keys of members that have gone.
     pub fn review(&mut self, now: Instant, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) {
-        let live = Vec::from_iter(self.members.iter().copied().filter(|&slot| is_live(&streams[slot])));
-        if live != self.lately_live.0 {
-            self.lately_live = (live, now);
-        } else if live != self.live && now >= self.lately_live.1 + STEADY_AFTER {
-            self.live = live;
-            self.settle_all(streams);
+        let members = || self.members.all.iter().copied();
+        if !members().any(|slot| is_live(&streams[slot])) {
+            self.has_blinked =
+                members().any(|it| !self.members.gone.contains(&it) && streams[it].replica.version().is_some());
+            self.absent = None;
+            return;
         }
+        let absent = Vec::from_iter(members().filter(|&slot| !is_live(&streams[slot]) && !streams[slot].is_owed));
+        let since = self.absent.take().filter(|it| it.0 == absent).map_or(now, |it| it.1);
+        if now >= since + STEADY_AFTER {
+            self.has_blinked = false;
+            if absent != self.members.gone {
+                self.members.gone.clone_from(&absent);
+                self.settle_all(streams);
+            }
+        }
+        self.absent = Some((absent, since));
     }
 
     /// The stream whose value a lookup gives.
     pub fn choose(&self, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> Option<usize> {
-        let mut holders = self.members.iter().copied().filter(|&slot| streams[slot].value(key).is_some());
         let contest = self.contests.get(key);
-        let shown = contest.map_or_else(|| holders.clone().next(), |it| it.shown);
-        let Some((shown, value)) = shown.and_then(|slot| Some((slot, streams[slot].value(key)?))) else {
-            // One publisher's delete cannot hide what another still vouches for, unless that was out of date already.
-            let is_overtaken = |slot| contest.is_some_and(|it| it.overtaken.contains(&slot));
-            return holders.find(|&slot| is_live(&streams[slot]) && !is_overtaken(slot));
-        };
-        let agreeing = [shown].into_iter().chain(holders.filter(|&slot| streams[slot].value(key) == Some(value)));
-        agreeing.min_by_key(|&slot| !is_live(&streams[slot]))
+        let holders = self.members.holders(key, contest, streams);
+        let given = holders.filter(|(_, value)| contest.is_none_or(|it| it.given.digest == Put::of(value).digest));
+        given.map(|(word, _)| word.slot).min_by_key(|&slot| !is_live(&streams[slot]))
     }
 
-    /// Whether a live member says otherwise than this stream, or its value may have been overtaken.
+    /// Whether a member that has not gone has another value than this stream, or anything else may have been said later.
     pub fn disputes(&self, slot: usize, key: &str, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> bool {
-        let (contest, value) = (self.contests.get(key), streams[slot].value(key));
-        self.members.iter().filter(|&&other| streams[other].value(key) != value).any(|&other| {
-            let has_spoken = streams[other].value(key).is_some() || contest.is_some_and(|it| it.heirs.contains(&other));
-            contest.is_some_and(|it| it.shown == Some(other) || it.rivals.contains(&other))
-                || (has_spoken && is_live(&streams[other]))
-        })
+        let (contest, value) = (self.contests.get(key), &streams[slot].replica.values()[key]);
+        let words = self.members.words(key, contest, streams);
+        let agreeing = words.clone().filter(|it| it.bytes() == Some(&value.bytes));
+        let is_overtaken = |contest: &Contest| {
+            contest.given.digest != Put::of(value).digest
+                && agreeing.clone().all(|it| it.date.precedes(contest.given.date))
+        };
+        contest.is_some_and(is_overtaken)
+            || words.filter(|it| it.bytes() != Some(&value.bytes)).any(|other| {
+                let it = &streams[other.slot];
+                let is_there = !self.members.gone.contains(&other.slot) || it.is_owed || is_live(it);
+                (other.value.is_some() && is_there) || !agreeing.clone().any(|it| it.is_after(other))
+            })
+    }
+
+    /// Whether a member may have changed any key unknown to the desk, and may yet say so.
+    pub fn awaits_any(&self, streams: &Slab<Stream>, is_live: impl Fn(&Stream) -> bool) -> bool {
+        self.members.all.iter().any(|&slot| (streams[slot].is_owed || self.has_blinked) && !is_live(&streams[slot]))
     }
 
     fn settle_all(&mut self, streams: &Slab<Stream>) {
-        self.contests.retain(|key, contest| contest.settle(key, (&self.members, &self.live), &self.dates, streams));
+        self.retain(|key, contest, members| contest.settle(key, members, streams));
+    }
+
+    fn retain(&mut self, mut keep: impl FnMut(&str, &mut Contest, &Members) -> bool) {
+        self.contests.retain(|key, contest| keep(key, contest, &self.members));
         self.contests.shrink_to(2 * self.contests.len());
+        self.bytes = self.contests.keys().map(|key| cost(key)).sum();
+    }
+}
+
+impl Members {
+    fn words<'a>(
+        &'a self,
+        key: &'a str,
+        contest: Option<&'a Contest>,
+        streams: &'a Slab<Stream>,
+    ) -> impl Iterator<Item = Word<'a>> + Clone {
+        let changes = contest.map_or(&[][..], |it| &it.changes);
+        self.all.iter().filter_map(move |&slot| {
+            let (value, turn) = (streams[slot].replica.values().get(key), changes.iter().position(|it| it.0 == slot));
+            let date = value.map(|it| it.date).or(turn.map(|turn| changes[turn].1.date))?;
+            Some(Word { slot, value, date, turn })
+        })
+    }
+
+    /// Those that have the key. One publisher's delete cannot hide what another vouches for, but only what it has left behind.
+    fn holders<'a>(
+        &'a self,
+        key: &'a str,
+        contest: Option<&'a Contest>,
+        streams: &'a Slab<Stream>,
+    ) -> impl Iterator<Item = (Word<'a>, &'a Value)> + Clone {
+        let words = self.words(key, contest, streams);
+        let is_deleted = move |word: Word<'_>| {
+            contest.and_then(|it| it.former_delete).is_some_and(|date| word.date.precedes(date))
+                || words.clone().any(|it| it.value.is_none() && it.is_after(word))
+        };
+        let kept =
+            self.words(key, contest, streams).filter(move |&it| !(self.gone.contains(&it.slot) && is_deleted(it)));
+        kept.filter_map(|it| Some((it, it.value?)))
     }
 }
 
 impl Contest {
-    /// Hands the key over if that is due, and says whether the members still differ.
-    fn settle(
-        &mut self,
-        key: &str,
-        (members, live): (&[usize], &[usize]),
-        dates: &FxHashMap<usize, Dates>,
-        streams: &Slab<Stream>,
-    ) -> bool {
-        let value = |slot: usize| streams[slot].value(key);
-        let holders = || members.iter().copied().filter(|&slot| value(slot).is_some());
-        self.heirs.retain(|slot| members.contains(slot));
-        self.rivals.retain(|slot| members.contains(slot));
-        if holders().next().is_none() {
-            return false;
-        }
-        let (heirs, is_live) = (self.heirs.iter().rev().copied(), |slot: &usize| live.contains(slot));
-        self.shown = match self.shown {
-            None => {
-                let current = holders().filter(|slot| is_live(slot) && !self.overtaken.contains(slot));
-                heirs.chain(current).min_by_key(|slot| !is_live(slot))
-            }
-            Some(shown) if !members.contains(&shown) => heirs.chain(holders()).min_by_key(|slot| !is_live(slot)),
-            Some(shown) if !is_live(&shown) => {
-                holders().filter(|&slot| value(slot) == value(shown)).chain(heirs).find(is_live).or(self.shown)
-            }
-            shown => shown,
-        };
-        // Those that spoke before the new one cannot succeed it.
-        if let Some(place) = self.heirs.iter().position(|&slot| Some(slot) == self.shown) {
-            let earlier = self.heirs.drain(..=place);
-            self.date = dates[&earlier.as_slice()[place]].of(key).unwrap_or(self.date);
-            let of = |slot: &usize| dates[slot].of(key).unwrap_or_default();
-            self.rivals.retain(|slot| !earlier.as_slice().contains(slot) || !self.date.follows(of(slot)));
-            self.rivals.retain(|slot| Some(*slot) != self.shown && !of(slot).precedes(self.date));
-            drop(earlier);
-            self.heirs.retain(|slot| of(slot).follows(self.date));
-        }
-        if let Some(shown) = self.shown.and_then(value) {
-            self.agreeing.clear();
-            self.agreeing.extend(holders().filter(|&slot| value(slot) == Some(shown)));
-            self.overtaken.retain(|slot| !self.agreeing.contains(slot));
-            // Of those that agree, the last to say so is shown, lest another's older changes replay its past.
-            let dated = self.agreeing.iter().filter_map(|&slot| Some((Some(slot), dates[&slot].of(key)?)));
-            (self.shown, self.date) = dated
-                .filter(|it| self.date.precedes(it.1))
-                .max_by_key(|it| it.1.from)
-                .unwrap_or((self.shown, self.date));
-        }
-        self.agreeing.retain(|slot| members.contains(slot));
-        self.overtaken.retain(|slot| members.contains(slot));
-        holders()
-            .chain(self.heirs.iter().chain(&self.rivals).copied())
-            .any(|slot| value(slot) != self.shown.and_then(value))
+    fn take_change(&mut self, slot: usize) -> Option<Arrival> {
+        Some(self.changes.remove(self.changes.iter().position(|it| it.0 == slot)?).1)
     }
+
+    /// Hands the key over if that is due, and says whether there is anything left to remember.
+    fn settle(&mut self, key: &str, members: &Members, streams: &Slab<Stream>) -> bool {
+        let words = members.words(key, Some(self), streams);
+        let repeats = words.filter_map(|it| it.value).map(Put::of).filter(|it| it.digest == self.given.digest);
+        self.given = repeats.chain([self.given]).max_by_key(|it| it.date.from).unwrap_or(self.given);
+        self.given = self.successor(key, members, streams).unwrap_or(self.given);
+        let words = members.words(key, Some(self), streams);
+        let agreeing = words.clone().filter(|it| it.value.is_some_and(|it| Put::of(it).digest == self.given.digest));
+        let is_over = |word: Word<'_>| {
+            agreeing.clone().any(|it| if word.value.is_some() { it.bytes() == word.bytes() } else { it.is_after(word) })
+        };
+        !words.clone().all(is_over)
+    }
+
+    /// The latest put, if all that still have the given value have gone, and spoke before it.
+    fn successor(&self, key: &str, members: &Members, streams: &Slab<Stream>) -> Option<Put> {
+        let puts = members.holders(key, Some(self), streams).map(|(word, value)| (word, Put::of(value)));
+        let givers = puts.clone().filter(|it| it.1.digest == self.given.digest).map(|it| it.0);
+        let succeeds = |word: Word<'_>| givers.clone().all(|it| members.gone.contains(&it.slot) && word.is_after(it));
+        let later = puts.filter(|&(word, put)| !put.date.precedes(self.given.date) && succeeds(word));
+        later.map(|it| it.1).max_by_key(|it| it.date.from)
+    }
+}
+
+fn cost(key: &str) -> usize {
+    key.len() + CONTEST_BYTES
 }

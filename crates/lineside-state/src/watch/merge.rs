@@ -342,7 +342,7 @@ impl Merge {
         feed.has_skipped |= !keys.is_empty() || before.is_some_and(|it| it != (epoch, number));
         for key in keys {
             let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
-            let date = member.replica.values().get(&key).map_or(member.date_of_deletes(), |it| it.date.blurred());
+            let date = member.replica.values().get(&key).map_or(member.date_of_deletes(), |it| it.date);
             feed.mirror(
                 (epoch, number),
                 (Change { key: &key, value: member.value(&key) }, date),

@@ -63,6 +63,8 @@ pub(super) struct Join {
     pub through: Option<u64>,
     /// `None` keeps the snapshot from bringing back a deleted key.
     values: IndexMap<CompactString, Option<Value>>,
+    /// When keys of the state that it is to replace were deleted, as far as that is known.
+    pub deleted_at: IndexMap<CompactString, Span>,
     /// Of a feed's member, the highest number in it.
     pub number: u64,
     deletes: usize,
@@ -71,7 +73,15 @@ pub(super) struct Join {
 
 impl Join {
     pub fn new(version: Version) -> Self {
-        Self { version, through: None, values: IndexMap::new(), number: 0, deletes: 0, bytes: 0 }
+        Self {
+            version,
+            through: None,
+            values: IndexMap::new(),
+            deleted_at: IndexMap::new(),
+            number: 0,
+            deletes: 0,
+            bytes: 0,
+        }
     }
 
     /// For a stream that is known to have been empty at this version.
@@ -93,10 +103,10 @@ impl Join {
         self.deletes < MOST_DELETES
     }
 
-    pub fn fill(&mut self, Change { key, value }: Change<'_>, date: Span) {
+    pub fn fill(&mut self, key: &str, value: &[u8], date: Span) {
         self.values.entry(key.into()).or_insert_with(|| {
-            self.bytes += cost(key, value);
-            value.map(|it| Value::new(it, date))
+            self.bytes += cost(key, Some(value));
+            Some(Value::new(value, date))
         });
     }
 
@@ -181,25 +191,32 @@ impl Replica {
         join.through.is_some_and(|through| through <= seq) && self.version.is_none_or(|it| it.0 != epoch || it.1 <= seq)
     }
 
-    /// The keys to which the join gives the value that they have, by a later put, and when that was.
-    pub fn put_again_in<'a>(&'a self, join: &'a Join) -> impl Iterator<Item = (&'a CompactString, Span)> {
-        join.values.iter().filter_map(|(key, new)| {
-            let (old, new) = (self.values.get(key)?, new.as_ref()?);
-            new.repeats(old).then_some((key, new.date))
-        })
-    }
-
-    /// Takes the join's state. `differs` is given each key that this changes, whether it had a value, and whether it has one.
-    pub fn adopt(&mut self, join: Join, mut differs: impl FnMut(&str, bool, bool)) {
+    /// Takes the join's state, which shows the changes that were published in the `missed` span. `changed` is given each
+    /// key that may have had one, though it changed no value, with its old and new values and the date of its last.
+    pub fn adopt(
+        &mut self,
+        join: Join,
+        missed: Span,
+        mut changed: impl FnMut(&str, (Option<&Value>, Option<&Value>), Span),
+    ) {
         self.bytes = join.bytes_to_keep();
+        let is_same_epoch = self.version.is_some_and(|it| it.0 == join.version.0);
         let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
         let before = std::mem::replace(&mut self.values, values);
         (self.version, self.number) = (Some(join.version), join.number);
-        for (key, _) in
-            before.iter().filter(|&(key, value)| self.values.get(key).map(Value::as_slice) != Some(&value.bytes))
-        {
-            differs(key, true, self.values.contains_key(key));
+        // A key that a new epoch has not put went with the last.
+        let undated = if is_same_epoch { missed } else { Span::at(missed.from) };
+        for (key, old) in &before {
+            match self.values.get_mut(key) {
+                // A snapshot's date for a put that the desk already had is the vaguer.
+                Some(new) if is_same_epoch && new.date.until < missed.from && new.bytes == old.bytes => {
+                    new.date = old.date
+                }
+                Some(new) => changed(key, (Some(old), Some(new)), new.date),
+                None => changed(key, (Some(old), None), join.deleted_at.get(key).copied().unwrap_or(undated)),
+            }
         }
-        self.values.keys().filter(|&key| !before.contains_key(key)).for_each(|key| differs(key, false, true));
+        let added = self.values.iter().filter(|&(key, _)| !before.contains_key(key));
+        added.for_each(|(key, new)| changed(key, (None, Some(new)), new.date));
     }
 }

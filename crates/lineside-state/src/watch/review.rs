@@ -64,7 +64,7 @@ impl Watches {
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
             self.merge(now, slot, None, |merge, to| merge.review(now, to));
         }
-        self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
+        self.review_shared_topics(now, subscriber);
         self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
         let is_told = |it: &Stream| it.views.iter().all(View::is_blank) && self.outbox.has_passed(it.told_by);
         self.table.streams.retain(|_, it| it.standing != Standing::Removed || !is_told(it));
@@ -150,10 +150,30 @@ impl Watches {
         wishes.into_iter().for_each(|(epoch, topic, since)| subscriber.want_snapshot(now, epoch, topic, since));
     }
 
+    /// Says which of their publishers the desk is catching up with, and hands over the keys of those that have gone.
+    fn review_shared_topics(&mut self, now: Instant, subscriber: &Subscriber) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
+        let is_old = |at: Instant| at + subscriber.behind_after() <= now;
+        let successors = Vec::from_iter(sources.values().filter(|&&it| {
+            it.is_unexplored() && it.has_answered() && it.complete_topics().is_some() && is_old(it.born_by())
+        }));
+        let is_owed = |it: &Stream| {
+            let from = it.source.map(|(epoch, _)| sources[&epoch]);
+            from.is_some_and(|from| it.owed_since(now, from).is_some_and(is_old))
+                || successors.iter().any(|from| from.source().publisher == it.publisher)
+        };
+        for slot in self.slots(|it| it.arrivals.is_some() && it.feed.is_none()) {
+            let mut parts = self.table.members_of(slot).into_iter().chain([slot]);
+            self.table.streams[slot].is_owed = parts.any(|it| is_owed(&self.table.streams[it]));
+        }
+        self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
+    }
+
     /// Takes back the room of keys and joins that have been dropped.
     pub(super) fn measure_room(&mut self) {
         let bytes = self.table.streams.iter().map(|(_, stream)| stream.bytes());
-        let (kept, joining) = bytes.fold((0, 0), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
+        let (kept, joining) =
+            bytes.fold((self.table.bytes_of_arbiters(), 0), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
         (self.room.to_keep, self.room.to_join) =
             (self.cap_bytes.saturating_sub(kept), self.cap_bytes.saturating_sub(joining));
         self.room.has_run_out |= self.table.has_refused;

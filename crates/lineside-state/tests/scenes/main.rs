@@ -17,6 +17,7 @@ mod retiring;
 mod reused_names;
 mod rights;
 mod screen;
+mod shared_histories;
 mod shared_topics;
 mod snapshots;
 mod storms;

@@ -4,12 +4,12 @@ use lineside_state::{Change, Pace};
 
 use crate::bus::Bus;
 
-const TOPIC: &str = "signal.north";
+pub const TOPIC: &str = "signal.north";
 
 /// Each case is tried with the names in both orders.
-const NAMES: [[&str; 2]; 2] = [["feed-a", "feed-b"], ["feed-b", "feed-a"]];
+pub const NAMES: [[&str; 2]; 2] = [["feed-a", "feed-b"], ["feed-b", "feed-a"]];
 
-fn start_feed(bus: &mut Bus, name: &str, aspect: &str) -> usize {
+pub fn start_feed(bus: &mut Bus, name: &str, aspect: &str) -> usize {
     let feed = bus.start_feed(name);
     bus.put(feed, TOPIC, "N17", aspect);
     bus.complete(feed);
@@ -17,7 +17,7 @@ fn start_feed(bus: &mut Bus, name: &str, aspect: &str) -> usize {
 }
 
 /// Two feeds that both say `clear`, and a desk that is in step with them.
-fn pair(seed: u64, names: [&str; 2]) -> (Bus, [usize; 2], usize) {
+pub fn pair(seed: u64, names: [&str; 2]) -> (Bus, [usize; 2], usize) {
     let mut bus = Bus::new(seed);
     let feeds = names.map(|name| {
         // Their heartbeats fall at different times.
@@ -32,7 +32,7 @@ fn pair(seed: u64, names: [&str; 2]) -> (Bus, [usize; 2], usize) {
 }
 
 /// What a lookup gives, in words.
-fn look(bus: &Bus, desk: usize) -> String {
+pub fn look(bus: &Bus, desk: usize) -> String {
     let desk = bus.nodes[desk].desk.as_ref().unwrap();
     let Some(entry) = desk.watches.get(bus.now(), &desk.subscriber, TOPIC, "N17") else { return "none".into() };
     let standing = match (entry.is_live, entry.is_disputed) {
@@ -45,7 +45,7 @@ fn look(bus: &Bus, desk: usize) -> String {
 }
 
 /// Each different answer, looking every millisecond.
-fn looks(bus: &mut Bus, desk: usize, millis: u64) -> Vec<String> {
+pub fn looks(bus: &mut Bus, desk: usize, millis: u64) -> Vec<String> {
     let mut all = Vec::from_iter((0..millis).map(|_| {
         bus.run(1);
         look(bus, desk)
@@ -54,7 +54,7 @@ fn looks(bus: &mut Bus, desk: usize, millis: u64) -> Vec<String> {
     all
 }
 
-fn looks_through_a_cut(bus: &mut Bus, desk: usize, millis: u64) -> Vec<String> {
+pub fn looks_through_a_cut(bus: &mut Bus, desk: usize, millis: u64) -> Vec<String> {
     bus.nodes[desk].is_cut = true;
     let mut all = looks(bus, desk, millis);
     bus.heal(desk);

@@ -427,7 +427,8 @@ fn a_late_offer_of_an_earlier_snapshot_does_not_stand_in_for_the_rest_of_a_later
     bus.run(600);
     bus.nodes[desk].is_deaf = false;
     bus.run(100);
-    assert_eq!((bus.feed(feed).publisher.counters().snapshot_messages, bus.synced(desk, watch)), (6000, None));
+    // The second also dates the last 601 deletes.
+    assert_eq!((bus.feed(feed).publisher.counters().snapshot_messages, bus.synced(desk, watch)), (6000 + 601, None));
     let (buffer, expires_at) = (&mut [0; 100], Duration::from_secs(21));
     let offer = Body::SnapshotOffer(SnapshotOffer { snapshots: List::default() });
     let mut writer = offer.start(bus.feed(feed).publisher.epoch(), buffer);
