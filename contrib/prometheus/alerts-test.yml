@@ -85,3 +85,32 @@ tests:
           - { labels: '{alertname="DeskLostMessages"}', value: 1 }
           - { labels: '{alertname="StrayPublisher"}', value: 1 }
       - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
+
+  # Processes that look alive, and are of no use. A watcher's notice for a spare member is no loss, and beacons are no data.
+  - interval: 30s
+    input_series:
+      - { series: lineside_publisher_lapsed, values: 1x40 }
+      - { series: lineside_publisher_loading, values: 1x40 }
+      - { series: lineside_publisher_twin, values: 1x40 }
+      - { series: lineside_publisher_memory_full_total, values: 0+1x40 }
+      - { series: lineside_publisher_socket_send_failures_total, values: 0+600x40 }
+      - { series: lineside_publisher_socket_datagrams_sent_total, values: 0+30x40 }
+      - { series: lineside_subscriber_unread_ms, values: 0+30000x40 }
+      - { series: lineside_subscriber_watches, values: 1x40 }
+      - { series: lineside_subscriber_incomplete_watches, values: 1x40 }
+      - { series: lineside_subscriber_loss_notices_total, values: 0+1x40 }
+      - { series: lineside_subscriber_state_losses_total, values: 0x25 1x15 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="PublisherStale"}', value: 1 }
+          - { labels: '{alertname="PublisherStillLoading"}', value: 1 }
+          - { labels: '{alertname="PublisherHasATwin"}', value: 1 }
+          - { labels: '{alertname="PublisherRefusingMessages"}', value: 1 }
+          - { labels: '{alertname="PublisherCannotSend"}', value: 1 }
+          - { labels: '{alertname="DeskStalled"}', value: 1 }
+          - { labels: '{alertname="DeskIncomplete"}', value: 1 }
+      - expr: count(ALERTS{alertname="DeskLostMessages"})
+        eval_time: 15m
+        exp_samples: [{ labels: '{}', value: 1 }]

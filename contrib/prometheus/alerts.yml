@@ -5,12 +5,15 @@ groups:
     rules:
       - alert: DeskLostMessages
         expr: >
-          increase(lineside_subscriber_loss_notices_total[5m]) > 0
-          or (lineside_subscriber_loss_notices_total > 0 unless last_over_time(lineside_subscriber_loss_notices_total[1d] offset 5m))
+          (increase(lineside_subscriber_loss_notices_total[5m]) > 0
+          or (lineside_subscriber_loss_notices_total > 0 unless last_over_time(lineside_subscriber_loss_notices_total[1d] offset 5m)))
+          unless lineside_subscriber_watches > 0
+          or increase(lineside_subscriber_state_losses_total[5m]) > 0
+          or (lineside_subscriber_state_losses_total > 0 unless last_over_time(lineside_subscriber_state_losses_total[1d] offset 5m))
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} was told of messages that it will never get" }
       - alert: DeskStalled
-        expr: lineside_subscriber_idle_seconds > 5
+        expr: lineside_subscriber_idle_seconds > 5 or lineside_subscriber_unread_ms >= 5000
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} has stopped reading the bus" }
       - alert: DeskBehind
@@ -18,6 +21,11 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is showing stale data" }
+      - alert: DeskIncomplete
+        expr: lineside_subscriber_incomplete_watches > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} lacks some publisher's state" }
       - alert: DeskHearsNoPublisher
         expr: lineside_subscriber_deaf > 0
         for: 30s
@@ -128,22 +136,39 @@ groups:
           unless on (bus, name) (lineside_publisher_idle_seconds < 5)
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} has ended or hangs" }
+      - alert: PublisherStale
+        expr: lineside_publisher_lapsed > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "the application of {{ $labels.name }} hangs, trails its source or has lost it" }
+      - alert: PublisherStillLoading
+        expr: lineside_publisher_loading > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.name }} has not marked its state complete, so desks get none of it" }
+      - alert: PublisherHasATwin
+        expr: lineside_publisher_twin > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "two live processes are named {{ $labels.name }}" }
       - alert: PublisherRefusingMessages
         expr: >
           increase(lineside_publisher_window_full_total[5m]) > 0
           or (lineside_publisher_window_full_total > 0 unless last_over_time(lineside_publisher_window_full_total[1d] offset 5m))
+          or increase(lineside_publisher_memory_full_total[5m]) > 0
+          or (lineside_publisher_memory_full_total > 0 unless last_over_time(lineside_publisher_memory_full_total[1d] offset 5m))
         labels: { severity: page }
-        annotations: { summary: "the window of {{ $labels.name }} is at its cap" }
+        annotations: { summary: "the window of {{ $labels.name }} is at its cap, or its process is short of memory" }
       - alert: NeighbourTableFull
         expr: increase(lineside_publisher_socket_neighbour_overflows_total[1m]) > 0
         labels: { severity: page }
         annotations: { summary: "the neighbour table is full at {{ $labels.name }}, so its multicast stops" }
       - alert: PublisherCannotSend
         expr: >
-          rate(lineside_publisher_socket_send_failures_total[1m]) > 0
-          and rate(lineside_publisher_socket_datagrams_sent_total[1m]) == 0
+          rate(lineside_publisher_socket_send_failures_total[1m])
+          > 4 * rate(lineside_publisher_socket_datagrams_sent_total[1m])
         labels: { severity: page }
-        annotations: { summary: "the kernel refuses all that {{ $labels.name }} sends" }
+        annotations: { summary: "the kernel refuses nearly all that {{ $labels.name }} sends" }
       - alert: PublisherRepairingHeavily
         expr: >
           (rate(lineside_publisher_repairs_sent_total[2m]) + rate(lineside_publisher_catch_up_sent_total[2m]))

@@ -1,8 +1,11 @@
 //! Stopping a subscriber with the truth. A gap gets its notice only after a window, and a command may be gone by then.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lineside::Subscriber;
+use signal_hook::consts::SIGHUP;
 
 use crate::interrupt::Interrupt;
 
@@ -17,6 +20,7 @@ pub const STOPPED_BEHIND: &str = "stopped while BEHIND, so the last messages may
 /// Says when to stop, after Ctrl-C or a timeout.
 pub struct Stopping {
     interrupt: Interrupt,
+    has_hung_up: Arc<AtomicBool>,
     started: Instant,
     timeout: Duration,
     asked_at: Option<Instant>,
@@ -26,7 +30,25 @@ pub struct Stopping {
 impl Stopping {
     pub fn new(interrupt: Interrupt, timeout: Option<Duration>) -> Self {
         let timeout = timeout.unwrap_or(Duration::MAX);
-        Self { interrupt, started: Instant::now(), timeout, asked_at: None, has_given_up: false }
+        Self {
+            interrupt,
+            has_hung_up: Arc::default(),
+            started: Instant::now(),
+            timeout,
+            asked_at: None,
+            has_given_up: false,
+        }
+    }
+
+    /// SIGHUP then stops it too, unless that is ignored, as under `nohup`.
+    pub fn also_at_hang_up(self) -> anyhow::Result<Self> {
+        let status = String::from_utf8_lossy(&std::fs::read("/proc/self/status").unwrap_or_default()).into_owned();
+        let ignored =
+            status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+        if ignored.is_some_and(|mask| mask & 1 << (SIGHUP - 1) == 0) {
+            signal_hook::flag::register(SIGHUP, Arc::clone(&self.has_hung_up))?;
+        }
+        Ok(self)
     }
 
     /// How long the next poll may wait, or `None` if it is time to stop. `lag` is the age of the oldest thing that may be
@@ -38,6 +60,7 @@ impl Stopping {
     ) -> Option<Duration> {
         if let Some(left) = self.timeout.checked_sub(self.started.elapsed())
             && !self.interrupt.is_requested()
+            && !self.has_hung_up.load(Relaxed)
         {
             return Some(left.min(Interrupt::CHECK_INTERVAL));
         }

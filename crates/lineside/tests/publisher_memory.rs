@@ -53,3 +53,18 @@ fn a_state_of_tiny_keys_is_refused_before_its_table_outgrows_the_limit() {
         assert_names_the_limit((0..4_000_000).find_map(|key| publisher.put(topic, &key.to_string(), b"").err()));
     });
 }
+
+#[test]
+fn a_message_that_is_refused_for_want_of_memory_is_counted() {
+    under_a_limit(200, |config| {
+        let config = Config { window: Duration::from_secs(600), ..config.clone() };
+        let (publisher, message) = (Publisher::open(&config, "box").unwrap(), vec![0; 1 << 20]);
+        let topic = publisher.declare("a").unwrap();
+        assert_names_the_limit(std::iter::repeat(()).find_map(|()| publisher.publish(topic, &message).err()));
+        let is_counted = |_| {
+            std::thread::sleep(Duration::from_millis(10));
+            publisher.counters().memory_full == 1
+        };
+        assert!((0..6000).any(is_counted));
+    });
+}

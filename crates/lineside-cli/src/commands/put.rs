@@ -118,6 +118,10 @@ fn load(path: &Path) -> Result<Vec<Edit>> {
     while let Some(line) = lines.next()? {
         let number = line.number;
         let Some(edit) = Edit::parse(line.bytes).with_context(|| format!("line {number}"))? else { continue };
+        ensure!(
+            line.has_newline || !line.bytes.ends_with(b"\0"),
+            "line {number} ends in zero bytes, as a file does that was being written in a crash"
+        );
         let is_new = keys.insert(edit.key.clone());
         ensure!(
             edit.value.is_some() || !is_new,

@@ -20,6 +20,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(2500);
 processes, on every bus; as root, everyone's.
 
 A subscriber is BEHIND if its application has been told so of any topic, and LAG is that of its stalest topic.
+A watcher is INCOMPLETE while it lacks some state. A publisher is STALE while it owes a sign of life, LOADING until it \
+marks its state complete, and a TWIN while another process has its name.
 OVERFLOW is packets that reached this host and were dropped because the process did not read them in time.
 NETWORK is the rest of the packets found missing: those that never arrived.
 
@@ -71,12 +73,17 @@ fn name(reading: &Reading) -> String {
 fn state(reading: &Reading) -> String {
     const LAN_FAULTS: [&str; 4] =
         ["lan_a_paths_down", "lan_b_paths_down", "lan_a_interface_down", "lan_b_interface_down"];
+    let away = reading.age + Duration::from_millis(reading.get("unread_ms"));
     match (reading.get("deaf"), reading.get("topics_behind")) {
-        _ if reading.age >= STALLED_AFTER => format!("STALLED {}", span(reading.age)),
+        _ if away >= STALLED_AFTER => format!("STALLED {}", span(away)),
+        _ if reading.get("twin") > 0 => "TWIN".to_owned(),
+        _ if reading.get("lapsed") > 0 => "STALE".to_owned(),
+        _ if reading.get("loading") > 0 => "LOADING".to_owned(),
         (1, _) => "DEAF".to_owned(),
         (2.., _) => "OTHER KEY".to_owned(),
         (0, 1..) => "BEHIND".to_owned(),
         (0, 0) if reading.get("unheard_hosts") > 0 => "PARTLY DEAF".to_owned(),
+        (0, 0) if reading.get("incomplete_watches") > 0 => "INCOMPLETE".to_owned(),
         (0, 0) if reading.get("without_multicast") + reading.get("silent_lanes") > 0 => "DETOURED".to_owned(),
         (0, 0) if LAN_FAULTS.iter().any(|name| reading.get(name) > 0) => "NO SPARE".to_owned(),
         (0, 0) => "running".to_owned(),
@@ -95,8 +102,9 @@ fn summary(readings: &[Reading]) -> String {
         who.into_iter().chain([state(reading)]).chain(figures.iter().map(|&it| short(it as f64))).collect()
     };
     let publishers = publishers.iter().map(|it| {
-        let names = ["messages_published", "window_full", "window_bytes", "subscribers", "naks_received"];
-        row(it, &[&names.map(|name| it.get(name))[..], &[it.get("repairs_sent"), it.get("catch_up_sent")]].concat())
+        let messages = [it.get("messages_published"), it.get("window_full").saturating_add(it.get("memory_full"))];
+        let names = ["window_bytes", "subscribers", "naks_received", "repairs_sent", "catch_up_sent"];
+        row(it, &[&messages[..], &names.map(|name| it.get(name))].concat())
     });
     let subscribers = subscribers.iter().map(|it| {
         let overflow = it.get("socket_overflow_drops");

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -84,7 +85,16 @@ impl Top<'_> {
     fn interact(&mut self, terminal: &mut DefaultTerminal) -> Result<()> {
         let mut screen = Screen::new(self.bus, self.surveyor.survey());
         let (mut surveyed_at, mut has_changed) = (Instant::now(), true);
+        // Crossterm's read never returns once its terminal has hung up, so it has a thread that nobody waits for.
+        let (sender, events) = mpsc::sync_channel(64);
+        std::thread::Builder::new().spawn(move || while sender.send(event::read()).is_ok() {})?;
+        let terminals = || (io::stdin().is_terminal(), io::stdout().is_terminal());
+        let at_first = terminals();
         while !self.interrupt.is_requested() {
+            if terminals() != at_first {
+                // There is nothing to restore, and ratatui would panic as it said so.
+                std::process::exit(1);
+            }
             if std::mem::take(&mut has_changed) {
                 terminal.draw(|frame| screen.draw(frame))?;
             }
@@ -92,9 +102,9 @@ impl Top<'_> {
             if surveyed_at.elapsed() >= self.interval && !screen.is_frozen {
                 (screen.survey, surveyed_at, has_changed) = (self.surveyor.survey(), Instant::now(), true);
             }
-            while event::poll(Duration::ZERO)? {
+            for event in events.try_iter() {
                 has_changed = true;
-                let Event::Key(key) = event::read()? else { continue };
+                let Event::Key(key) = event? else { continue };
                 match key.code {
                     KeyCode::Char('q') | KeyCode::Esc => return Ok(()),
                     KeyCode::Char('c') if key.modifiers == KeyModifiers::CONTROL => return Ok(()),

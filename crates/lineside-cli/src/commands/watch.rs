@@ -16,7 +16,7 @@ use crate::state_output::{Cause, Patterns, StateLine};
 #[command(
     after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
 in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, the exit code \
-is 3 if it missed any changes.
+is 3 if it missed any changes, or may have, as when a publisher crashes.
 
 Examples:
   lineside watch 'signal.>' --expect north-box,south-box
@@ -64,7 +64,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         for pattern in &arguments.patterns {
             patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        follow(&arguments, |wait| {
+        let code = follow(&arguments, |wait| {
             let lines = lines(&patterns, watcher.poll(wait)?);
             disputes.report(
                 &lines,
@@ -72,7 +72,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
                 |topic| watcher.entries(topic).find(|it| it.is_disputed).map(|it| it.key.to_owned()),
             );
             Ok(lines)
-        })
+        })?;
+        Ok(if watcher.counters().state_losses > 0 { ExitCode::from(super::EXIT_LOSS) } else { code })
     }
 }
 

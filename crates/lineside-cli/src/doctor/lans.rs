@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use lineside::observer::{Observer, PathState};
 use lineside::transport::LanCounters;
-use lineside::{Config, PathFault};
+use lineside::{Config, PathFault, counter_page};
 use serde::Serialize;
 
 use super::{Check, Finding, some_of};
@@ -51,6 +51,9 @@ pub fn compare(config: &Config) -> Result<Vec<Finding>> {
     let Ok(mut observer) = Observer::open(config) else { return Ok(Vec::new()) };
     observer.watch(TIME_TO_JUDGE)?;
     let (check, mut findings) = (Check("lans"), findings(config, &observer));
+    if findings.is_empty() {
+        findings.extend(of_local_desks(config));
+    }
     let lans = Lan::all_between(config, Default::default(), observer.socket_counters().lans);
     let figures = Vec::from_iter(lans.iter().map(Lan::to_string)).join("; ");
     findings.push(if observer.paths().next().is_none() {
@@ -61,6 +64,20 @@ pub fn compare(config: &Config) -> Result<Vec<Finding>> {
         check.ok(figures)
     });
     Ok(findings)
+}
+
+/// An observer joins only the control group. This host's desks know whether the groups that carry messages come too.
+fn of_local_desks(config: &Config) -> Option<Finding> {
+    let network_of = |pid: u32| std::fs::read_link(format!("/proc/{pid}/ns/net")).ok();
+    let mut pids = counter_page::processes().ok()?;
+    pids.retain(|&pid| network_of(pid) == network_of(std::process::id()));
+    let readings = counter_page::read(&pids);
+    let desks = readings.iter().filter(|it| it.bus == config.bus && it.publisher.is_none() && it.age < TIME_TO_JUDGE);
+    let lacking = desks.filter(|it| it.get("lan_a_paths_down") + it.get("lan_b_paths_down") > 0).map(|it| it.pid);
+    let cure =
+        "its log names the LAN: see whether a switch's table is full there, or a filter drops some of the groups";
+    let detail = |who| format!("heartbeats come on both LANs, but process {who} on this host has no spare");
+    some_of(lacking, false).map(|who| Check("lans").failure(detail(who), cure))
 }
 
 /// Only what is wrong.

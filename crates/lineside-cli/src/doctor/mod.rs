@@ -1,6 +1,7 @@
 //! Multicast fails quietly. These checks make it say why.
 
 pub mod arp;
+mod firewall;
 pub mod host;
 pub mod lans;
 pub mod link;

@@ -7,13 +7,16 @@ use anyhow::Result;
 use lineside::observer::{Observer, Sighting};
 use lineside::{Config, Error};
 
-use super::{Check, Finding, arp, paths};
+use super::{Check, Finding, arp, firewall, paths, some_of};
 
 /// Long enough to miss a publisher that the others name.
 const GLANCE: Duration = Duration::from_millis(1200);
 
 /// A publisher that is heard for so long has been asked three times.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(250);
+
+/// A path that loses a fifth of its datagrams has most likely lost an answer by then.
+const TIME_TO_LOSE: Duration = Duration::from_secs(6);
 
 pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
     let mut observer = match Observer::open(config) {
@@ -36,9 +39,17 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         let unanswered = others.iter().copied().find(had_time);
         let is_conclusive =
             others.iter().all(|it| it.is_silent && !had_time(it)) && !(answering.is_empty() && findings.is_empty());
-        let is_probing = observer.publishers().any(|it| !it.is_silent && !it.is_path_known());
+        let is_probing = observer.publishers().any(|it| {
+            !it.is_silent
+                && (!it.is_path_known()
+                    || (misses_many(it) && it.losses.lost_answers == 0 && started.elapsed() < TIME_TO_LOSE))
+        });
         if (!is_conclusive || is_probing) && started.elapsed() < patience {
             continue;
+        }
+        findings.extend(heavy_loss(&observer));
+        if observer.publishers().next().is_none() && config.peers.is_empty() && findings.is_empty() {
+            findings.extend(firewall::own_multicast(config));
         }
         let check = Check("bus");
         match (answering.len(), unanswered) {
@@ -69,6 +80,20 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
         findings.extend(paths::findings(config, &observer));
         return Ok(findings);
     }
+}
+
+fn misses_many(sighting: &Sighting) -> bool {
+    sighting.losses.missed_heartbeats > sighting.losses.heartbeats / 4
+}
+
+/// A publisher that is short of CPU misses heartbeats too, but answers everything in the end.
+fn heavy_loss(observer: &Observer) -> Option<Finding> {
+    let lossy = observer.publishers().filter(|it| misses_many(it) && it.losses.lost_answers > 0).map(|it| {
+        let (missed, came) = (it.losses.missed_heartbeats, it.losses.heartbeats);
+        format!("{} ({missed} of {})", it.name, missed.saturating_add(came))
+    });
+    let cure = "see the errors and drops of the ports on the way; `lineside doctor --probe` measures one path";
+    some_of(lossy, false).map(|who| Check("loss").warning(format!("many heartbeats are lost from {who}"), cure))
 }
 
 /// A desk with `peers` needs no groups.

@@ -285,6 +285,8 @@ impl Publisher {
                 Sighting { is_silent: true, .. } => "silent",
                 Sighting { round_trip: None, .. } => "unreachable",
                 _ if has_twin => "twin",
+                Sighting { has_lapsed: true, .. } => "stale",
+                Sighting { is_loading: true, .. } => "loading",
                 _ => "live",
             },
             wire_format: VERSION,

@@ -343,3 +343,23 @@ fn a_firewall_that_drops_the_groups_fails_the_check_and_an_empty_bus_does_not() 
     let (code, out) = run(network.host(1), "doctor --wait 30s");
     assert!(code == 1 && out.contains("beacons") && out.contains("firewall"), "{code}: {out}");
 }
+
+#[test]
+fn doctor_fails_behind_a_firewall_that_drops_all_udp_or_all_multicast() {
+    for (hook, traffic) in
+        [("input", "meta l4proto udp"), ("input", "ip daddr 224.0.0.0/4"), ("output", "meta l4proto udp")]
+    {
+        let network = Network::with_hosts(1).unwrap();
+        let chain = format!("add table ip t; add chain ip t c {{ type filter hook {hook} priority 0; }}");
+        network.host(0).shell(&format!("nft '{chain}; add rule ip t c {traffic} drop'")).unwrap();
+        examine(network.host(0), "").expect("firewall", "failure", "its own datagram");
+    }
+}
+
+#[test]
+fn doctor_warns_of_a_path_that_loses_half_its_datagrams() {
+    let network = Network::with_hosts(2).unwrap();
+    network.set_loss(Link::Host(1), Direction::Down, 0.5).unwrap();
+    let _publisher = start(network.host(0), "pub news");
+    eventually("it warns", || listen(network.host(1), "").0.iter().any(|it| it["check"] == "loss").then_some(()));
+}

@@ -6,7 +6,7 @@ use std::path::Path;
 use lineside_testnet::Namespace;
 use serde_json::Value;
 
-use crate::shell::{feed, finish, parse_lines, run, start, start_with_log};
+use crate::shell::{eventually, feed, finish, parse_lines, run, start, start_with_log};
 
 const RECORDING: &str = include_str!("../stored/recording-0.1.0.jsonl");
 
@@ -74,6 +74,7 @@ fn put_publishes_nothing_of_a_file_that_it_refuses() {
         (utf16("N17=clear\r\n"), "UTF-16"),
         (b"N17=clear\rN19=danger\r".to_vec(), "CR alone"),
         (b"N17=clear\nK\xf6ln=danger\n".to_vec(), "line 2"),
+        (b"N17=clear\nN19=dan\0\0\0\0".to_vec(), "line 2 ends in zero bytes"),
         (b"N17=clear\n=danger\n".to_vec(), "line 2"),
         (b"N17;clear\r\nN19;danger\r\n".to_vec(), "line 1 has no `=`"),
         (b"N17=clear\nN19 danger\n".to_vec(), "line 2 has no `=`"),
@@ -142,4 +143,26 @@ fn notices_that_the_first_release_lacked_are_replayed_as_recorded() {
         run(&host, &format!("replay {file} --json")).1,
         String::from_iter(notices.map(|it| format!("{{{it}}}\n")))
     );
+}
+
+#[test]
+fn a_recording_of_the_second_release_with_every_kind_of_line_opens_whole_and_plays_onto_a_bus() {
+    let (host, recording) = (Namespace::new().unwrap(), include_str!("../stored/recording-6b633558.jsonl"));
+    let directory = tempfile::tempdir().unwrap();
+    let file = save(directory.path(), "recording", recording);
+    let mut lines = parse_lines(recording).split_off(1);
+    lines.iter_mut().for_each(|line| _ = line.as_object_mut().unwrap().remove("at_us"));
+    assert_eq!(lines.pop().unwrap()["event"], "end");
+    let (code, text) = run(&host, &format!("replay {file} --speed max --json"));
+    assert_eq!((code, parse_lines(&text)), (3, lines));
+    let _replay = start(&host, &format!("replay {file} --speed max --onto training --hold --interface lo"));
+    let get = || run(&host, "get signal.south --expect box --bus training --interface lo");
+    eventually("it has the last state", || (get() == (0, "signal.south S1=caution\n".into())).then_some(()));
+}
+
+#[test]
+fn a_key_file_of_the_second_release_opens_whole() {
+    let (directory, keys) = (tempfile::tempdir().unwrap(), include_str!("../stored/bus-6b633558.key"));
+    let file = save(directory.path(), "keys", keys);
+    assert_eq!(*lineside_seal::Keyring::read(file.as_ref()).unwrap().to_secret_text(), keys);
 }

@@ -2,7 +2,7 @@
 
 use lineside_testnet::{Direction, Link, Namespace, Network, Process, mortal};
 
-use crate::shell::{LINESIDE, counter, eventually, feed, listening, reading, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, finish, listening, reading, run, start};
 
 #[test]
 fn a_stopped_process_can_be_read_and_is_called_stalled() {
@@ -108,4 +108,67 @@ fn the_alarm_for_network_loss_measures_a_light_feed_truly() {
         let (missed, all) = look();
         (missed >= before.0 + 10 && (missed - before.0) * 5 > all - before.1).then_some(())
     });
+}
+
+#[track_caller]
+fn await_state(host: &Namespace, process: &Process, state: &str) {
+    let says = || run(host, &format!("stat {}", process.id())).1.lines().next().is_some_and(|it| it.contains(state));
+    eventually(state, || says().then_some(()));
+}
+
+#[test]
+fn stat_shows_twins_and_the_watch_that_they_keep_incomplete_until_one_ends() {
+    let host = Namespace::new().unwrap();
+    let [first, mut second] = [(); 2].map(|()| start(&host, "put a k=v --name box --interface lo"));
+    let desk = start(&host, "watch a --interface lo");
+    await_state(&host, &first, "TWIN");
+    await_state(&host, &desk, "INCOMPLETE");
+    second.terminate().unwrap();
+    await_state(&host, &first, "running");
+}
+
+#[test]
+fn stat_shows_a_member_that_has_lost_its_source() {
+    let host = Namespace::new().unwrap();
+    let mut member = start(&host, "put a --follow --name box --member a --alive-within 500ms --interface lo");
+    feed(&mut member, "-\n");
+    await_state(&host, &member, "STALE");
+    feed(&mut member, "\n");
+    await_state(&host, &member, "running");
+}
+
+/// Nobody reads its output.
+#[test]
+fn stat_shows_a_live_map_whose_application_hangs() {
+    let host = Namespace::new().unwrap();
+    let (mut publisher, desk) =
+        (start(&host, "put a --follow --interface lo"), start(&host, "watch a --latest --interface lo"));
+    let mut values = (0..).map(|n| format!("k={n:020000}\n"));
+    eventually("changes have waited", || {
+        feed(&mut publisher, values.next()?);
+        (counter(&desk, "unread_ms") >= 3000).then_some(())
+    });
+    await_state(&host, &desk, "STALLED");
+}
+
+#[test]
+fn watch_gives_3_after_its_publisher_crashed_and_0_after_a_spare_member_did() {
+    for (role, expected) in [("", 3), ("--member a --alive-within 60s", 0)] {
+        let host = Namespace::new().unwrap();
+        let put = |role| start(&host, &format!("put a k=v --name box --interface lo {role}"));
+        let (mut publisher, spare) = (put(role), (expected == 0).then(|| put("--member b --alive-within 60s")));
+        let mut desk = start(&host, "watch a --interface lo");
+        let copies = 1 + u64::from(spare.is_some());
+        eventually("it has the state", || {
+            (counter(&desk, "messages_delivered") >= copies
+                && counter(&desk, "publishers") == copies
+                && counter(&desk, "incomplete_watches") == 0)
+                .then_some(())
+        });
+        publisher.crash().unwrap();
+        let _successor = put(role);
+        eventually("it knows of the crash", || (counter(&desk, "loss_notices") > 0).then_some(()));
+        desk.terminate().unwrap();
+        assert_eq!(finish(desk).0, expected);
+    }
 }

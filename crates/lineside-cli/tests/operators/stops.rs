@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 
 use lineside_testnet::{Namespace, mortal};
 
-use crate::shell::{LINESIDE, feed, finish, follow, parse_lines, run, start};
+use crate::shell::{LINESIDE, eventually, feed, finish, follow, parse_lines, run, start};
 
 #[test]
 fn pub_sends_every_line_that_it_has_taken_from_a_pipe_and_leaves_the_rest_for_its_successor() {
@@ -54,4 +54,22 @@ fn record_keeps_to_its_cap_in_the_middle_of_a_state_and_says_that_it_lacks_the_r
     let text = fs::read_to_string(&file).unwrap();
     assert!(text.len() < 22_000, "{} bytes", text.len());
     assert_eq!((code, &parse_lines(&text).pop().unwrap()["behind"]), (3, &true.into()));
+}
+
+#[test]
+fn record_writes_its_last_line_at_a_hang_up_and_goes_on_if_that_is_ignored() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let mut publisher = start(&host, "pub a --interface lo");
+    feed(&mut publisher, "before\n");
+    for (disposition, then) in [("--default-signal=HUP", r#""event":"end""#), ("--ignore-signal=HUP", "after")] {
+        let file = directory.path().join(disposition);
+        let mut command = mortal("env");
+        command.args([disposition, LINESIDE, "record"]).arg(&file).args(["a", "--rewind", "60s", "--interface", "lo"]);
+        let recorder = host.spawn(&mut command).unwrap();
+        let recorded = |text| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
+        recorded("before");
+        host.shell(&format!("kill -HUP {}; sleep 0.5", recorder.id())).unwrap();
+        feed(&mut publisher, format!("{}\n", then.replace('"', "")));
+        recorded(then);
+    }
 }

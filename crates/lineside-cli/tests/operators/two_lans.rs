@@ -1,9 +1,9 @@
 //! Finding a dead spare, on a bus that works perfectly without it.
 
-use lineside_testnet::{Link, Network};
+use lineside_testnet::{Direction, Link, Network};
 use serde_json::Value;
 
-use crate::shell::{counter, eventually, follow, parse_lines, run, start};
+use crate::shell::{counter, eventually, follow, listening, parse_lines, run, start};
 
 const BOTH: &str = "--interface eth0,eth1";
 
@@ -83,4 +83,17 @@ fn a_watcher_is_told_of_a_path_that_fails_and_returns() {
         spare.set_loss_everywhere(loss).unwrap();
         assert_eq!(lines.find(|it| it["event"] == event).unwrap()["publisher"], "box");
     }
+}
+
+#[test]
+fn doctor_fails_a_spare_lan_that_brings_a_desk_heartbeats_and_no_messages() {
+    let network = Network::with_hosts(2).unwrap();
+    let (spare, options) = (network.second_lan().unwrap(), format!("{BOTH} --set first_group=239.192.136.0"));
+    spare.drop_matching(Link::Host(1), Direction::Down, "ip daddr 239.192.136.1-239.192.143.255").unwrap();
+    let _publisher = start(network.host(0), &format!("pub signal x --rate 200 --count 100000 {options}"));
+    let _desk = listening(network.host(1), &format!("signal {options}"));
+    eventually("it is found", || {
+        has(&parse_lines(&run(network.host(1), &format!("doctor --json {options}")).1), "failure", "has no spare")
+            .then_some(())
+    });
 }

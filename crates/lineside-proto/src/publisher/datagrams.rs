@@ -225,7 +225,9 @@ impl Publisher {
             }
         } else if epoch != self.epoch && !beat.has_closed() {
             // Just after a restart, it could be a straggler from our own last life.
-            self.has_twin |= self.closed_at.is_none() && now - self.born_at > ms(250);
+            if self.closed_at.is_none() && now - self.born_at > ms(250) {
+                self.twin_heard_until = Some(now + DISAGREEMENT_LASTS);
+            }
         }
     }
 

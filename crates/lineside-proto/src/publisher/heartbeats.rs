@@ -88,6 +88,12 @@ impl Publisher {
             self.replies.push(neighbour, self.greeting(now));
         }
         self.counters.other_groups = u64::from(now < self.disagrees_until);
+        let is_open = self.life == Life::Open;
+        let has_lapsed = self.watchdog.as_ref().is_some_and(|it| it.pledge().alive_until <= now - self.born_at);
+        self.counters.lapsed = u64::from(is_open && has_lapsed);
+        self.counters.loading =
+            u64::from(is_open && self.snapshots.summary().is_some_and(|it| it.complete_topics.is_none()));
+        self.counters.twin = u64::from(self.twin_heard_until.is_some_and(|until| now < until));
         self.counters.window_bytes = self.window.bytes() as u64;
         self.counters.subscribers = self.audience.size() as u64;
         self.counters.cheapest = self.lanes.is_cheapest().into();

@@ -74,7 +74,7 @@ pub struct Publisher {
     pub(super) other_formats: OtherFormats,
     pub(super) reminders: Vec<Membership>,
     pub(super) disagrees_until: Instant,
-    pub(super) has_twin: bool,
+    pub(super) twin_heard_until: Option<Instant>,
     pub(super) counters: PublisherCounters,
 }
 
@@ -138,7 +138,7 @@ impl Publisher {
             reminders: Vec::new(),
             disagrees_until: now,
             naming_turn: epoch.0,
-            has_twin: false,
+            twin_heard_until: None,
             counters: PublisherCounters::default(),
             settings,
         })
@@ -151,7 +151,12 @@ impl Publisher {
 
     /// Whether another live process has been heard using this publisher's name.
     pub fn has_twin(&self) -> bool {
-        self.has_twin
+        self.twin_heard_until.is_some()
+    }
+
+    /// Its driver has refused so many messages in all, for want of memory.
+    pub fn note_memory_full(&mut self, messages: u64) {
+        self.counters.memory_full = messages;
     }
 
     /// What it has done so far. Gauges are as of the last heartbeat.

@@ -34,6 +34,11 @@ impl Subscriber {
         self.outside_bytes = bytes;
     }
 
+    /// For the layers above, which keep the counters of a watcher and a live map.
+    pub fn counters_mut(&mut self) -> &mut crate::SubscriberCounters {
+        &mut self.desk.counters
+    }
+
     /// The events that are waiting, with their ages as of `now`. They stay until they are
     /// [consumed](Self::consume_events), which must come before any call that could put a notice ahead of them.
     pub fn events(&self, now: Instant) -> Events<'_> {

@@ -138,7 +138,7 @@ impl Subscriber {
         counters.speed_percent = (self.desk.controller.speed() * 100.0) as u64;
         counters.on_shadows = live().filter(|feed| feed.is_on_shadows()).count() as u64;
         counters.groups = self.desk.groups.count() as u64;
-        counters.silent_lanes = live().map(|feed| feed.silent_lanes.count() as u64).sum();
+        counters.silent_lanes = live().map(|feed| feed.silent_lane_count() as u64).sum();
         counters.unheard_hosts = self.roll_call.unheard(now).count() as u64;
         counters.other_groups = live().filter(|feed| feed.has_other_groups).count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;

@@ -150,6 +150,17 @@ fn assert_reports_an_mtu_below_1280() -> Bus {
     bus
 }
 
+#[test]
+fn a_desk_that_has_lost_all_multicast_blames_no_table_when_its_copies_of_lanes_stay_away() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 100, ms(5));
+    bus.run(ms(500));
+    bus.net.lose(|it| it.is_multicast || matches!(it.body(), Body::Data(_) | Body::Probe(_) | Body::Parity(_)));
+    bus.run(ms(5000));
+    let counters = bus.subscriber(desk).0.counters();
+    assert_eq!((counters.without_multicast, counters.silent_lanes), (1, 0));
+}
+
 /// `top`, and `doctor` on any other host, know only what the desk reports.
 #[test]
 fn a_desk_reports_an_mtu_below_1280_while_it_lacks_a_long_message() {

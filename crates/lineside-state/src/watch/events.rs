@@ -25,6 +25,8 @@ impl Watches {
                         self.table.streams[slot].end_calm(now);
                     }
                     self.note_standing(now, slot);
+                    let shown = &self.table.streams[self.table.streams[slot].feed.unwrap_or(slot)];
+                    self.losses += u64::from(loss.cause != Cause::TooOld && !shown.is_in_step());
                 }
             }
             Event::Retired(it) => self

@@ -59,7 +59,7 @@ pub fn figures(uptime: Duration, counters: &PublisherCounters, settings: &Settin
     Figures {
         uptime,
         messages: counters.messages_published,
-        refused: counters.window_full,
+        refused: counters.window_full + counters.memory_full,
         bytes_sent: counters.bytes_sent,
         data: counters.data_sent,
         parity: counters.parity_sent,

@@ -39,6 +39,16 @@ impl Feed {
         }
     }
 
+    /// While no multicast comes at all, silent lanes say nothing of a switch's table.
+    pub fn silent_lane_count(&self) -> usize {
+        let reception = &self.path.reception;
+        if reception.lacking_for().is_some_and(|time| time >= crate::settings::HEARTBEAT_INTERVAL * 10) {
+            0
+        } else {
+            self.silent_lanes.count()
+        }
+    }
+
     pub(super) fn cure_silent_lanes(&mut self, now: Instant, desk: &mut Desk) {
         // Copies that stay away say nothing of any switch.
         if !self.path.reception.has_had_multicast() {

@@ -217,6 +217,7 @@ impl Feed {
 
     fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
         self.width = desk.width.get();
+        self.path.size_check.note_hello();
         let report = Report {
             loss_ppm: self.loss.report(),
             round_trip: self.contact.round_trip(),
@@ -224,7 +225,7 @@ impl Feed {
             verdict: self.vote.get(),
             width: self.width,
             behind_by: desk.behind_by,
-            silent_lanes: self.silent_lanes.count() as u16,
+            silent_lanes: self.silent_lane_count() as u16,
             unheard_hosts: desk.counters.unheard_hosts as u16,
             has_other_groups: self.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
