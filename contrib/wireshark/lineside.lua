@@ -378,7 +378,7 @@ local function dissect_labelled(tvb, pinfo, root)
     return tvb:len()
 end
 
-function lineside.dissector(tvb, pinfo, root)
+local function dissect_datagram(tvb, pinfo, root)
     -- A beacon follows a label: B, and the address of its bus's first group.
     if tostring(pinfo.dst) == "224.0.0.1" and tvb:len() > 5 and tvb(0, 1):string() == "B" then tvb = tvb(5):tvb() end
     if is_labelled(tvb) then return dissect_labelled(tvb, pinfo, root) end
@@ -394,6 +394,8 @@ function lineside.dissector(tvb, pinfo, root)
     return tvb:len()
 end
 
-lineside:register_heuristic("udp", function(tvb, pinfo, root) return lineside.dissector:call(tvb, pinfo, root) > 0 end)
+lineside.dissector = dissect_datagram
+-- Calling through lineside.dissector here can crash Wireshark, if Lua collects garbage meanwhile.
+lineside:register_heuristic("udp", function(tvb, pinfo, root) return dissect_datagram(tvb, pinfo, root) > 0 end)
 -- For "Decode As", where a port happens to be another protocol's.
 DissectorTable.get("udp.port"):add_for_decode_as(lineside)

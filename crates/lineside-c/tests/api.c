@@ -493,7 +493,8 @@ static void a_child_that_is_forked_during_a_warning_gets_its_own(void) {
     pthread_create(&opener, NULL, open_and_close, NULL);
     while (!warnings) usleep(1000);
     pid_t child = fork();
-    if (!child) alarm(20), open_and_close(NULL), _exit(warnings < 2);
+    /* The child cannot reach what the other thread holds. At an exit, Valgrind would call that a leak. */
+    if (!child) alarm(20), open_and_close(NULL), execlp(warnings < 2 ? "false" : "true", "child", NULL), _exit(1);
     CHECK(waitpid(child, &status, 0) == child && status == 0);
     warnings++;
     pthread_join(opener, NULL);

@@ -28,6 +28,7 @@ fn dissect<const N: usize>(file: &Path, fields: [&str; N]) -> Vec<[String; N]> {
     tshark.args(["--user", "tshark"]);
     tshark.args(["-n", "-2", "-X", DISSECTOR, "-o", "udp.try_heuristic_first:TRUE", "-T", "fields", "-r"]).arg(file);
     let output = tshark.args(fields.iter().flat_map(|field| ["-e", field])).output().expect("install tshark");
+    assert!(output.status.code().is_some(), "tshark crashed: {}", output.status);
     assert!(!output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
     let columns = |line: String| line.split('\t').map(str::to_owned).collect::<Vec<_>>().try_into().unwrap();
     BufReader::new(&output.stdout[..]).lines().map(|line| columns(line.unwrap())).collect()
