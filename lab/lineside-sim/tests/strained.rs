@@ -785,9 +785,8 @@ fn nobody_freezes_once_a_backlog_has_had_its_time_though_two_ports_are_narrow() 
     assert!(report.freeze_ms.is_some_and(|time| time < 250.0), "{report}");
 }
 
-/// Without the two narrow ports, all are current in 0.6 s. With them, the backlog goes to all at the pace that those can take.
+/// Without the two narrow ports, all are current in 0.6 s. Those can fetch what they miss of the backlog.
 #[test]
-#[should_panic(expected = "they waited for the narrow ones")]
 fn wide_desks_are_soon_current_after_a_pause_though_two_others_are_narrow() {
     let report = judged(A_PAUSE_WITH_TWO_NARROW_PORTS, None);
     assert!(report.p999_ms.is_some_and(|ms| ms < 100.0), "they waited for the narrow ones: {report}");

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lineside_proto::wire::Body;
 use lineside_proto::{MAX_MESSAGE_BYTES, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -31,6 +32,35 @@ fn assert_prompt(bus: &mut Bus, (feed, desk): (Node, Node), stream: &str, limit:
     bus.run(ms(3000));
     bus.assert_got_all(desk, feed, stream);
     assert!(bus.worst_latency(desk) < limit, "{:?}", bus.worst_latency(desk));
+}
+
+/// The path passes 4 MB a second of catch-up, so the rewind takes seconds.
+#[test]
+fn a_short_gap_in_other_streams_does_not_wait_for_a_long_rewind() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("thin.*"));
+    let thin = ["thin.a", "thin.b", "thin.c", "thin.d"];
+    for (topic, bytes, every) in thin.map(|topic| (topic, 200, 5)).into_iter().chain([("busy", 1000, 1)]) {
+        bus.declare(feed, topic, &[topic]);
+        bus.keep_publishing(feed, topic, bytes, ms(every));
+    }
+    bus.run(ms(8000));
+    let mut free_at = Duration::ZERO;
+    bus.net.filter(move |datagram, _| match datagram.body() {
+        Body::Replay(replay) => {
+            free_at = free_at.max(replay.sent_at) + Duration::from_nanos(250) * datagram.bytes.len() as u32;
+            Fate::Late(free_at - replay.sent_at)
+        }
+        _ => Fate::Arrives,
+    });
+    bus.subscribe(desk, "busy", ms(7000));
+    bus.run(ms(500));
+    bus.net.lose_next(400, Purpose::Data);
+    bus.net.lose(|datagram| matches!(datagram.purpose, Purpose::Repair | Purpose::Parity));
+    bus.run(ms(5000));
+    for topic in thin {
+        assert!(bus.screen(desk).oldest[topic] < ms(600), "{topic} waited {:?}", bus.screen(desk).oldest[topic]);
+    }
 }
 
 #[test]

@@ -8,21 +8,23 @@ use crate::wire::Want;
 /// A hole is about to expire in the last of so many parts of the window.
 const LAST_PART: u32 = 10;
 
-/// A member that has missed more than this part of its debt would hold up its crowd.
-const MOST_MISSED: f64 = 0.25;
+/// More than this part of a debt would hold up the rest of it, or the desk's crowd.
+const MOST_PRESSING: f64 = 0.25;
 
-/// A stream that lacks less than a packet, and nothing old, does not wait for the history of the desk's others.
-pub(super) fn recent(
-    now: Instant,
-    holes: &[Want],
-    (oldest, packet_bytes): (Instant, usize),
-    window: &Window,
-) -> Vec<Want> {
+/// Streams that lack nothing old do not wait for the history of the desk's others. Those that lack least go first.
+pub(super) fn recent(now: Instant, holes: &[Want], (oldest, debt_bytes): (Instant, f64), window: &Window) -> Vec<Want> {
     let is_recent = |holes: &&[Want]| {
-        let at = window.published_at(holes[0].stream, holes[0].from.seq).unwrap_or(oldest);
-        bytes_in(holes, window) < packet_bytes as f64 && (now - at) * 2 < now - oldest
+        (now - window.published_at(holes[0].stream, holes[0].from.seq).unwrap_or(oldest)) * 2 < now - oldest
     };
-    holes.chunk_by(|a, b| a.stream == b.stream).filter(is_recent).take(2).flatten().copied().collect()
+    let streams = holes.chunk_by(|a, b| a.stream == b.stream).filter(is_recent);
+    let mut streams = Vec::from_iter(streams.map(|holes| (bytes_in(holes, window), holes)));
+    streams.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let mut room = debt_bytes * MOST_PRESSING;
+    let fits = |&(bytes, _): &(f64, _)| {
+        room -= bytes;
+        room >= 0.0
+    };
+    streams.into_iter().take_while(fits).flat_map(|(_, holes)| holes).copied().collect()
 }
 
 /// What a member has missed of a shadow, once it is nearly too late. Its own turns are too few to mend that in time.
@@ -36,7 +38,7 @@ pub(super) fn about_to_expire(now: Instant, holes: &[Want], debt_bytes: f64, win
         let is_short = move |it: &Want| at(&Want { from: it.until, ..*it }) - at(it) < window.length / LAST_PART;
         holes.iter().copied().take_while(is_late).filter(is_short)
     }));
-    if bytes_in(&missed, window) < debt_bytes * MOST_MISSED { missed } else { Vec::new() }
+    if bytes_in(&missed, window) < debt_bytes * MOST_PRESSING { missed } else { Vec::new() }
 }
 
 fn bytes_in(holes: &[Want], window: &Window) -> f64 {
