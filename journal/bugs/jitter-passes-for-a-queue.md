@@ -1,6 +1,6 @@
 # A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** On 30 real machines, over the UDP fabric, desks with no fault lost 4,017 of 308 million messages, with notices. The p99 was 2.4 s.
 f6e956b lost none, with a p99 of 71 ms. That was one run each: peak's traffic at `--rate-div 5 --desk-div 10`, 1% loss both ways, and a crash of four publishers at 10 s.
@@ -66,4 +66,9 @@ So the product has 0.1. On seeds 201 to 212 at both jitters it loses nothing, an
 - That holes outlived the window in the real run. Their publishers died first.
 - That some slow publishers' paths pulled down the desk's one speed. With a delay that wanders up to 60 ms at two publishers of ten, and 1% loss, nothing was lost, and the longest freeze was 0.4 s, against f6e956b's 0.7 (one run).
 
-**Test.** `desks_on_an_idle_path_with_jitter_and_short_outages_freeze_for_under_three_seconds`, an expected failure.
+## The fix
+
+An outside test of recovery found three more losses of this cause, on real processes: a cut of 2 s on a jittery line, a desk with `peers` on one, and a long cut of a half-full link under feeds that tick.
+[Desks measure jitter, and tell it from a queue](../jitter-or-queue.md). That entry has the trials and the cost. All three scripts pass.
+
+**Tests.** `desks_on_an_idle_path_with_jitter_and_short_outages_freeze_for_under_three_seconds`, and the first five in `lab/lineside-sim/tests/savable.rs`.

@@ -51,10 +51,8 @@ fn a_route_that_flaps_freezes_no_desk_for_half_a_second() {
     assert!(report.kept_promises() && report.freeze_ms.is_some_and(|ms| ms < 500.0), "{report}");
 }
 
-/// The jitter keeps packets in order, so it passes for a queue both ways, though no link is a hundredth full. NAKs are then
-/// rationed, and what the outages took is fetched more slowly than it is lost.
+/// The jitter keeps packets in order, so it looks like a queue both ways, though no link is a hundredth full.
 #[test]
-#[should_panic(expected = "a desk froze")]
 fn desks_on_an_idle_path_with_jitter_and_short_outages_freeze_for_under_three_seconds() {
     let text = r#"
         duration_s = 20

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::controller::Controller;
+use super::jitter::{Jitter, Spread};
 use crate::Instant;
 use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, HOPELESS_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
 
@@ -31,6 +32,8 @@ struct Route {
     /// Our clock less the publisher's, in nanoseconds: on the route that it last jumped to, and in the last packet.
     length: i64,
     last: i64,
+    /// The most by which a packet has taken longer than the one before, since this was last cleared.
+    jump: i64,
     /// While packets have taken the same time since a jump: that time, when the first was sent, and how many.
     level: Option<(i64, Duration, u8)>,
 }
@@ -39,6 +42,7 @@ impl Route {
     /// Returns its length, as far as jumps have shown it.
     #[inline]
     fn hear(&mut self, delay: i64, sent_at: Duration) -> i64 {
+        self.jump = self.jump.max(delay.saturating_sub(self.last));
         if delay.abs_diff(std::mem::replace(&mut self.last, delay)) > STANDING_QUEUE.as_nanos() as u64 / 2 {
             self.level = Some((delay, sent_at, 0));
         }
@@ -62,6 +66,12 @@ pub struct Delay {
     /// Our clock less the publisher's, in nanoseconds: at best, and at best in this step.
     base: i64,
     least: i64,
+    /// The same, at worst in this step.
+    most: i64,
+    jitter: Jitter,
+    /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
+    pub is_narrow: bool,
+    is_overflowing: bool,
     pub delay: Duration,
     route: Route,
     /// A long queue has gone so fast that the link must now be mostly idle, since this was last cleared.
@@ -93,8 +103,12 @@ impl Delay {
         Self {
             base: i64::MAX,
             least: i64::MAX,
+            most: i64::MIN,
+            jitter: Jitter::default(),
+            is_narrow: false,
+            is_overflowing: false,
             delay: Duration::ZERO,
-            route: Route { length: i64::MIN, last: i64::MIN, level: None },
+            route: Route { length: i64::MIN, last: i64::MAX, jump: 0, level: None },
             has_widened: false,
             peak: Duration::ZERO,
             disorder: Duration::ZERO,
@@ -110,16 +124,20 @@ impl Delay {
         }
     }
 
+    /// Says whether the packet has waited on its way.
     #[inline]
-    pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) {
+    pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) -> bool {
         let stamp = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
         let delay = (arrived_at.as_nanos() as i64).saturating_sub(stamp);
         self.least = self.least.min(delay);
         // Queues keep their order, so one that was overtaken has waited somewhere else.
         if overtaken_by < STANDING_QUEUE {
+            self.most = self.most.max(delay);
             let wait = delay.saturating_sub(self.route.hear(delay, sent_at).max(self.base)).max(0) as f64;
             self.waits = (self.waits.0 + wait, self.waits.1 + 1.0);
+            return wait > STANDING_QUEUE.as_nanos() as f64 / 2.0;
         }
+        false
     }
 
     /// How much longer the route is than it has been at its shortest.
@@ -127,13 +145,23 @@ impl Delay {
         self.usual
     }
 
+    /// How late packets may be with no queue that would yield to anything.
+    pub fn jitter(&self) -> Duration {
+        if self.is_narrow { Duration::ZERO } else { self.when_idle() }
+    }
+
+    /// How late packets are while next to nothing is fetched, if only for the lanes' own bursts.
+    pub fn when_idle(&self) -> Duration {
+        if self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
+    }
+
     pub fn queue(&self) -> Duration {
-        self.delay.saturating_sub(self.usual.max(self.foreign) + self.disorder)
+        self.delay.saturating_sub((self.usual.max(self.foreign) + self.disorder).max(self.jitter()))
     }
 
     /// What has been taken for a longer route may be a full queue. To excuse its loss as well would leave no sign of it.
     pub fn possible_queue(&self) -> Duration {
-        self.delay.saturating_sub(self.foreign + self.disorder)
+        self.delay.saturating_sub((self.foreign + self.disorder).max(self.jitter()))
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -172,6 +200,8 @@ impl Delay {
         if controller.loss.is_heavy() {
             self.foreign = Duration::ZERO;
         }
+        self.is_overflowing = controller.loss.is_heavy();
+        self.measure_jitter(now, controller);
         // Loss that the lanes mend by themselves is no sign that the bus overflows the queue.
         let light_loss = if controller.is_fetching() { HEAVY_LOSS / 2.0 } else { HEAVY_LOSS };
         let is_others_doing = is_slight || (controller.is_slight() && controller.loss.recent() < light_loss);
@@ -200,6 +230,16 @@ impl Delay {
         self.watch_for_swing(now, false);
     }
 
+    fn measure_jitter(&mut self, now: Instant, controller: &Controller) {
+        let (most, jump) = (std::mem::replace(&mut self.most, i64::MIN), std::mem::take(&mut self.route.jump));
+        let [most, jump] =
+            [most.saturating_sub(self.base), jump].map(|nanos| Duration::from_nanos(nanos.max(0) as u64));
+        if !controller.has_just_stopped() {
+            let (least, was_idle) = (self.delay, controller.is_slight());
+            self.jitter.review(now, Spread { least, most: most.max(least), sudden: self.usual + jump, was_idle });
+        }
+    }
+
     fn watch_for_swing(&mut self, now: Instant, is_slight: bool) {
         self.foreign = self.foreign.mul_f64(1.0 - STEP.div_duration_f64(LIMIT_LASTS * 8));
         let (from, low, high) = &mut self.swing;
@@ -226,7 +266,7 @@ mod tests {
         for step in 0..40 {
             let (length, late) = if step == 20 { (ms(3000), ms(3000)) } else { (STEP, ms(step.max(30) - 30)) };
             now += length;
-            (0..10).for_each(|_| delay.hear(now, now - late - Instant::default(), Duration::ZERO));
+            (0..10).for_each(|_| _ = delay.hear(now, now - late - Instant::default(), Duration::ZERO));
             controller.note_step(now, length);
             delay.review(now, &controller);
         }
@@ -240,7 +280,7 @@ mod tests {
             let mut delay = Delay::new(now);
             for step in 0..20 {
                 let (sent_at, late) = (now - Instant::default(), ms(if step < 10 { 1 } else { 31 + growth * step }));
-                (0..10).for_each(|_| delay.hear(now + late, sent_at, Duration::ZERO));
+                (0..10).for_each(|_| _ = delay.hear(now + late, sent_at, Duration::ZERO));
                 now += STEP;
                 delay.review(now, &controller);
             }

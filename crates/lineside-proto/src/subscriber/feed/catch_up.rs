@@ -47,6 +47,8 @@ impl Feed {
         if desk.controller.has_just_stopped() && !desk.controller.runs_in_fits() {
             self.calm.forget_depth();
         }
+        let debt = self.backlog as f64 * self.message_bytes;
+        self.catch_up.note_room(now, desk.width.bottleneck.room(), debt, &desk.controller);
         self.catch_up.depth = self.calm.depth();
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
@@ -54,9 +56,9 @@ impl Feed {
             self.contact.note_longer_route(self.catch_up.delay.detour());
             self.backoff.round_trip = self.contact.round_trip();
         }
-        self.calm.jitter = self.catch_up.delay.disorder;
+        self.calm.jitter = self.catch_up.delay.disorder.max(self.catch_up.delay.jitter());
         self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
-        self.contact.way_back.allow_for(self.catch_up.delay.disorder);
+        self.contact.way_back.allow_for(self.calm.jitter);
         if (self.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
             || (desk.controller.has_widened() && self.contact.way_back.is_full())
         {
@@ -65,12 +67,7 @@ impl Feed {
             self.locator.ask_again(now);
         }
         if !self.is_over() && !self.liveness.is_silent() {
-            self.catch_up.add_signs(
-                now,
-                (desk.controller.step(), self.contact.round_trip()),
-                self.backlog as f64 * self.message_bytes,
-                signs,
-            );
+            self.catch_up.add_signs(now, (desk.controller.step(), self.contact.round_trip()), debt, signs);
         }
     }
 

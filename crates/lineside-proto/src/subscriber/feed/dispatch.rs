@@ -51,7 +51,7 @@ impl Feed {
             Body::Parity(ref parity) => self.hear_on_lane(now, &parity.lane, &body, desk),
             Body::Probe(ref header) => self.hear_on_lane(now, header, &body, desk),
             Body::Replay(replay) => {
-                self.catch_up.hear(now - desk.idle_wait, replay.sent_at, Channel::Unicast);
+                self.hear_time(now, replay.sent_at, Channel::Unicast, desk);
                 self.catch_up.fetched_delay.hear(now - desk.idle_wait, replay.sent_at, Duration::ZERO);
                 self.catch_up.hear_replay(now, &replay, &mut desk.controller);
                 self.receive(now, replay.records, desk);

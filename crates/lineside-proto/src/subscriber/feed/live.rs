@@ -85,11 +85,15 @@ impl Feed {
         self.wake_at = self.wake_at.min(self.catch_up.deadline());
     }
 
-    /// Takes note of a time that the publisher has put in a multicast packet.
+    /// Takes note of a time that the publisher has put in a packet.
     #[inline]
-    pub(super) fn hear_time(&mut self, arrived_at: Instant, sent_at: Duration, channel: Channel) {
-        self.multicast_echo = self.multicast_echo.max(sent_at);
-        self.catch_up.hear(arrived_at, sent_at, channel);
+    pub(super) fn hear_time(&mut self, now: Instant, sent_at: Duration, channel: Channel, desk: &mut Desk) {
+        if !matches!(channel, Channel::Unicast) {
+            self.multicast_echo = self.multicast_echo.max(sent_at);
+        }
+        if self.catch_up.hear(now - desk.idle_wait, sent_at, channel) {
+            desk.width.bottleneck.note_wait();
+        }
     }
 
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
@@ -99,11 +103,7 @@ impl Feed {
         let is_shadow = desk.groups.is_shadow(header.group);
         // A resend may have come by unicast, ahead of what waits in the other socket.
         if !matches!(body, Body::Resend(_)) {
-            self.hear_time(
-                now - desk.idle_wait,
-                header.sent_at,
-                if is_shadow { Channel::Shadows } else { Channel::Lanes },
-            );
+            self.hear_time(now, header.sent_at, if is_shadow { Channel::Shadows } else { Channel::Lanes }, desk);
             if is_shadow && matches!(body, Body::Data(_)) {
                 self.catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
             }

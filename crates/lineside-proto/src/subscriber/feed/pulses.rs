@@ -22,7 +22,7 @@ const ONE_BEAT: std::time::Duration = ms(4);
 
 impl Feed {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
-        self.hear_time(now - desk.idle_wait, beat.uptime, Channel::Lanes);
+        self.hear_time(now, beat.uptime, Channel::Lanes, desk);
         let was_silent = self.liveness.is_silent();
         let is_list_long = self.streams.all().len() > SHORT_LIST;
         let begins_beat = if is_list_long {
@@ -88,7 +88,9 @@ impl Feed {
                 self.catch_up.hear_heartbeat(now, beat);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(beat.is_cheapest, (beat.audience, publishers), self.catch_up.whole_rate);
-                if beat.stopped_for.0.is_some() {
+                // A full line still passes somebody's fetches. One that passes nobody's is cut, and no ration cures that.
+                let is_deaf = beat.askers == 0 && self.catch_up.is_unanswered(now);
+                if beat.stopped_for.0.is_some() || is_deaf {
                     self.contact.way_back.note_stop();
                 }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);

@@ -6,23 +6,24 @@
 
 use std::time::Duration;
 
+use super::bottleneck::Bottleneck;
 use crate::Instant;
 use crate::time::{ms, us};
 use crate::wire::{FRAMING_BYTES, Width};
 
 /// The speed is the least of so many of the quickest, among so many packets.
-const QUICKEST: usize = 8;
+pub(super) const QUICKEST: usize = 8;
 const PACKETS: u16 = 256;
 
 /// A gap may have been this much longer than it seemed, which leaves a shorter packet than this nothing to say.
-const GAP_ERROR: Duration = us(25);
-const SHORTEST_BYTES: usize = 256;
+pub(super) const GAP_ERROR: Duration = us(25);
+pub(super) const SHORTEST_BYTES: usize = 256;
 
 /// Speeds, in times the bus's messages: the least that lanes need, one that leaves room for heavy loss and some catching
 /// up, and one at which they could build no queue.
-const BARE: f64 = 1.2;
+pub(super) const BARE: f64 = 1.2;
 const WIDE: f64 = 1.5;
-const AMPLE: f64 = 4.0;
+pub(super) const AMPLE: f64 = 4.0;
 
 /// A link that others have filled carries most of the bus anyway.
 const WIDE_IF_SHARED: f64 = 1.22;
@@ -31,10 +32,10 @@ const WIDE_IF_SHARED: f64 = 1.22;
 const FILLING: f64 = 0.6;
 
 /// Beyond this speed, the error is most of a gap.
-const QUICKEST_MEASURED: f64 = 10_000_000.0;
+pub(super) const QUICKEST_MEASURED: f64 = 10_000_000.0;
 
 /// An idle bus fits anything, which says nothing of the load to come. That shows in full after two heartbeats.
-const IDLE: f64 = 10_000.0;
+pub(super) const IDLE: f64 = 10_000.0;
 const STEPS_OF_PROOF: u8 = 3;
 
 /// A queue is no chance after so many steps, and is remembered so long.
@@ -70,6 +71,7 @@ pub struct WidthMeter {
     /// The mean of a few steps.
     arriving: f64,
     width: Width,
+    pub bottleneck: Bottleneck,
 }
 
 impl WidthMeter {
@@ -81,6 +83,7 @@ impl WidthMeter {
     pub fn note_datagram(&mut self, came_at: Instant, bytes: usize) {
         let bytes = bytes + FRAMING_BYTES;
         self.step_bytes += bytes;
+        self.bottleneck.note_datagram(came_at, bytes);
         // Two sockets are not read in the order of arrival.
         if came_at < self.came_at {
             return;
@@ -107,6 +110,7 @@ impl WidthMeter {
         let speed = self.quickest[0].max(self.earlier[0]);
         let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
         self.arriving += (arrived - self.arriving) / 3.0;
+        self.bottleneck.note_bus(bus);
         self.queued_steps = self.queued_steps.saturating_add(1) * u8::from((is_queued && is_all_read) || is_late);
         if self.queued_steps >= STEPS_OF_QUEUE {
             self.wary_until = now + REMEMBERED_FOR;

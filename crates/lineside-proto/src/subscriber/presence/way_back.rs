@@ -148,7 +148,7 @@ impl WayBack {
         }
     }
 
-    /// The publisher was not running, so the hellos that it has yet to answer say nothing of the path.
+    /// The publisher was not running, or hears nobody, so the hellos that it has yet to answer say nothing of the path.
     pub fn note_stop(&mut self) {
         self.spacing = self.probe.take().map_or(self.spacing, |it| it.spacing_before);
     }
