@@ -165,9 +165,7 @@ fn a_desk_without_multicast_on_a_path_that_jitters_catches_up() {
     }
 }
 
-/// It once took half a second.
 #[test]
-#[should_panic(expected = "it was slow to catch up")]
 fn a_desk_without_multicast_on_a_path_that_jitters_always_catches_up_within_two_seconds() {
     let text = r#"
         duration_s = 15

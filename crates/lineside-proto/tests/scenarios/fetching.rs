@@ -318,3 +318,18 @@ fn publishers_that_are_late_in_turn_do_not_slow_a_desk_that_fetches_from_all() {
     bus.run(ms(100));
     feeds.iter().for_each(|&feed| bus.assert_got_all(desk, feed, "a"));
 }
+
+#[test]
+fn large_messages_that_follow_many_small_ones_are_fetched_in_time_after_a_cut() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
+    bus.keep_publishing(feed, "a", 40, ms(1) / 10);
+    bus.run(ms(3000));
+    bus.stop_publishing();
+    bus.run(ms(12_000));
+    bus.net.cut(desk);
+    bus.keep_publishing(feed, "a", 75_000, ms(12));
+    bus.run(ms(5000));
+    bus.net.heal();
+    assert_prompt(&mut bus, (feed, desk), "a", ms(7000));
+}
