@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::width::{AMPLE, BARE, GAP_ERROR, IDLE, QUICKEST, QUICKEST_MEASURED, SHORTEST_BYTES};
+use super::pairs::{AMPLE, BARE, GAP_ERROR, IDLE, QUICKEST, QUICKEST_MEASURED, SHORTEST_BYTES};
 use crate::Instant;
 use crate::time::us;
 

@@ -7,36 +7,13 @@
 use std::time::Duration;
 
 use super::bottleneck::Bottleneck;
+use super::pairs::{
+    AMPLE, BARE, FILLING, GAP_ERROR, IDLE, PACKETS, QUICKEST, QUICKEST_MEASURED, SHORTEST_BYTES, STEPS_OF_PROOF, WIDE,
+    WIDE_IF_SHARED,
+};
 use crate::Instant;
-use crate::time::{ms, us};
+use crate::time::ms;
 use crate::wire::{FRAMING_BYTES, Width};
-
-/// The speed is the least of so many of the quickest, among so many packets.
-pub(super) const QUICKEST: usize = 8;
-const PACKETS: u16 = 256;
-
-/// A gap may have been this much longer than it seemed, which leaves a shorter packet than this nothing to say.
-pub(super) const GAP_ERROR: Duration = us(25);
-pub(super) const SHORTEST_BYTES: usize = 256;
-
-/// Speeds, in times the bus's messages: the least that lanes need, one that leaves room for heavy loss and some catching
-/// up, and one at which they could build no queue.
-pub(super) const BARE: f64 = 1.2;
-const WIDE: f64 = 1.5;
-pub(super) const AMPLE: f64 = 4.0;
-
-/// A link that others have filled carries most of the bus anyway.
-const WIDE_IF_SHARED: f64 = 1.22;
-
-/// A desk that gets this part of what its link can carry has no neighbours behind it that want other things.
-const FILLING: f64 = 0.6;
-
-/// Beyond this speed, the error is most of a gap.
-pub(super) const QUICKEST_MEASURED: f64 = 10_000_000.0;
-
-/// An idle bus fits anything, which says nothing of the load to come. That shows in full after two heartbeats.
-pub(super) const IDLE: f64 = 10_000.0;
-const STEPS_OF_PROOF: u8 = 3;
 
 /// A queue is no chance after so many steps, and is remembered so long.
 const STEPS_OF_QUEUE: u8 = 2;
@@ -142,6 +119,7 @@ fn least_speed(quickest: [f64; QUICKEST]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::us;
     use crate::tuning::STEP;
 
     const CALM: Traffic = Traffic { bus: 1e6, is_queued: false, is_late: false, is_all_read: true };
