@@ -37,4 +37,4 @@ Any two hosts that lacked room held the speed at 1.4 times the feed.
 | Let the speed rise during real fits too | `fits_for_most_of_a_window_behind_a_short_queue_…` held in 0 of 16, against 13 |
 | Ignore a minority's complaints while it has no debt, however long the backlog | `the_backlog_of_one_pause_does_not_overflow_a_minoritys_link` held in 0 of 12, against 12 |
 
-**Open.** Beside two narrow ports, a longer backlog still goes at 1.4 times the feed until a quarter of a window is left. A publisher that runs for under 0.7 of the time sends one at 1.5.
+**Open.** Beside two narrow ports, a longer backlog still goes at 1.4 times the feed until a quarter of a window is left. The speed does not rise while a publisher runs for under 0.7 of the time.

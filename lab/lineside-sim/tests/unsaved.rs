@@ -1,0 +1,100 @@
+//! Losses and late notices that recovery does not yet avoid. Each test is expected to fail.
+
+use std::sync::Arc;
+
+use lineside_check::Report;
+use lineside_sim::swarm::{scenario, trial};
+use lineside_sim::{Charges, Options, simulate};
+use lineside_workload::{Plan, Scale, Workload};
+
+fn judged(text: &str, charges: Charges) -> Report {
+    let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
+    simulate(&plan, &Options { charges, ..Options::default() }, |_| {}).unwrap().report(&plan)
+}
+
+#[track_caller]
+fn assert_nothing_is_lost(text: &str, charges: Charges) {
+    let report = judged(text, charges);
+    assert!(report.kept_promises(), "a promise was broken");
+    assert!(report.owed_lost == 0, "it lost {} messages", report.owed_lost);
+}
+
+/// A desk can date only what a heartbeat has listed, and here seconds pass between those of one publisher.
+#[test]
+#[should_panic(expected = "notices were late")]
+fn loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats() {
+    let text = r#"
+        duration_s = 25
+        feed = [{ name = "position", publishers = 40, racks = [0, 0], topics = 64, rate = 1500, zipf = 1.2 }]
+        desks = [{ name = "hopeless", count = 2, racks = [1, 1], topics = 32 }]
+        fault = [{ kind = "link", on = "hopeless", policer_gbit = 0.0002, at_s = 2 }]
+    "#;
+    assert!(judged(text, Charges::default()).kept_promises(), "notices were late");
+}
+
+#[test]
+#[should_panic(expected = "it lost")]
+fn two_narrow_ports_do_not_keep_a_long_stops_backlog_unsent_until_its_publisher_crashes() {
+    let text = r#"
+        duration_s = 13
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 24, rate = 4000, profile = [[12, 1], [12, 0]] }]
+        desks = [{ name = "narrow", count = 2, racks = [1, 1], topics = 24 }, { name = "wide", count = 6, racks = [2, 2], topics = 24 }]
+        fault = [
+            { kind = "link", on = "narrow", gbit = 0.0143, buffer_kib = 36 },
+            { kind = "crash", on = "publishers", at_s = 12.2 },
+            { kind = "pause", on = "publishers", at_s = 2, for_s = 7 },
+        ]
+    "#;
+    let report = judged(text, Charges::default());
+    assert!(report.faults[2].catch_up_s.is_some_and(|it| it < 3.0), "it lost what it had held back");
+}
+
+/// While its lanes are never idle, backlogs get one packet in sixteen.
+#[test]
+#[should_panic(expected = "it lost")]
+fn a_desk_gets_over_a_cut_though_its_publishers_core_is_full() {
+    let text = r#"
+        duration_s = 18
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 200, rate = 8000, zipf = 0 }]
+        desks = [{ name = "cut", count = 1, racks = [1, 1], topics = 200 }, { name = "rest", count = 8, racks = [1, 1], topics = 25, interest = "uniform" }]
+        fault = [{ kind = "link", on = "cut", dir = "both", loss = 1, at_s = 2, for_s = 5 }]
+    "#;
+    let report = judged(text, Charges { send_ns: 1.5e5, ..Charges::default() });
+    assert!(report.owed_lost == 0, "it lost {} messages", report.owed_lost);
+}
+
+/// They fetch the whole feed until their speeds have climbed, and only then get copies.
+#[test]
+#[should_panic(expected = "it lost")]
+fn desks_without_multicast_on_a_path_that_jitters_get_all_of_a_publisher_that_crashes_after_a_second() {
+    let text = r#"
+        duration_s = 2
+        network = { jitter_us = 40000 }
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 32, rate = 4000, profile = [[1.5, 1], [1.5, 0]] }]
+        desks = [{ name = "far", count = 8, racks = [1, 1], topics = 32 }]
+        fault = [
+            { kind = "link", on = "far", drops = "multicast" },
+            { kind = "crash", on = "publishers", at_s = 0, for_s = 0.7 },
+            { kind = "crash", on = "publishers", at_s = 1.8 },
+        ]
+    "#;
+    assert_nothing_is_lost(text, Charges::default());
+}
+
+#[test]
+#[should_panic(expected = "lost")]
+fn small_worlds_whose_losses_were_never_traced_lose_nothing() {
+    for seed in [1_000_000_000_016_059, 1_000_000_000_017_055, 713_464, 81_428_000_038_032, 1_081_428_000_025_494] {
+        for draw in 0..10 {
+            let text = scenario(seed).replace(&format!("seed = {seed}"), &format!("seed = {}", seed + 40 * draw));
+            trial(&text).unwrap_or_else(|failure| panic!("seed {seed}, draw {draw}: {failure}"));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it lost")]
+fn two_hundred_desks_lose_nothing_though_their_thin_publishers_are_behind_a_policer() {
+    let text = include_str!("../../../workloads/hard/policed-thin-publishers.toml");
+    assert_nothing_is_lost(text, Charges::default());
+}
