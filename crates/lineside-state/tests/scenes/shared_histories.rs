@@ -88,6 +88,47 @@ fn a_key_that_passes_to_another_publisher_within_a_cut_is_live_after_it() {
 }
 
 #[test]
+#[should_panic(expected = "an outdated value is live")]
+fn a_value_is_not_live_beside_a_publisher_that_died_before_its_changes_were_fetched() {
+    let (mut bus, [moving, _hung], desk) = pair(1, NAMES[0]);
+    bus.nodes[desk].is_cut = true;
+    bus.put(moving, TOPIC, "N17", "danger");
+    bus.run(5000);
+    bus.heal(desk);
+    bus.run(100);
+    bus.kill(moving);
+    assert!(!looks(&mut bus, desk, 3000).contains(&"clear live".into()), "an outdated value is live");
+}
+
+#[test]
+#[should_panic(expected = "an outdated value is live")]
+fn a_hung_publishers_value_is_never_live_after_a_cut_in_which_a_standby_began() {
+    let mut bus = Bus::new(0);
+    let (desk, _hung) = (bus.start_desk(Pace::Every), start_feed(&mut bus, "primary", "clear"));
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    bus.nodes[desk].is_cut = true;
+    start_feed(&mut bus, "standby", "danger");
+    bus.run(300);
+    assert!(!looks_through_a_cut(&mut bus, desk, 500).contains(&"clear live".into()), "an outdated value is live");
+}
+
+#[test]
+#[should_panic(expected = "it stays disputed")]
+fn a_key_that_passes_to_another_publisher_before_many_other_deletes_is_live_after_a_long_cut() {
+    let (mut bus, [giver, taker], desk) = pair(1, NAMES[0]);
+    bus.nodes[desk].is_cut = true;
+    bus.delete(giver, TOPIC, "N17");
+    bus.run(100);
+    bus.put(taker, TOPIC, "N17", "danger");
+    for key in 0..100 {
+        bus.put(giver, TOPIC, &key.to_string(), "clear");
+        bus.delete(giver, TOPIC, &key.to_string());
+    }
+    assert_eq!(looks_through_a_cut(&mut bus, desk, 5000).last().unwrap(), "danger live", "it stays disputed");
+}
+
+#[test]
 fn what_is_remembered_of_disputed_keys_counts_against_the_desks_cap() {
     for is_disputed in [false, true] {
         let mut bus = Bus::new(1);
