@@ -3,7 +3,7 @@
 //! The shares are equal, so that one which is left unread takes nothing from one that is read. But a share that shrinks
 //! frees nothing until its events are read or expire, so until then a newcomer has only what is left.
 //!
-//! Its watchers' keys share an eighth. They count once, but are held again in a join, and again as updates.
+//! Its watchers' keys share a tenth. They count once, but are held again in a join, as updates and by the application.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -34,7 +34,7 @@ impl Allowance {
     }
 
     pub(crate) fn for_keys(limit_bytes: usize) -> Self {
-        Self::of(KEYS.get(), limit_bytes / 8)
+        Self::of(KEYS.get(), limit_bytes / 10)
     }
 
     fn of(pool: &'static Pool, whole_bytes: usize) -> Self {

@@ -7,6 +7,8 @@ use std::path::Path;
 use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::sysinfo::sysinfo;
 
+const ADDRESS_LIMIT: &str = "RLIMIT_AS (ulimit -v)";
+
 /// A limit on this process's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct MemoryLimit {
@@ -15,6 +17,14 @@ pub(crate) struct MemoryLimit {
     pub(crate) used_bytes: usize,
     /// What sets it, for an error message.
     pub(crate) set_by: &'static str,
+}
+
+impl MemoryLimit {
+    /// Without the addresses that the allocator sets aside: 64 MiB for each thread, and a desk may start three.
+    pub(crate) fn usable_bytes(self) -> usize {
+        let reserved = if self.set_by == ADDRESS_LIMIT { 192 << 20 } else { 0 };
+        self.bytes.saturating_sub(reserved).max(self.bytes / 8)
+    }
 }
 
 /// The tightest limit. It reads several files, so it is for the opening of a handle.
@@ -30,7 +40,7 @@ pub(crate) fn memory_limits() -> Vec<MemoryLimit> {
     let used = |label| number_after(label, &status).unwrap_or(0) << 10;
     let own = [
         (sysinfo().ok().map(|it| it.ram_total()), used("RssAnon:"), "the host's RAM"),
-        (soft(Resource::RLIMIT_AS), used("VmSize:"), "RLIMIT_AS (ulimit -v)"),
+        (soft(Resource::RLIMIT_AS), used("VmSize:"), ADDRESS_LIMIT),
         (soft(Resource::RLIMIT_DATA), used("VmData:"), "RLIMIT_DATA (ulimit -d)"),
     ];
     let shared = cgroup_limits(Path::new("/sys/fs/cgroup"), &cgroups)
