@@ -132,6 +132,11 @@ static void publish(char **v) {
                 must(lineside_declare_stream(publisher, w[1], (const char *const *)w + 2, count - 2, ids));
                 for (int i = 2; i < count; i++) find(w[i])->id = ids[i - 2], say(t0, "declare %s %s", w[i], w[1]);
             }
+            if (IS("many")) for (u64 i = 0; i < N(2); i++) { /* PREFIX COUNT IS_STATE: each gets number 1. */
+                struct topic t = {.is_state = N(3)};
+                sprintf(t.name, "%s.%lu", w[1], i);
+                must((t.is_state ? lineside_declare_state : lineside_declare)(publisher, t.name, &t.id)), emit(&t, 1);
+            }
             if (IS("pub")) for (u64 n = N(2); n <= (w[3] ? N(3) : N(2)); n++) emit(find(w[1]), n);
             if (IS("put")) must(change(find(w[1]), N(2), w[3], N(4), 0)), say(t0, "put %s %s %s %s", w[1], w[2], w[3], w[4]);
             if (IS("flow")) { /* TOPIC RATE ORIGIN [BACK [LAST]]: number n is due at ORIGIN + n / RATE. It begins BACK microseconds ago. */
@@ -159,6 +164,7 @@ static void publish(char **v) {
             if (IS("stop")) { for (int i = 0; i < topic_count; i++) topics[i].rate = 0; say(t0, "stop"); }
             if (IS("complete")) must(lineside_mark_complete(publisher)), say(t0, "complete");
             if (IS("lag")) lag = N(1) * 1000;
+            if (IS("life")) life = N(1);
             if (IS("alive")) alive = N(1);
             if (IS("gone")) must(lineside_source_gone(publisher)), say(t0, "gone");
             if (IS("hang")) say(t0, "hang"), usleep(N(1) * 1000), say(now(), "woke");
