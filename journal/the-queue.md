@@ -36,3 +36,4 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 
 - **"Once no step grows with the topics, the desk catches up."** With 40,000 topics of one message a second, a real desk at about half load lost nothing, but stayed 1.24 s behind in both runs. It got some 630,000 `Behind` and 590,000 `Current`: two notices around every message. The profile was flat. So the monitor slows `Current` down while thousands of topics are behind and the queue is too.
 - **"It need only do that while topics keep falling behind."** That cured the real desk, but not one on the fake clock whose notices cost as much as messages. Nor did waiting until no event was too old. Either way 14,000 `Current` came at once, overtook the messages, and took half a second to read. So a survey gives 2,048 at most, and only to an application that has little else to read.
+- **"The notices are all of the cost."** On cores shared with other work the same desk stayed 0.6 to 1.2 s behind in three runs. Each message still took two heaps and a pin, some 6 µs of cache misses. So while `Current` is withheld, a topic simply keeps its pin.

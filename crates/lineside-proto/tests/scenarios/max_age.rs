@@ -148,3 +148,16 @@ fn a_hole_is_not_given_up_while_it_may_have_messages_of_a_patient_topic_that_has
     bus.run(ms(1000));
     assert!(bus.screen(desk).oldest.contains_key("alarm"));
 }
+
+#[test]
+fn a_new_subscriptions_first_message_is_not_given_up_while_it_can_only_be_young() {
+    let (mut bus, feed, _) = feed_and_desk(0, "a");
+    bus.keep_publishing(feed, "a", 100, ms(1));
+    bus.run(ms(2000));
+    bus.net.lose(|it| matches!(it.body(), Body::Data(_) | Body::Resend(_) | Body::Replay(_) | Body::Parity(_)));
+    let desk = start_desk(&mut bus, "a");
+    bus.run(ms(250));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert!(matches!(bus.account(desk, feed, "a")[..], [Got(..)]), "{:?}", bus.account(desk, feed, "a"));
+}

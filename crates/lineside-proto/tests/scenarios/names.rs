@@ -2,8 +2,10 @@
 
 use lineside_proto::{Loss, MAX_TOPICS};
 
+use lineside_proto::wire::Body;
+
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, Node, ms};
+use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 /// Starts a publisher with as many topics as one can have, a quarter of the table. The last is `last`.
 fn start_large(bus: &mut Bus, name: &str, last: &str) -> Node {
@@ -166,4 +168,35 @@ fn the_names_of_dead_lives_make_way_for_the_living_one() {
         bus.assert_got_all(desk, feed, "a");
         bus.crash(feed);
     }
+}
+
+#[test]
+fn a_page_of_names_that_overtakes_another_is_used_though_its_publisher_dies() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.filter(move |it, _| match it.body() {
+        Body::Catalog(page) if page.first_topic == 1 => Fate::Late(ms(100)),
+        _ if it.from == desk => Fate::Lost,
+        _ => Fate::Arrives,
+    });
+    for topic in ["b", "c"] {
+        bus.publish(feed, topic, 1);
+        bus.run(ms(30));
+    }
+    bus.crash(feed);
+    bus.run(ms(12_000));
+    assert_ne!(bus.account(desk, feed, "c"), []);
+}
+
+#[test]
+fn a_message_that_comes_before_its_topics_name_needs_no_fetch() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.filter(|it, _| match it.body() {
+        Body::Catalog(_) => Fate::Late(ms(20)),
+        Body::Fetch(_) => Fate::Lost,
+        _ => Fate::Arrives,
+    });
+    bus.declare(feed, "a", &["b"]);
+    bus.publish(feed, "b", 10);
+    bus.run(ms(100));
+    bus.assert_got_all(desk, feed, "a");
 }

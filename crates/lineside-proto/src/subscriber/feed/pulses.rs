@@ -185,9 +185,19 @@ impl Feed {
         if self.contact.token().is_none() {
             self.early_names.keep(page);
         } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
+            for later in std::mem::take(&mut self.early_names).pages() {
+                self.streams.learn_names(&later, clocks, subscriptions, topic_room, &mut sink);
+                if later.first_topic > self.streams.directory.topic_count() {
+                    self.early_names.keep(&later);
+                }
+            }
             self.look_for_offence(known, desk);
             self.lookup.note_page(now, page, self.contact.answer_time());
+            self.tell(desk);
+            self.streams.receive_nameless(&mut desk.sink());
             self.follow_up(now, desk);
+        } else if page.first_topic > known {
+            self.early_names.keep(page);
         }
     }
 

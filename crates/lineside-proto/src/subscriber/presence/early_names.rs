@@ -1,4 +1,4 @@
-//! Names that come before their epoch has answered us.
+//! Names that come before their epoch has answered us, or before earlier names.
 //!
 //! A new publisher cannot wait for every welcome to arrive before it names its topics, for it may not live that long.
 //! An epoch's names never change, so even a recorded page is true of it. Only their use has to wait for the proof.
@@ -11,7 +11,7 @@ const MAX_PAGES: usize = 16;
 
 #[derive(Debug, Default)]
 pub struct EarlyNames {
-    /// The first topic of each page, and its entries as they came.
+    /// The first topic of each page, and its entries as they came, ascending.
     pages: Vec<(u32, Box<[u8]>)>,
     most_topics: Option<u32>,
     forgotten: Option<u32>,
@@ -23,7 +23,8 @@ impl EarlyNames {
         let entries = page.entries.as_bytes();
         let bytes: usize = self.pages.iter().map(|(_, kept)| kept.len()).sum();
         if self.pages.len() < MAX_PAGES && bytes + entries.len() <= MAX_BYTES {
-            self.pages.push((page.first_topic, entries.into()));
+            let place = self.pages.partition_point(|&(first, _)| first <= page.first_topic);
+            self.pages.insert(place, (page.first_topic, entries.into()));
         }
     }
 

@@ -36,8 +36,10 @@ impl Endings {
         self.list.get(self.passed)
     }
 
-    pub fn of(&self, topic: TopicId) -> Option<Ending> {
-        self.list.iter().find(|it| it.topic == topic).copied()
+    /// Of a topic that was retired then. A stream may have tens of thousands.
+    pub fn of(&self, topic: TopicId, at: Stamp) -> Option<Ending> {
+        let later = self.list.range(self.list.partition_point(|it| it.at < at)..);
+        later.take_while(|it| it.at == at).find(|it| it.topic == topic).copied()
     }
 
     /// Passes the next, if it comes before this message.

@@ -15,7 +15,10 @@ use super::chunk::{QueuedEvent, Scope, UNDATED};
 use super::subscriptions::Subscriptions;
 use crate::subscriber::freshness::{Monitor, Notices, Pin};
 use crate::wire::Stamp;
-use crate::{Instant, StreamId, TopicId};
+use crate::{Instant, MAX_TOPICS, StreamId, TopicId};
+
+/// As many as a desk has names. Only retired topics can add up to more.
+const MOST_PARKED: usize = 4 * MAX_TOPICS;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
@@ -53,6 +56,9 @@ pub struct Heads {
     have_young: BTreeSet<Author>,
     /// The lines that are too old or undated, by the number of the last event that is.
     old: BinaryHeap<Reverse<(u64, u64, Author, Subject)>>,
+    /// Lines that keep their pins though their old events have been read, since the monitor is swamped and their next events
+    /// will be late too. To pin them again for each would take more time than such a desk has.
+    parked: VecDeque<(Author, Subject, u64)>,
     tickets: u64,
     noted_until: u64,
 }
@@ -133,8 +139,21 @@ impl Heads {
             && number < position
         {
             self.old.pop();
-            self.place(position, (author, subject, ticket), screen, notices);
+            if screen.monitor.is_swamped() && self.line_mut(author, subject).is_some_and(|it| !it.pins.is_empty()) {
+                self.parked.push_back((author, subject, ticket));
+            } else {
+                self.place(position, (author, subject, ticket), screen, notices);
+            }
         }
+        while let Some(&line @ (author, ..)) = self.parked.front()
+            && let age = self.oldest_of_all(position, author).map(|it| screen.authors.of(author).age(screen.now, it))
+            && (screen.monitor.wants_recoveries(age.is_some_and(|age| screen.monitor.is_too_much(age)))
+                || self.parked.len() > MOST_PARKED)
+        {
+            self.parked.pop_front();
+            self.place(position, line, screen, notices);
+        }
+        self.parked.shrink_to(spare_room(self.parked.len(), self.parked.capacity()));
         self.old.shrink_to(spare_room(self.old.len(), self.old.capacity()));
         let mut authors = std::mem::take(&mut self.have_young);
         let mut oldest = None;

@@ -24,6 +24,7 @@ mod lateness;
 mod listings;
 mod locator;
 mod merge;
+mod nameless;
 mod names;
 mod refusals;
 mod reorder_buffer;

@@ -103,7 +103,7 @@ impl Streams {
     pub fn last_before(&self, topic: TopicId) -> u64 {
         let ending = self.directory.stream_of(topic).and_then(|id| {
             let earlier = self.directory.topics_of(id).iter().rev().find(|&&it| it < topic)?;
-            self.streams[id.index()].last_of(*earlier)
+            self.streams[id.index()].last_of(*earlier, self.directory.retired_at(*earlier)?)
         });
         ending.unwrap_or(0).saturating_sub(self.directory.base_of(topic))
     }
@@ -139,6 +139,7 @@ impl Streams {
         }
         // A subscription can have ended before a name comes, and still be owed something.
         let live = subscriptions.join_point(entry.topic).map(|join| (join, None));
+        let declared_after = declared_after.max(self.turnover.last_retired_at);
         let ended = subscriptions.ended(entry.topic, |at| clocks.owed_before(at).uptime() > declared_after);
         self.limit_ages(topic, &ended, clocks, subscriptions);
         for (join, ended_at) in ended.into_iter().map(|it| (it.join, Some(it.at))).chain(live) {
@@ -180,6 +181,7 @@ impl Streams {
         let Some(id) = self.directory.stream_of(topic).filter(|_| is_live) else { return };
         topic.with_snapshots(kind).for_each(|it| self.directory.retire(it, at));
         self.turnover.note_retired(count, topic);
+        self.turnover.last_retired_at = at;
         self.wake(id);
         self.errands.insert(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
@@ -198,7 +200,7 @@ impl Streams {
         let retired_by =
             self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.directory.window));
         let is_kept = self.refusals.contain(topic)
-            && !self.streams[id.index()].has_told_end_of(topic)
+            && !self.streams[id.index()].has_told_end_of(topic, retired_by)
             && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
         if self.directory.is_wanted(topic) {
             let is_owed = match self.wake(id).interest() {

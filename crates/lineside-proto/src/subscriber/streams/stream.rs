@@ -478,7 +478,7 @@ impl Stream {
     pub fn give_up_holes_while(&mut self, is_too_old: impl Fn(Duration) -> bool, until: u64, outlet: &mut Outlet<'_>) {
         while self.lacks_a_message()
             && self.next.seq < until
-            && is_too_old(self.progress.settled(self.next.seq))
+            && is_too_old(self.progress.owed_from(self.next.seq).uptime())
             && !self.has_parted(outlet)
         {
             let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq);
@@ -592,7 +592,7 @@ impl Stream {
     pub fn give_up_topic(&mut self, topic: TopicId, retired_by: Stamp, outlet: &mut Outlet<'_>) {
         // No answer to a rewind can speak of its messages any more.
         self.assume_whole_rewind(retired_by.uptime(), outlet);
-        let ending = self.endings.as_ref().and_then(|it| it.of(topic));
+        let ending = self.endings.as_ref().and_then(|it| it.of(topic, retired_by));
         let last = ending.map(|it| it.last).or_else(|| self.held.last_before(retired_by)).unwrap_or_default();
         self.learn_of(last);
         self.settle_before(last + 1, Cause::Expired, outlet);
@@ -614,12 +614,12 @@ impl Stream {
     }
 
     /// The last message that it had when a topic was retired.
-    pub fn last_of(&self, topic: TopicId) -> Option<u64> {
-        Some(self.endings.as_ref()?.of(topic)?.last)
+    pub fn last_of(&self, topic: TopicId, retired_at: Duration) -> Option<u64> {
+        Some(self.endings.as_ref()?.of(topic, Stamp::at(retired_at))?.last)
     }
 
-    pub fn has_told_end_of(&self, topic: TopicId) -> bool {
-        self.endings.as_ref().and_then(|it| it.of(topic)).is_some_and(|it| it.is_told)
+    pub fn has_told_end_of(&self, topic: TopicId, retired_at: Duration) -> bool {
+        self.endings.as_ref().and_then(|it| it.of(topic, Stamp::at(retired_at))).is_some_and(|it| it.is_told)
     }
 
     pub fn forget_ending(&mut self, topic: TopicId) {

@@ -16,6 +16,8 @@ pub struct Turnover {
     pub forgotten: u32,
     /// The uptime at which the application was last told that topics had come and gone unseen.
     pub gap_told_at: Option<Duration>,
+    /// The uptime of the last retirement in the catalog so far. Any topic that follows it there is younger.
+    pub last_retired_at: Duration,
     /// Those that are not forgotten here, each with the count of items up to its retirement.
     retired: VecDeque<(u32, TopicId)>,
     /// Those that are, each with a position that the inbox must reach before its names can go.
