@@ -19,7 +19,7 @@ mod report;
 mod usage;
 mod violation;
 
-pub use desk::{About, Checker, Delivery, MapChecker, Notice, Progress, Told};
+pub use desk::{About, Checker, Declaration, Delivery, MapChecker, Notice, Progress, Told};
 pub use judge::{Hold, is_settled, judge, judge_stability, verdict_time_s};
 pub use physics::{CpuCosts, FaultBounds, Overload, Physics};
 pub use record::{PublisherRecord, Run, SubscriberRecord};

@@ -65,6 +65,10 @@ pub enum Breach {
     OverAge,
     /// Messages were given up as too old, though the first cannot have been.
     NotTooOld,
+    /// `Retired` came twice, or before a message of its topic, or after one of the next topic of that name.
+    MisplacedRetirement,
+    /// A topic that was held throughout gave way to the next of its name with no `Retired`.
+    UntoldRetirement,
 }
 
 /// The promises that only some runs put to the test.
@@ -76,8 +80,11 @@ pub(crate) const MAX_AGE_PROMISE: &str = "Nothing comes over max_age, and nothin
 /// The promises, and what breaks each.
 pub(crate) const PROMISES: [(&str, &[Breach]); 11] = [
     ("Subscribers get what was published", &[Breach::Content, Breach::Unwanted]),
-    ("In order, without duplicates", &[Breach::Duplicate, Breach::Order]),
-    ("No gap is skipped silently", &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange]),
+    ("In order, without duplicates", &[Breach::Duplicate, Breach::Order, Breach::MisplacedRetirement]),
+    (
+        "No gap is skipped silently",
+        &[Breach::SilentGap, Breach::Unsettled, Breach::Late, Breach::WrongRange, Breach::UntoldRetirement],
+    ),
     ("Repairable for the whole window", &[Breach::EarlyNotice, Breach::Resumed]),
     ("No publisher waits", &[Breach::PublishWaited]),
     ("Epochs are announced and never mixed", &[Breach::MixedEpochs, Breach::UnannouncedEpoch]),

@@ -1,8 +1,8 @@
 //! A fixed set of the swarm's seeds, and the failures that it has found.
 
 use lineside_sim::swarm::{
-    Demands, FIRST_SEED_WITH_ANY_PEERS, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_STATE, FIRST_SEED_WITH_SWITCHES,
-    scenario, trial, trial_of,
+    Demands, FIRST_SEED_WITH_ANY_PEERS, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_RETIREMENTS, FIRST_SEED_WITH_STATE,
+    FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of,
 };
 
 /// Recovery does not yet pass [`Demands::Stability`] on every seed.
@@ -34,6 +34,17 @@ fn the_first_seeds_with_state_keep_every_promise_and_reach_snapshots_restarts_an
     assert!(with_snapshots > 200 && with_all_three > 5, "{with_snapshots} and {with_all_three}");
 }
 
+#[test]
+fn the_first_seeds_with_retirements_keep_every_promise() {
+    let mut with_too_old = 0;
+    for seed in (FIRST_SEED_WITH_RETIREMENTS..).take(300) {
+        let report = trial_of(&scenario(seed), DEMANDS)
+            .unwrap_or_else(|it| panic!("lineside-lab swarm --replay {seed}  # {it}"));
+        with_too_old += usize::from(report.desks.counters["messages_too_old"] > 0);
+    }
+    assert!(with_too_old > 20, "{with_too_old}");
+}
+
 /// Each file in `found/` once broke a promise, and says how. They are kept as text because seeds change their meaning.
 macro_rules! found {
     ($($name:ident,)*) => {$(
@@ -47,6 +58,8 @@ macro_rules! found {
 }
 
 found! {
+    a_short_lifes_names_come_out_of_order,
+    a_dropped_names_next_topic_is_not_taken_up,
     notices_for_old_holes_leave_no_number_out,
     a_small_hold_keeps_up_with_a_path_that_reorders,
     bursts_that_overflow_a_small_hold_are_fetched_in_time,

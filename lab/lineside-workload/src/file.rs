@@ -55,6 +55,7 @@ pub struct Feed {
     pub keys: usize,
     pub deletes: f64,
     pub load_s: f64,
+    pub retire_every: usize,
 }
 
 /// How a feed's topics are dealt to its publishers.
@@ -207,7 +208,7 @@ impl Feed {
         #[rustfmt::skip]
         table.allow(&[
             "name", "publishers", "racks", "topics", "layout", "share", "rate", "zipf", "reshuffle_s", "profile",
-            "size", "burst", "tick_ms", "duty", "keys", "deletes", "load_s",
+            "size", "burst", "tick_ms", "duty", "keys", "deletes", "load_s", "retire_every",
         ])?;
         let publishers = table.required("publishers", count(1..=MOST))?;
         let feed = Feed {
@@ -232,7 +233,9 @@ impl Feed {
             keys: table.or("keys", 0, count(0..=MOST))?,
             deletes: table.or("deletes", 0.0, within(0.0..=1.0))?,
             load_s: table.or("load_s", 0.0, within(0.0..=LONGEST_S))?,
+            retire_every: table.or("retire_every", 0, count(0..=MOST))?,
         };
+        table.ensure(feed.keys == 0 || feed.retire_every == 0, "retire_every", "is only for a feed with no keys")?;
         table.ensure(
             feed.keys == 0 || *feed.size.end() <= 1_000_000,
             "size",

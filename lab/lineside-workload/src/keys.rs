@@ -39,4 +39,9 @@ impl Plan {
     pub fn has_state(&self) -> bool {
         self.workload.feeds.iter().any(|feed| feed.keys > 0)
     }
+
+    /// Whether any feed retires topics.
+    pub fn has_retirements(&self) -> bool {
+        self.workload.feeds.iter().any(|feed| feed.retire_every > 0)
+    }
 }

@@ -5,6 +5,7 @@
 
 mod ledger;
 mod maps;
+mod retirements;
 mod screen;
 mod seen;
 mod slot;
@@ -16,9 +17,10 @@ use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
 
 use self::ledger::Ledger;
 pub use self::maps::{About, MapChecker, Told};
+use self::retirements::Retirements;
 use self::screen::Screen;
 pub(crate) use self::screen::{LIMIT, LONG_ALARM};
-pub use self::seen::{Delivery, Notice, Progress};
+pub use self::seen::{Declaration, Delivery, Notice, Progress};
 use self::slot::{Slot, label};
 use self::stopwatch::Stopwatch;
 pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
@@ -40,6 +42,7 @@ pub struct Checker {
     stopwatch: Stopwatch,
     ledger: Box<Ledger>,
     screen: Screen,
+    retirements: Retirements,
     paths: Vec<(Nanos, usize, usize, bool)>,
 }
 
@@ -54,6 +57,7 @@ impl Checker {
             stopwatch: Stopwatch::new(&plan, subscriber),
             ledger: Box::new(Ledger::new(Arc::clone(&plan), subscriber, now)),
             screen: Screen::new(&plan),
+            retirements: Retirements::new(&plan),
             paths: Vec::new(),
             plan,
         }
@@ -63,12 +67,14 @@ impl Checker {
     pub fn subscribed(&mut self, now: Nanos, topic: usize) {
         self.ledger.subscribed(&mut self.slots, now, topic);
         self.screen.subscribed(&self.plan, now, topic);
+        self.retirements.hold(&self.plan.topics[topic].name, true);
     }
 
     /// The application has dropped a topic.
     pub fn unsubscribed(&mut self, now: Nanos, topic: usize) {
         self.ledger.unsubscribed(&mut self.slots, now, topic);
         self.screen.unsubscribed(&self.plan, now, topic);
+        self.retirements.hold(&self.plan.topics[topic].name, false);
     }
 
     /// The application has been told of an epoch.
@@ -118,6 +124,7 @@ impl Checker {
 
     fn loss_of_stream(&mut self, now: Nanos, notice: Notice) -> Option<usize> {
         let stream = self.ledger.loss(&mut self.slots, now, notice)?;
+        self.retirements.loss(notice);
         self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
         Some(stream)
     }
@@ -166,6 +173,31 @@ impl Checker {
             self.ledger.refuse(Breach::OverAge, now, message, "is older than max_age");
         }
         self.latest_latency = self.stopwatch.delivered(&self.plan, now, stamp, class);
+    }
+
+    /// The message with this number, which the application has just had, was of this topic.
+    #[inline]
+    pub fn topic_of_message(&mut self, now: Nanos, topic: Declaration, seq: u64) {
+        if let Err(refusal) = self.retirements.message(topic, seq) {
+            self.flag_topic(now, topic, refusal);
+        }
+    }
+
+    /// The application has been told `Retired`.
+    pub fn retired(&mut self, now: Nanos, topic: Declaration) {
+        if let Err(refusal) = self.retirements.retired(topic) {
+            self.flag_topic(now, topic, refusal);
+        }
+    }
+
+    #[cold]
+    fn flag_topic(
+        &mut self,
+        now: Nanos,
+        Declaration { publisher, topic, id, .. }: Declaration,
+        (breach, why): (Breach, &str),
+    ) {
+        self.ledger.flag(breach, now, format_args!("topic {id}, {topic} from {publisher}, {why}"));
     }
 
     /// Totals so far.

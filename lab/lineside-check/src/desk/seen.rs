@@ -20,6 +20,19 @@ pub struct Delivery<'a> {
     pub age: Nanos,
 }
 
+/// One declaration of a topic's name, as the application was told it.
+#[derive(Clone, Copy, Debug)]
+pub struct Declaration<'a> {
+    /// The publisher's name.
+    pub publisher: &'a str,
+    /// Its epoch.
+    pub epoch: u64,
+    /// The topic's name.
+    pub topic: &'a str,
+    /// A later declaration in the epoch has a higher one.
+    pub id: u32,
+}
+
 /// A loss notice, as the application got it.
 #[derive(Clone, Copy, Debug)]
 pub struct Notice<'a> {

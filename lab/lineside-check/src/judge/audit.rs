@@ -190,7 +190,7 @@ impl<'a> Audit<'a> {
             let detail = format_args!("began at {}, but {} were owed too", visit.first, debt.numbers(&head));
             self.flag(Breach::SilentGap, lost.from, debt.stream, detail);
         }
-        let mut is_closed = visit.closed;
+        let (mut is_closed, mut skipped) = (visit.closed, None::<Hole>);
         for hole in holes {
             if hole.last.is_none() && self.was_only_cut_off(debt, hole.at) {
                 is_closed = false;
@@ -207,6 +207,13 @@ impl<'a> Audit<'a> {
             let known = self.losses.len();
             let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
             self.losses[known..].iter_mut().for_each(|lost| lost.is_skipped = is_skip);
+            // A topic's end divides the notice for one hole in two.
+            let every = self.plan().workload.feeds[self.plan().publishers[debt.publisher].feed].retire_every as u64;
+            let is_before =
+                |it: &Hole| it.last.is_some_and(|last| last + 1 == hole.first && last.is_multiple_of(every));
+            let first = skipped.filter(|it| is_skip && is_before(it)).map_or(hole.first, |it| it.first);
+            let hole = &Hole { first, ..**hole };
+            skipped = is_skip.then_some(*hole);
             if hole.noticed {
                 self.check_notice(debt, hole, lost.map(|it| it.from), is_skip);
             } else if self.record.is_renewal(visit.holding) {

@@ -5,6 +5,7 @@ mod choices;
 mod freshness;
 mod isolation;
 mod lans;
+mod retirements;
 mod scoring;
 mod stability;
 mod state;

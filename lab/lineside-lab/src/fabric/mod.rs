@@ -136,6 +136,9 @@ fn caveats(plan: &Plan, layout: &Layout, real_faults: &[usize]) -> Vec<String> {
     if plan.network.classes > 1 || faults().any(|fault| fault.effect == Effect::Forget) {
         caveats.push("classes, forget: the fabric's switches have one queue, and forget nothing");
     }
+    if plan.has_retirements() {
+        caveats.push("retire_every: no topic is retired");
+    }
     if plan.has_state() {
         caveats.push("keys: messages are published and checked as plain ones, and no state is kept");
     }

@@ -144,6 +144,7 @@ fn caveats(plan: &Plan) -> Vec<String> {
         (on_a_link(|link| link.buffer_kib.is_some() && link.gbit.is_none()), "buffer_kib: applies only with gbit"),
         (plan.network.classes > 1, "classes: every link has one queue"),
         (plan.faults_on_any_lan().any(|fault| fault.effect == Effect::Forget), "forget: the switches forget nothing"),
+        (plan.has_retirements(), "retire_every: no topic is retired"),
         (plan.has_state(), "keys: messages are published and checked as plain ones, and no state is kept"),
         (steps_a_clock, "clock: namespaces share the machine's wall clock, which is left alone"),
     ];

@@ -5,10 +5,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside_check::{Checker, Delivery, Notice, SubscriberRecord};
+use lineside_check::{Checker, Declaration, Delivery, Notice, SubscriberRecord};
 use lineside_proto::{
     Cause, Event, Grant, Instant, Loss, Membership, Message, Received, Rights, STANDBY_AFTER, Settings, Sockets,
-    Subscriber, SubscriptionId, TopicKind,
+    Source, Subscriber, SubscriptionId, TopicId, TopicKind,
 };
 use lineside_workload::{Change, FOREVER, Nanos, Plan, Topic};
 
@@ -112,6 +112,7 @@ impl Desk {
                     let (topic, seq, payload) = (message.topic, message.seq.0, scheduled_payload(&message));
                     let age = message.age.as_nanos() as Nanos;
                     self.checker.message(io.cpu.now, Delivery { publisher, epoch, topic, seq, payload, age });
+                    self.checker.topic_of_message(io.cpu.now, topic_of(message.source, topic, message.topic_id), seq);
                     work += if is_spared { 0 } else { time_per_message };
                 }
                 Event::Loss(loss) => {
@@ -120,6 +121,7 @@ impl Desk {
                     let tell = if loss.cause == Cause::TooOld { Checker::too_old } else { Checker::loss };
                     tell(&mut self.checker, io.cpu.now, Notice { publisher, epoch, stream: loss.stream, first, last });
                 }
+                Event::Retired(it) => self.checker.retired(io.cpu.now, topic_of(it.source, it.topic, it.topic_id)),
                 Event::NewEpoch(source) => self.checker.new_epoch(io.cpu.now, source.publisher, source.epoch.0),
                 Event::Refused(it) => self.checker.refused(io.cpu.now, it.source.publisher, it.source.epoch.0),
                 Event::Silent(source) => self.checker.silent(io.cpu.now, source.publisher, source.epoch.0),
@@ -207,6 +209,11 @@ impl Sockets for Turn<'_, '_> {
 #[inline]
 fn scheduled_payload<'a>(message: &Message<'a>) -> &'a [u8] {
     lineside_state::Change::of(message).map_or(message.payload, |change| &message.payload[2 + change.key.len()..])
+}
+
+#[inline]
+fn topic_of<'a>(source: Source<'a>, topic: &'a str, id: TopicId) -> Declaration<'a> {
+    Declaration { publisher: source.publisher, epoch: source.epoch.0, topic, id: id.0 }
 }
 
 fn named(topic: &str) -> Option<&str> {

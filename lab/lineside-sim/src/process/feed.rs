@@ -17,6 +17,9 @@ pub(super) struct Feed {
     pub record: PublisherRecord,
     /// By the stream's slot.
     topics: Vec<(TopicId, Option<Keys>)>,
+    /// The same of their names, and after how many messages each is retired, if that is not 0.
+    names: Vec<String>,
+    retire_every: u64,
     keeper: Keeper,
     /// When to say that its state is complete, if it has any and has yet to.
     loaded_at: Nanos,
@@ -52,6 +55,8 @@ impl Feed {
         let mut schedule = plan.schedule(index, life, born);
         Self {
             topics: topics.collect(),
+            names: streams.iter().map(|&stream| plan.topics[plan.streams[stream].topic].name.clone()).collect(),
+            retire_every: plan.workload.feeds[plan.publishers[index].feed].retire_every as u64,
             keeper,
             loaded_at: if has_state { plan.loaded_at(index, born) } else { FOREVER },
             record: PublisherRecord::new(index, life, publisher.epoch().0, born),
@@ -122,6 +127,12 @@ impl Feed {
             match outcome {
                 Ok(_) => {
                     self.record.published(message.at, io.cpu.now, io.cpu.now);
+                    if message.seq.is_multiple_of(self.retire_every) {
+                        self.publisher.retire(now, topic).expect("it has just taken a message");
+                        let next = self.publisher.declare(now, &self.names[message.slot]);
+                        self.topics[message.slot].0 =
+                            next.expect("a workload retires under 65,536 topics in two windows");
+                    }
                     self.next = self.schedule.next();
                 }
                 Err(error) => {

@@ -10,6 +10,7 @@ use fastrand::Rng;
 use lineside_workload::{Plan, Process, SECOND, Scale, Workload};
 
 use super::paths::Paths;
+use super::retiring::{FIRST_SEED_WITH_RETIREMENTS, with_retirements};
 use super::state::{late_start, with_state};
 use super::switches::Switches;
 use crate::Conditions;
@@ -43,6 +44,9 @@ pub fn scenario(seed: u64) -> String {
     };
     scenario.write(seed);
     scenario.paths(Paths::of(seed));
+    if seed >= FIRST_SEED_WITH_RETIREMENTS {
+        return with_retirements(&scenario.text, seed, scenario.duration_s, scenario.window_s);
+    }
     with_state(&scenario.text, seed, |_| 2000) + &late_start(seed, scenario.duration_s, scenario.desks)
 }
 

@@ -115,8 +115,8 @@ fn catching_panics<T>(run: impl FnOnce() -> Result<T, Box<dyn std::error::Error>
 }
 
 /// Notices keep the promises, but a bus could hide behind them. They are needed only if a process died or dropped a
-/// topic with messages on their way, or trouble lasted for nearly a window. Which messages that excuses is the
-/// checker's business.
+/// topic with messages on their way, or has a `max_age`, or trouble lasted for nearly a window. Which messages that
+/// excuses is the checker's business.
 fn may_lose(plan: &Plan) -> bool {
     let impairing = || plan.faults.iter().filter(|fault| plan.impairment_by(fault).is_some());
     let from = impairing().map(|fault| fault.span.from.max(0)).min().unwrap_or(0);
@@ -133,7 +133,8 @@ fn may_lose(plan: &Plan) -> bool {
     };
     let until = impairing().map(ends).max().unwrap_or(0);
     let is_final = |fault: &Fault| matches!(fault.effect, Effect::Crash | Effect::Resubscribe { .. });
-    until - from + RECOVERY > plan.window || plan.faults.iter().any(is_final)
+    let has_max_age = (0..plan.subscribers.len()).any(|desk| plan.max_age(desk).is_some());
+    until - from + RECOVERY > plan.window || has_max_age || plan.faults.iter().any(is_final)
 }
 
 /// What arrives while a lost packet is repaired has to be held, as in any protocol that delivers in order. This is

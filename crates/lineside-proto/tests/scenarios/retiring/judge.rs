@@ -10,6 +10,9 @@ use crate::harness::ms;
 
 pub const WINDOW: Duration = ms(2000);
 
+/// A subscription may begin this early.
+const SLOWEST_PACKET: Duration = ms(110);
+
 pub struct Topic {
     pub name: String,
     pub stream: String,
@@ -32,6 +35,10 @@ pub fn payload(topic: TopicId, seq: u64) -> Vec<u8> {
 pub struct Subscription {
     pub pattern: &'static str,
     pub owed: RangeInclusive<Duration>,
+    /// From its call to its end.
+    pub held: RangeInclusive<Duration>,
+    pub rewind: Duration,
+    pub max_age: Duration,
 }
 
 struct Notice {
@@ -97,11 +104,14 @@ impl Account {
         let life = ledger.lives.iter().position(|&it| it == source.epoch).unwrap();
         assert!(life >= std::mem::replace(&mut self.life, life), "{name} {seq} is of an earlier epoch");
         let is_warned = self.behind.contains(name) || self.behind.contains(Loss::UNNAMED);
-        let is_shown = self
-            .subscriptions
-            .iter()
-            .any(|it| it.owed.contains(&now) && it.owed.contains(&published_at) && topic::matches(it.pattern, name));
+        let selecting = || self.subscriptions.iter().filter(|it| topic::matches(it.pattern, name));
+        let is_shown = selecting().any(|it| it.held.contains(&Duration::MAX));
         assert!(is_warned || !is_shown || now - published_at <= ms(260), "{name} {seq} passes for live at {now:?}");
+        let may_get = |it: &&Subscription| {
+            it.held.start().saturating_sub(it.rewind + SLOWEST_PACKET) <= published_at && published_at <= *it.held.end()
+        };
+        let max_age = selecting().filter(may_get).map(|it| it.max_age).max().unwrap_or(Duration::MAX);
+        assert!(now - published_at <= max_age, "{name} {seq} is over its max_age at {now:?}");
     }
 
     pub fn has_had_losses(&self) -> bool {
@@ -128,9 +138,16 @@ impl Account {
                 !self.is_steady || topic.stream != topic.name || it.before.is_none_or(|it| it <= id) || !is_seen
             };
             for (seq, &at) in topic.messages.iter().filter(|it| is_owed(*it.1)) {
+                let is_patient = |it: &Subscription| {
+                    it.max_age == Duration::MAX
+                        && it.held.contains(&at)
+                        && it.owed.contains(&at)
+                        && topic::matches(it.pattern, &topic.name)
+                };
                 let is_told = self.delivered.get(&(epoch, id)).is_some_and(|it| it.contains(seq))
                     || notices(&topic.stream)
                         .filter(is_its_own)
+                        .filter(|it| it.cause != Cause::TooOld || !self.subscriptions.iter().any(is_patient))
                         .any(|it| it.seqs.contains(seq) && (it.at > at || !is_alive));
                 assert!(is_told || is_unnamed(at), "a silent gap: {} {id:?} {seq} of {at:?}", topic.name);
             }

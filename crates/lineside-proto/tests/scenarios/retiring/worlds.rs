@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::judge::{Account, Ledger, Subscription, Topic, WINDOW, payload};
 use super::start_desk;
-use crate::harness::{Bus, Fate, Node, ms};
+use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 const STEP: Duration = ms(10);
 const PATTERNS: [&str; 6] = [">", "own.>", "shared.>", "*.0.*", "own.0.0", "shared.1.1"];
@@ -26,10 +26,10 @@ fn show(now: Duration, node: Node, line: std::fmt::Arguments<'_>) {
 }
 
 /// As the library takes them.
-fn borrow_events(bus: &mut Bus, desk: Node, loan: &mut Loan, mut take: impl FnMut(Event<'_>)) {
+fn borrow_events(bus: &mut Bus, desk: Node, most: usize, loan: &mut Loan, mut take: impl FnMut(Event<'_>)) {
     let (subscriber, now) = bus.subscriber(desk);
     subscriber.check_freshness(now);
-    subscriber.lend(now, usize::MAX, loan);
+    subscriber.lend(now, most, loan);
     let mut lent = loan.events();
     std::iter::from_fn(|| subscriber.take_notice(&mut lent)).for_each(&mut take);
     let count = std::iter::from_fn(|| lent.next_at(now)).map(take).count();
@@ -41,6 +41,7 @@ struct Desk {
     node: Node,
     account: Account,
     loan: Loan,
+    events_per_step: usize,
     /// Those that may be ended, each with its place in the account.
     passing: Vec<(SubscriptionId, usize)>,
 }
@@ -48,6 +49,8 @@ struct Desk {
 struct World {
     bus: Bus,
     rng: ChaCha8Rng,
+    /// Present if desks also set a `max_age` and read slowly. Those draws are apart, so the rest are the same without them.
+    readers: Option<ChaCha8Rng>,
     feed: Node,
     ledger: Ledger,
     live: Vec<TopicId>,
@@ -64,8 +67,21 @@ impl World {
         let pattern = if is_steady { ">" } else { PATTERNS.choose(&mut self.rng).unwrap() };
         let (node, mut account) = (start_desk(&mut self.bus, pattern), Account::default());
         account.is_steady = is_steady;
-        account.subscriptions.push(Subscription { pattern, owed: self.bus.now()..=Duration::MAX });
-        self.desks.push(Desk { node, account, loan: Loan::default(), passing: Vec::new() });
+        let held = self.bus.now()..=Duration::MAX;
+        account.subscriptions.push(Subscription {
+            pattern,
+            owed: held.clone(),
+            held,
+            rewind: NOW,
+            max_age: Duration::MAX,
+        });
+        self.desks.push(Desk {
+            node,
+            account,
+            loan: Loan::default(),
+            events_per_step: usize::MAX,
+            passing: Vec::new(),
+        });
     }
 
     fn declare(&mut self) {
@@ -107,17 +123,39 @@ impl World {
         } else if let Some((id, place)) = passing.pop_if(|_| self.rng.random_bool(0.6)) {
             show(at, *node, format_args!("UNSUBSCRIBES {}", account.subscriptions[place].pattern));
             self.bus.unsubscribe(*node, id);
-            let owed = &mut account.subscriptions[place].owed;
-            *owed = *owed.start()..=at.saturating_sub(ms(255));
+            let Subscription { owed, held, .. } = &mut account.subscriptions[place];
+            (*owed, *held) = (*owed.start()..=at.saturating_sub(ms(255)), *held.start()..=at);
         } else {
             let (pattern, rewind) =
                 (PATTERNS.choose(&mut self.rng).unwrap(), ms([0, 300, 1000, 60_000][self.rng.random_range(0..4)]));
+            let held = at..=Duration::MAX;
+            if let Some(max_age) =
+                self.readers.as_mut().and_then(|rng| [50, 300, 1000].get(rng.random_range(0..5)).copied().map(ms))
+            {
+                show(at, *node, format_args!("SUBSCRIBES {pattern} within {max_age:?}"));
+                let (subscriber, now) = self.bus.subscriber(*node);
+                passing
+                    .push((subscriber.subscribe_within(now, pattern, max_age).unwrap(), account.subscriptions.len()));
+                return account.subscriptions.push(Subscription {
+                    pattern,
+                    owed: held.clone(),
+                    held,
+                    rewind: NOW,
+                    max_age,
+                });
+            }
             show(at, *node, format_args!("SUBSCRIBES {pattern} {rewind:?}"));
             passing.push((self.bus.subscribe(*node, pattern, rewind), account.subscriptions.len()));
             // A rewind is sure of its reach only if its publisher lives to be asked.
             let reach =
                 if self.ledger.lives.len() > 1 || at < ms(9000) { Duration::ZERO } else { rewind.min(ms(1000)) };
-            account.subscriptions.push(Subscription { pattern, owed: at - reach..=Duration::MAX });
+            account.subscriptions.push(Subscription {
+                pattern,
+                owed: at - reach..=Duration::MAX,
+                held,
+                rewind,
+                max_age: Duration::MAX,
+            });
         }
     }
 
@@ -132,7 +170,7 @@ impl World {
             self.bus.run(STEP);
             let now = self.bus.now();
             for desk in self.desks.iter_mut().filter(|it| !self.idle.contains(&it.node)) {
-                borrow_events(&mut self.bus, desk.node, &mut desk.loan, |event| {
+                borrow_events(&mut self.bus, desk.node, desk.events_per_step, &mut desk.loan, |event| {
                     match event {
                         Event::Message(it) => {
                             show(now, desk.node, format_args!("{} {:?} {}", it.topic, it.topic_id, it.seq))
@@ -166,24 +204,33 @@ impl World {
         }
     }
 
+    /// Each desk but the first takes one of these numbers of events in a step, at most.
+    fn pace_readers(&mut self, paces: &[usize]) {
+        if let Some(rng) = &mut self.readers {
+            self.desks[1..].iter_mut().for_each(|desk| desk.events_per_step = *paces.choose(rng).unwrap());
+        }
+    }
+
     fn start_life(&mut self) {
         self.ledger.lives.push(self.bus.publisher(self.feed).0.epoch());
         self.live.clear();
     }
 }
 
-fn trial(seed: u64) {
+fn trial(seed: u64, has_slow_readers: bool) {
     let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
     bus.settings.window = WINDOW;
     let sizes = *[(2, 3), (3, 50), (8, 1000), (20, 100), (300, 1000)].choose(&mut rng).unwrap();
     let (loss, does_feed_fail) = (*[0.0, 0.01, 0.05].choose(&mut rng).unwrap(), rng.random_bool(0.4));
     let (feed, (ledger, live, desks, idle)) = (bus.start_publisher("feed"), Default::default());
-    let mut world = World { bus, rng, feed, ledger, live, sizes, desks, idle };
+    let readers = has_slow_readers.then(|| ChaCha8Rng::seed_from_u64(!seed));
+    let mut world = World { bus, rng, readers, feed, ledger, live, sizes, desks, idle };
     world.start_life();
     [true, true, false].into_iter().for_each(|is_steady| world.add_desk(is_steady));
     world.bus.net.lose_at_random(loss);
     for round in 0..4 {
         let [calm, trouble] = [1500, 8000].map(|most| ms(world.rng.random_range(300..most)));
+        world.pace_readers(&[1, 2, 5, usize::MAX]);
         world.run(calm, true);
         world.add_desk(round % 2 == 0);
         let nodes = world.desks[1..].iter().map(|it| it.node).chain(does_feed_fail.then_some(world.feed));
@@ -210,6 +257,7 @@ fn trial(seed: u64) {
         }
     }
     world.run(ms(1000), true);
+    world.pace_readers(&[usize::MAX]);
     world.run(ms(5000), false);
     for desk in &world.desks {
         eprintln!("seed {seed}: {:?}", desk.node);
@@ -218,10 +266,20 @@ fn trial(seed: u64) {
     assert!(does_feed_fail || !world.desks[0].account.has_had_losses(), "a healthy desk has lost messages");
 }
 
-#[test]
-fn every_promise_holds_in_random_worlds_whose_topics_are_retired() {
+fn try_seeds(has_slow_readers: bool) {
     let seeds = std::env::var("RETIRING_SEEDS").unwrap_or_else(|_| "0..24".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let failed = (first.parse().unwrap()..end.parse().unwrap()).filter(|&seed| catch_unwind(|| trial(seed)).is_err());
+    let failed = (first.parse().unwrap()..end.parse().unwrap())
+        .filter(|&seed| catch_unwind(|| trial(seed, has_slow_readers)).is_err());
     assert_eq!(Vec::from_iter(failed.inspect(|seed| eprintln!("seed {seed} failed"))), [0; 0]);
+}
+
+#[test]
+fn every_promise_holds_in_random_worlds_whose_topics_are_retired() {
+    try_seeds(false);
+}
+
+#[test]
+fn every_promise_holds_in_random_worlds_with_retired_topics_max_ages_and_slow_readers() {
+    try_seeds(true);
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use lineside_sim::swarm::FIRST_SEED_WITH_STATE;
+use lineside_sim::swarm::{FIRST_SEED_WITH_RETIREMENTS, FIRST_SEED_WITH_STATE};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,6 +25,9 @@ pub struct Arguments {
     /// Draw worlds whose feeds keep state, by adding 10^15 to the seeds
     #[arg(long, conflicts_with = "replay")]
     state: bool,
+    /// Draw tiny worlds with retired topics, slow desks, `max_age` and renewed subscriptions, by adding 4 x 10^15 to the seeds
+    #[arg(long, conflicts_with_all = ["replay", "state", "narrow", "large"])]
+    retiring: bool,
     /// Run only this part of the seeds, counted from 0, so that several machines share them
     #[arg(long, default_value = "0/1", value_name = "INDEX/COUNT", value_parser = shard)]
     shard: (u64, u64),
@@ -48,6 +51,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let threads = arguments.threads.map_or_else(super::sim::cores, NonZero::get);
     let from = arguments.commit.unwrap_or(arguments.from);
     let from = from.saturating_add(if arguments.state { FIRST_SEED_WITH_STATE } else { 0 });
+    let from = from.saturating_add(if arguments.retiring { FIRST_SEED_WITH_RETIREMENTS } else { 0 });
     let batch = from..from.saturating_add(arguments.seeds.unwrap_or(if large.large { 10 } else { 10_000 }));
     let passed = match arguments.replay {
         _ if !arguments.merge.is_empty() => table::merge(&arguments.merge)?,
