@@ -97,10 +97,15 @@ impl Casting {
                 for &id in self.followed.values() {
                     self.lives[id].loading.note_synced(cue, pattern, &self.completeness);
                 }
+                // Before any state, this line may have been held back since long ago.
                 while self.completeness.is_whole()
+                    && !self.followed.is_empty()
                     && let Some((name, loader)) = self.loaders.pop_first()
                 {
-                    self.note_successor_loaded(cue, &name, loader);
+                    // The watcher may never have met the loader. A made-up successor would end the staleness of its crash.
+                    if self.lives[loader].time.has_closed || self.met.get(&name) != Some(&loader) {
+                        self.note_successor_loaded(cue, &name, loader);
+                    }
                 }
             }
             (Recorded::State(StateLine::Unsynced { pattern }), _) => self.completeness.note_unsynced(cue, pattern),

@@ -1,6 +1,7 @@
 //! Random histories of two publishers and a feed of two members, with restarts, retirements, pauses and cuts.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::network::{Network, SUBSCRIBER, WATCHER};
@@ -9,15 +10,23 @@ use crate::restaging::step::{Ending, Kind, PartId, Step};
 
 pub const FEED: &str = "line";
 
-pub fn record(seed: u64) -> String {
-    let mut history =
-        History { network: Network::new(seed), dice: fastrand::Rng::with_seed(!seed), parts: 0, serial: 0 };
+/// Also returns the times at which only one half of the recorder was paused or cut off, or was catching up after that.
+pub fn record(seed: u64) -> (String, Vec<Range<Duration>>) {
+    let mut history = History {
+        network: Network::new(seed),
+        dice: fastrand::Rng::with_seed(!seed),
+        parts: 0,
+        serial: 0,
+        split: Vec::new(),
+    };
     let mut sources = ["east", "west", FEED].map(|name| Source { name, ..Source::default() });
     let (unrecorded, count) = (history.dice.usize(..20), history.dice.usize(1..=3));
     history.dice.shuffle(&mut sources);
+    let mut started = Duration::ZERO;
     for turn in 0..70 {
         if turn == unrecorded {
             history.network.start_recorder();
+            started = history.network.now();
         }
         let source = &mut sources[history.dice.usize(..count)];
         if source.parts.is_empty() {
@@ -29,7 +38,7 @@ pub fn record(seed: u64) -> String {
         history.network.wait(Duration::from_millis(millis));
     }
     history.network.wait(Duration::from_secs(6));
-    history.network.stop_recorder()
+    (history.network.stop_recorder(), history.split.iter().map(|it| it.start - started..it.end - started).collect())
 }
 
 struct History {
@@ -38,6 +47,7 @@ struct History {
     parts: PartId,
     /// No two messages or values are alike.
     serial: u64,
+    split: Vec<Range<Duration>>,
 }
 
 #[derive(Default)]
@@ -90,9 +100,11 @@ impl History {
             90..93 => self.network.nodes.get_mut(&source.parts[0]).unwrap().cut_until = until,
             93..99 => {
                 let (is_cut, halves) = (self.dice.bool(), [&[SUBSCRIBER, WATCHER][..], &[SUBSCRIBER], &[WATCHER]]);
-                for half in halves[self.dice.usize(..6).saturating_sub(3)] {
+                let halves = halves[self.dice.usize(..6).saturating_sub(3)];
+                for half in halves {
                     let Some(node) = self.network.nodes.get_mut(half) else { return };
                     *(if is_cut { &mut node.cut_until } else { &mut node.paused_until }) = until;
+                    self.split.extend((halves.len() == 1).then(|| self.network.now()..until + Duration::from_secs(1)));
                 }
             }
             _ => {}

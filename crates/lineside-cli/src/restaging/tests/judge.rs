@@ -47,6 +47,7 @@ pub fn compare(recorded: &str, span: &RangeInclusive<Duration>, replayed: &str) 
         .into_iter()
         .chain(recorder.gone.keys().cloned())
         .chain(partly_had)
+        .chain(recorder.late_state.iter().map(|it| publisher_of(it).to_owned()))
         .chain(recorder.disputed.clone())
         .collect();
     ensure_within(&desk.doubted(), &doubtful, "only the desk has doubts of")?;
@@ -101,6 +102,7 @@ struct Seen {
     watched: BTreeMap<String, String>,
     retired: BTreeSet<String>,
     disputed: BTreeSet<String>,
+    late_state: BTreeSet<String>,
     panes: BTreeMap<String, Pane>,
     is_synced: bool,
 }
@@ -140,6 +142,8 @@ impl Seen {
             }
             "retired" => _ = self.retired.insert(topic.clone()),
             "message" => _ = self.retired.remove(&topic),
+            "behind" if topic.contains("state") => _ = self.late_state.insert(topic.clone()),
+            "current" => _ = self.late_state.remove(&topic),
             "member_differs" => _ = self.disputed.insert(FEED.to_owned()),
             "in_step" | "stale" if publisher != FEED => _ = self.watched.insert(publisher.clone(), text("epoch")),
             "new_epoch" | "back" => {

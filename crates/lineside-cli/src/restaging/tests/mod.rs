@@ -41,8 +41,11 @@ fn check_histories(span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInc
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..60".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
     let failures = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed: u64| {
-        let (recorded, mut dice) = (history::record(seed), fastrand::Rng::with_seed(seed));
-        let span = span_of(&mut dice, &judge::quiet_moments(&recorded));
+        let ((recorded, split), mut dice) = (history::record(seed), fastrand::Rng::with_seed(seed));
+        let mut moments = judge::quiet_moments(&recorded);
+        // No bus can show what the two halves had then.
+        moments.retain(|moment| !split.iter().any(|it| it.contains(moment)));
+        let span = span_of(&mut dice, if moments.is_empty() { &[Duration::ZERO] } else { &moments });
         let speed = [0.5, 1.0, 1.0, 4.0, f64::INFINITY, f64::INFINITY][dice.usize(..6)];
         let verdict = replay(seed, &recorded, &span, speed).and_then(|replayed| {
             if std::env::var_os("SHOW").is_some() {
