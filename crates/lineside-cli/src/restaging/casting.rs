@@ -93,7 +93,7 @@ impl Casting {
             }
             (Recorded::Event(event), Some(id)) => self.note_event(cue, id, event),
             (Recorded::State(StateLine::Synced { pattern, publishers }), _) => {
-                self.completeness.note_synced(cue, pattern, !publishers.is_empty());
+                self.completeness.note_synced(cue, pattern, !(publishers.is_empty() && self.followed.is_empty()));
                 for &id in self.followed.values() {
                     self.lives[id].loading.note_synced(cue, pattern, &self.completeness);
                 }

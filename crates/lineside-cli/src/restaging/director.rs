@@ -129,6 +129,14 @@ impl Director {
         };
         self.script.feeds = feeds;
         outcome?;
+        if let Recorded::State(StateLine::Synced { pattern, .. }) = recorded
+            && !self.holders.is_empty()
+        {
+            // A feed has no successor to remove what its former members were loading.
+            let feeds =
+                self.roles.keys().copied().filter(|&id| self.script.feeds.contains(&self.script.parts[id].name));
+            Vec::from_iter(feeds).into_iter().for_each(|id| self.with(id, |role| role.retire_unloaded(pattern)));
+        }
         let due = self.script.after.remove(&cue.line).unwrap_or_default();
         due.into_iter().try_for_each(|(id, direction)| self.follow(cue, id, direction))
     }

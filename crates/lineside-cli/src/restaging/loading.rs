@@ -98,9 +98,9 @@ impl Loading {
 }
 
 impl Completeness {
-    /// One that has no publishers is written late, with the first state.
-    pub fn note_synced(&mut self, cue: Cue, pattern: &str, has_publishers: bool) {
-        let since = self.unsynced_since.insert(pattern.to_owned(), None).unwrap_or(has_publishers.then(Cue::default));
+    /// One from before any state is written late, with the first.
+    pub fn note_synced(&mut self, cue: Cue, pattern: &str, is_on_time: bool) {
+        let since = self.unsynced_since.insert(pattern.to_owned(), None).unwrap_or(is_on_time.then(Cue::default));
         self.gaps.extend(since.filter(|it| cue.at > it.at + AT_ONCE).map(|it| (pattern.to_owned(), it.line, cue.line)));
     }
 

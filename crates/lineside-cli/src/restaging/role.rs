@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use lineside_proto::topic;
+
 use super::step::{Ending, Kind, Step, Topics};
 
 pub type Values = BTreeMap<String, Vec<u8>>;
@@ -114,10 +116,14 @@ impl Role {
         self.set_doubt(Doubt::Behind, topic, false);
     }
 
+    pub fn retire_unloaded(&mut self, pattern: &str) {
+        let unloaded = self.topics.iter().filter(|it| *it.1 == Kind::State && !self.keeps(it.0)).map(|it| it.0.clone());
+        Vec::from_iter(unloaded.filter(|it| topic::matches(pattern, it))).iter().for_each(|topic| self.retire(topic));
+    }
+
     /// A topic that is not loaded by now had been retired.
     pub fn complete(&mut self) {
-        let unloaded = self.topics.iter().filter(|it| *it.1 == Kind::State && !self.keeps(it.0)).map(|it| it.0.clone());
-        Vec::from_iter(unloaded).iter().for_each(|topic| self.retire(topic));
+        self.retire_unloaded(">");
         self.is_complete = true;
         self.steps.push(Step::Complete);
     }

@@ -63,3 +63,21 @@ fn desks_follow_the_twin_that_the_recorder_followed_whichever_it_met_first() {
     let told = told(twins.into_iter().chain(first_picture()).chain([elders_change]));
     assert_eq!(last_of(&told, &["in_step", "out_of_date"]), Some("in_step"));
 }
+
+#[test]
+fn a_feed_that_ended_while_loading_and_came_back_with_no_state_leaves_desks_complete() {
+    let member = |event, epoch| json!({"event": event, "publisher": "line/a", "epoch": epoch});
+    let change = json!({"event": "early", "publisher": "line", "epoch": "10", "topic": "rail.b", "key": "k", "seq": 1});
+    let feed = [member("new_epoch", "10"), change, member("closed", "10"), member("new_epoch", "20")];
+    let told = told(feed.into_iter().chain(first_picture()).chain([json!({"event": "synced", "publishers": ["box"]})]));
+    assert_eq!(last_of(&told, &["in_step", "synced", "unsynced"]), Some("synced"));
+}
+
+#[test]
+#[should_panic(expected = "no open notice")]
+fn desks_get_the_open_notice_of_a_publisher_that_was_given_up_and_came_back() {
+    let message = |seq| json!({"event": "message", "seq": seq, "payload": ""});
+    let notice = json!({"event": "loss", "first": 2, "last": null, "cause": "publisher_gone"});
+    let told = told([message(1), notice, json!({"event": "back"}), message(2)]);
+    assert!(last_of(&told, &["loss"]).is_some(), "no open notice");
+}
