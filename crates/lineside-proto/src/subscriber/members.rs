@@ -34,6 +34,20 @@ pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor
     if desk.merger.is_empty() {
         return;
     }
+    if desk.merger.is_due(now) {
+        review(now, feeds, desk);
+    }
+    for (topic, lag) in desk.merger.lags(now) {
+        let counts = match topic {
+            Loss::UNNAMED => monitor.is_near(lag),
+            _ => !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some(),
+        };
+        let is_news = counts && monitor.weigh(lag) && monitor.mark(topic, lag, &mut desk.inbox.notices);
+        desk.counters.behind_notices += u64::from(is_news);
+    }
+}
+
+fn review(now: Instant, feeds: &[Option<Feed>], desk: &mut Desk) {
     let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
     for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
         let (names, vitals, subscriptions) = (feed.directory(), vitals(now, feed, desk), &desk.subscriptions);
@@ -49,14 +63,6 @@ pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor
     let (merger, mut output) = sink.for_merge();
     let read = |it: Carrier, inbox: &Inbox| member(it.slot).map(|feed| read(now, feed, it, inbox)).unwrap_or_default();
     merger.review((now, owed_from), read, &mut output);
-    for (topic, lag) in desk.merger.lags(now) {
-        let counts = match topic {
-            Loss::UNNAMED => monitor.is_near(lag),
-            _ => !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some(),
-        };
-        let is_news = counts && monitor.weigh(lag) && monitor.mark(topic, lag, &mut desk.inbox.notices);
-        desk.counters.behind_notices += u64::from(is_news);
-    }
 }
 
 fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {

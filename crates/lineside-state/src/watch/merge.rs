@@ -60,6 +60,8 @@ struct Member {
     number: Option<u64>,
     lead: Option<Lead>,
     credit: Credit,
+    /// Its last picture or change was one of the feed's, so a lower number of its own is an earlier state of the same source.
+    is_linked: bool,
 }
 
 /// A member came into step at a number that the feed had not reached, and has made these changes since.
@@ -102,7 +104,14 @@ impl Merge {
     /// The member's stream has no keys yet.
     pub fn add(&mut self, slot: usize, feed: &Stream) {
         let differs_in = feed.replica.values().keys().cloned().collect();
-        self.members.push(Member { slot, differs_in, number: None, lead: None, credit: Credit::default() });
+        self.members.push(Member {
+            slot,
+            differs_in,
+            number: None,
+            lead: None,
+            credit: Credit::default(),
+            is_linked: false,
+        });
     }
 
     pub fn credit_mut(&mut self, slot: usize) -> Option<&mut Credit> {
@@ -119,7 +128,7 @@ impl Merge {
             self.adopt(now, index, to);
             self.review(now, to);
         }
-        self.members[index].lead.is_none()
+        self.members[index].lead.is_none() && self.members[index].is_linked
     }
 
     /// For a life that has ended: whether to wait for a member's last changes.
@@ -180,6 +189,9 @@ impl Merge {
         for index in 0..self.members.len() {
             self.begin_again(now, index, to);
             self.end_lead(now, index, to);
+            let (shown, member) = (self.number(), &mut self.members[index]);
+            member.is_linked = member.number.is_some()
+                && (member.is_linked || (member.number >= shown && member.differs_in.is_empty()));
         }
         let mut vouchers = std::mem::take(&mut to.streams[to.slot].vouchers);
         vouchers.clear();
@@ -187,7 +199,7 @@ impl Merge {
             // One that is ahead shows that the picture is old.
             let until = if member.differs_in.is_empty() {
                 Instant::NEVER
-            } else if member.number < self.number() {
+            } else if member.number < self.number() && member.is_linked {
                 self.advanced_at + SKEW
             } else {
                 continue;
@@ -268,8 +280,11 @@ impl Merge {
     fn take_change(&mut self, now: Instant, slot: usize, (number, change): (u64, Change<'_>), to: &mut Shown<'_>) {
         let Some((epoch, shown)) = self.shown else { return };
         let digest = FxBuildHasher.hash_one((change.key, change.value));
+        let index = self.members.iter().position(|it| it.slot == slot).expect("it is a member");
         if number <= shown {
-            if self.digests.binary_search_by_key(&number, |it| it.0).is_ok_and(|it| self.digests[it].1 != digest) {
+            let agrees = self.digests.binary_search_by_key(&number, |it| it.0).map(|it| self.digests[it].1 == digest);
+            self.members[index].is_linked = agrees.unwrap_or(self.members[index].is_linked);
+            if agrees == Ok(false) {
                 self.disagreement = Some((slot, number));
             }
             return;
@@ -278,7 +293,6 @@ impl Merge {
             self.digests.pop_front();
         }
         self.digests.push_back((number, digest));
-        let index = self.members.iter().position(|it| it.slot == slot).expect("it is a member");
         self.note_advance(now, index, (epoch, number));
         let Member { number: reached, differs_in, .. } = &self.members[index];
         let is_only_difference = *reached > Some(number) || differs_in.iter().all(|key| key == change.key);

@@ -36,7 +36,7 @@ pub struct Group {
     /// By the name, and whether it keeps state.
     by_name: FxHashMap<(CompactString, bool), usize>,
     /// The names that reviews look at.
-    active: BTreeSet<usize>,
+    pub active: BTreeSet<usize>,
     pub voice: Voice,
     spares: Spares,
     /// The member in whose name a doubt about the list of topics is told.
@@ -130,30 +130,30 @@ impl Group {
     pub fn review(&mut self, members: &mut Members, read: &impl Fn(Carrier, &Inbox) -> Reading, out: &mut Output<'_>) {
         self.history.window = self.slots.iter().map(|&it| members[it].vitals.window).max().unwrap_or_default();
         let (active, mut room_bytes) = (Vec::from_iter(self.active.iter().copied()), out.room_bytes);
-        let (names, scene, mut teller) = self.parts(members, out);
-        for &key in &active {
+        // Nearly all names are calm, and each of those is touched only once.
+        let mut unsettled = Vec::new();
+        for key in active {
+            let (names, scene, mut teller) = self.parts(members, out);
             let name = &mut names[key].0;
             name.tracks.iter_mut().for_each(|it| it.read(read(it.carrier, teller.inbox), &members[it.carrier.slot]));
-            name.settle(false, scene, &mut teller);
+            let is_calm = name.is_calm();
+            if !is_calm {
+                name.settle(false, scene, &mut teller);
+            }
             name.review(scene, &mut teller);
+            if is_calm && name.is_calm() { self.measure(key, members) } else { unsettled.push(key) }
         }
         self.review_list(members, out);
-        while self.close_if_all_have(members, out) {}
+        while self.close_if_all_have(members, out) {
+            unsettled = Vec::from_iter(self.active.iter().copied());
+        }
+        for key in unsettled {
+            let (names, scene, mut teller) = self.parts(members, out);
+            names[key].0.settle(true, scene, &mut teller);
+            room_bytes = names[key].0.trim(room_bytes, scene, &mut teller);
+            self.measure(key, members);
+        }
         let generation = self.generation;
-        let (names, scene, mut teller) = self.parts(members, out);
-        for &key in &active {
-            let (name, lag) = &mut names[key];
-            name.settle(true, scene, &mut teller);
-            room_bytes = name.trim(room_bytes, scene, &mut teller);
-            lag.measure(name, generation, scene);
-        }
-        for &key in &active {
-            let (name, lag) = &mut self.names[key];
-            lag.note_who_trails(self.history.reviewed_at, name, members);
-            if name.tracks.is_empty() && lag.value.is_none() {
-                self.active.remove(&key);
-            }
-        }
         let is_wanted = self.active.iter().any(|&key| self.names[key].1.value.is_some());
         let all = self.slots.iter().map(|&slot| (slot, &members[slot]));
         let missable = all.filter(|(_, it)| it.generation >= generation || !it.vitals.is_gone);
@@ -199,6 +199,15 @@ impl Group {
         self.active.insert(key);
         members[carrier.slot].topics.insert(carrier.topic, key);
         key
+    }
+
+    fn measure(&mut self, key: usize, members: &mut Members) {
+        let ((name, lag), now) = (&mut self.names[key], self.history.reviewed_at);
+        lag.measure(name, self.generation, Scene { now, members, slots: &self.slots, history: &self.history });
+        lag.note_who_trails(now, name, members);
+        if name.tracks.is_empty() && lag.value.is_none() {
+            self.active.remove(&key);
+        }
     }
 
     /// Does for the topics that are not known what a life does for its numbers.

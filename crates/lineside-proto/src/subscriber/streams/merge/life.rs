@@ -32,6 +32,8 @@ pub struct Life {
     pub was_live: bool,
     /// When the last message that moved its cursor was published.
     pub advanced_at: Instant,
+    /// It has skipped numbers from before this time that nothing shows to have been unowed.
+    pub skipped_until: Instant,
     /// Present once a member has retired it.
     pub ending: Option<Ending>,
     /// Since when that has waited for other members.
@@ -58,6 +60,17 @@ impl Life {
 
     pub fn tell_of_open_loss(&mut self, carrier: Carrier, cause: Cause, teller: &mut Teller<'_>) {
         teller.tell(&mut self.label, carrier, Outcome::Loss { first: self.sequence.next(), last: None, cause });
+    }
+
+    /// Gives the open notice for a doubt that no member will settle, and names the skipped numbers that it may be about.
+    pub fn settle_doubt(&mut self, carrier: Carrier, witnesses: &[Witness], scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let precedes_skip = self.cover.doubt.is_some_and(|it| it.from < self.skipped_until);
+        let Some(cause) = self.cover.take_hopeless_doubt(scene.history.owed_from, witnesses) else { return };
+        if precedes_skip {
+            let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(&mut self.label, carrier, outcome);
+            self.sequence.name_skipped(self.sequence.unowed_before..self.sequence.next(), carrier, tell);
+        }
+        self.tell_of_open_loss(carrier, cause, teller);
     }
 
     /// Takes in a member's copy of a number.
@@ -127,6 +140,9 @@ impl Life {
     /// Goes on to the first number that waits. Those before it are named, unless they may be from before the subscription.
     pub fn pass_gap(&mut self, cause: Cause, teller: &mut Teller<'_>) {
         let Some((first, (_, arrival))) = self.sequence.first_known().zip(self.sequence.first_early()) else { return };
+        if self.sequence.may_skip() && first > self.sequence.unowed_before.max(self.sequence.next()) {
+            self.skipped_until = arrival.published_at;
+        }
         let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(&mut self.label, carrier, outcome);
         if self.sequence.may_skip() {
             self.sequence.skip_to(first, tell)
@@ -165,7 +181,7 @@ impl Life {
                     Some(track) if !self.has(track) => Instant::NEVER,
                     // Numbers that run on show that nothing came between.
                     Some(track) if self.has_last_number(track) && member.level_since() < Instant::NEVER => {
-                        track.in_doubt_until
+                        track.in_doubt_until.max(self.skipped_until.min(member.level_since()))
                     }
                     Some(track) => member.level_since().max(track.in_doubt_until),
                     None if self.may_be_unknown_to(member) => member.whole_since(),

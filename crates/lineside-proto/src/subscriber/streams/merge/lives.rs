@@ -121,11 +121,12 @@ impl Lives {
             !it.is_retired() && !it.reading.is_refused && self.present.track_of(it.carrier.slot, tracks).is_some()
         });
         let open_until = open.clone().map(|it| it.open_until).max().unwrap_or_default();
+        let begun_at = tracks.iter().filter(|it| self.present.has(it)).map(|it| it.seen_at).min().unwrap_or_default();
         let denies = |(slot, it): (usize, &Member)| {
             (it.vitals.has_whole_state
-                && it.vitals.is_live
+                && it.is_current(scene.now)
                 && tracks.iter().all(|it| it.carrier.slot != slot || it.reading.has_ended))
-                && it.sworn_until(it.listed_until()) > Some(open_until + SKEW)
+                && it.sworn_until(it.listed_until()) > Some(begun_at.max(open_until + SKEW))
         };
         self.keeps_state && !open.any(|it| scene.members[it.carrier.slot].vitals.is_live) && scene.all().any(denies)
     }
@@ -239,14 +240,20 @@ impl Case<'_> {
             .iter()
             .filter(|it| life.has(it))
             .filter_map(|it| it.ending(scene.now, &scene.members[it.carrier.slot]));
-        if !self.is_urgent && ends.any(|end| track.outlives(end, false, member)) {
+        let is_unlike = track.news.first().is_some_and(|it| !life.sequence.has_begun() || it.0 != life.sequence.next());
+        let may_be_next = |end: Ending| {
+            track.outlives(end, false, member)
+                || (is_unlike && track.seen_at > end.by && life.sequence.first_early().is_some())
+        };
+        if !self.is_urgent && ends.any(may_be_next) {
             return Verdict::Wait;
         }
         if lives.keeps_state {
             return match self.ending {
                 Some(_) if !is_timely => self.past(),
                 Some(_) => self.join(false),
-                None => self.join_if((is_timely && member.vitals.is_live) || (!life.was_live && scene.has_only(slot))),
+                None => self
+                    .join_if((is_timely && member.is_current(scene.now)) || (!life.was_live && scene.has_only(slot))),
             };
         }
         // Whether those that have the life may yet say how it went on.
@@ -279,7 +286,9 @@ impl Case<'_> {
                 && !life.sequence.may_skip())
         {
             self.join(false)
-        } else if is_kept_after(arrival.published_at) {
+        } else if is_kept_after(arrival.published_at)
+            || (track.reached >= Some(next - 1) && open_until > Some(arrival.published_at + SKEW))
+        {
             self.join_if(is_timely)
         } else if is_awaited {
             Verdict::Wait

@@ -157,6 +157,11 @@ impl Member {
         self.sworn_until(read_until) >= Some(time.max(self.trailed_at) + SKEW)
     }
 
+    /// Whether it is live, and its topics are known as they are now.
+    pub fn is_current(&self, now: Instant) -> bool {
+        self.vitals.is_live && now - self.listed_until() < SKEW
+    }
+
     /// For how long it has neither kept its pledge nor worked through a backlog.
     pub fn hung_for(&self, now: Instant) -> Duration {
         let level_at = self.pledge.0.level.map(|it| self.time_of(it.at)).unwrap_or_default();

@@ -37,12 +37,18 @@ use crate::subscriber::streams::subscriptions::JoinPoint;
 use crate::wire::{Pledge, Record};
 use crate::{Cause, Instant, Source, TopicId, topic};
 
+/// A review goes through every name, so with very many they are further apart, and leave time to read the socket.
+const FEW_NAMES: usize = 1000;
+const REST_PER_NAME: Duration = Duration::from_micros(15);
+const LONGEST_REST: Duration = Duration::from_millis(100);
+
 #[derive(Debug, Default)]
 pub struct Merger {
     groups: Vec<Group>,
     groups_begun: u32,
     members: Members,
     subscribed_at: Instant,
+    reviewed_at: Instant,
 }
 
 impl Merger {
@@ -185,6 +191,12 @@ impl Merger {
         self.members.iter_mut().for_each(|it| it.topics_seen = 0);
     }
 
+    /// Whether this survey should show it the members. Lags go on growing meanwhile, so none is understated.
+    pub fn is_due(&self, now: Instant) -> bool {
+        let names = self.groups.iter().map(|it| it.active.len()).sum::<usize>().saturating_sub(FEW_NAMES);
+        now >= self.reviewed_at + (REST_PER_NAME * names as u32).min(LONGEST_REST)
+    }
+
     /// A survey shows it every member, and ends in a review. Those of the member's topics are tracked that `matter`.
     pub fn note_member(&mut self, slot: usize, vitals: Vitals, names: &Directory, matters: impl Fn(TopicId) -> bool) {
         let group = &mut self.groups[self.members[slot].group];
@@ -202,6 +214,7 @@ impl Merger {
         read: impl Fn(Carrier, &Inbox) -> Reading,
         out: &mut Output<'_>,
     ) {
+        self.reviewed_at = now;
         self.members.iter_mut().filter(|it| !it.vitals.is_live).for_each(|it| it.trailed_at = now);
         for group in &mut self.groups {
             (group.history.reviewed_at, group.history.owed_from) = (now, owed_from);

@@ -100,6 +100,14 @@ impl Name {
         }
     }
 
+    /// Whether every track is known to be the present life, and nothing waits.
+    #[inline]
+    pub fn is_calm(&self) -> bool {
+        let life = &self.lives.present;
+        let is_open = |it: &Track| life.has(it) && !it.is_retired();
+        life.ending.is_none() && life.sequence.first_early().is_none() && self.tracks.iter().all(is_open)
+    }
+
     /// Acts on what a track has just learnt.
     pub fn follow_up(&mut self, index: usize, scene: Scene<'_>, teller: &mut Teller<'_>) {
         self.hand_over(index, scene, teller);
@@ -137,9 +145,8 @@ impl Name {
             life.cover.advance(owed_from, &witnesses);
             if life.sequence.first_early().is_none()
                 && let Some(carrier) = spokesman(life, &self.tracks)
-                && let Some(cause) = life.cover.take_hopeless_doubt(owed_from, &witnesses)
             {
-                life.tell_of_open_loss(carrier, cause, teller);
+                life.settle_doubt(carrier, &witnesses, scene, teller);
             }
         } else if life.has_begun && life.ending.is_none() && self.lives.is_denied(&self.tracks, scene) {
             self.unplace_holders();
@@ -289,7 +296,7 @@ impl Name {
             let is_level = scene.members[track.carrier.slot].was_level_at(held.stamp.uptime());
             match self.lives.get(at) {
                 Some(life) if !life.label.is_final => {
-                    let can_be_compared = life.sequence.has_begun() || !self.lives.ended.is_empty();
+                    let can_be_compared = life.sequence.has_begun() || self.tracks.len() + self.lives.ended.len() > 1;
                     if is_first && !track.is_sure && can_be_compared {
                         self.unplace(index, at);
                     }
@@ -469,7 +476,15 @@ impl Name {
             is_whole |= life.has_last_number(track) && track.in_doubt_until == Instant::default();
         }
         let Some(end) = life.ending else { return false };
-        if !is_whole {
+        let goes_on = |it: &&Track| {
+            it.place == here
+                && !it.is_retired()
+                && it.outlives(end, it.is_sure && it.first.is_none(), &scene.members[it.carrier.slot])
+        };
+        if self.lives.keeps_state && tracks.iter().any(|it| goes_on(&it)) {
+            self.disown_ending(scene);
+            return true;
+        } else if !is_whole {
             life.cover.advance(scene.history.owed_from, &life.witnesses(tracks, scene));
             let is_needed = |(member, track): (&super::member::Member, Option<&Track>)| {
                 life.cover.until < end.by
@@ -480,11 +495,13 @@ impl Name {
             if is_awaited && scene.now - *life.retired_since.get_or_insert(scene.now) < scene.patience() {
                 return false;
             }
-            let goes_on = |it: &Track| {
-                it.place == here && it.first.is_some() && it.outlives(end, false, &scene.members[it.carrier.slot])
-            };
-            if let Some(heir) = tracks.iter().find(|it| !it.is_retired() && goes_on(it)).map(|it| it.carrier) {
-                self.disown_ending(heir, scene, teller);
+            if let Some(heir) = tracks.iter().filter(goes_on).find(|it| it.first.is_some()) {
+                teller.tell(
+                    &mut life.label,
+                    heir.carrier,
+                    Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken },
+                );
+                self.disown_ending(scene);
                 return true;
             }
             let is_refused = tracks.iter().all(|it| it.reading.is_refused);
@@ -505,13 +522,14 @@ impl Name {
 
     /// A member's later life has passed for the present one, and its messages have been delivered. So the present one goes
     /// on as that, and the numbers that the two have in common are lost.
-    fn disown_ending(&mut self, heir: Carrier, scene: Scene<'_>, teller: &mut Teller<'_>) {
+    fn disown_ending(&mut self, scene: Scene<'_>) {
+        self.numbering += 1;
         let life = &mut self.lives.present;
-        teller.tell(&mut life.label, heir, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
         (life.ending, life.retired_since, life.is_end_owed, life.lead_in, life.follows_on) = Default::default();
         let next = life.index;
         for track in self.tracks.iter_mut().filter(|it| it.place == Place::In(next) && it.reading.has_ended) {
             track.place = Place::Past;
+            self.lives.present.sequence.withdraw(track.carrier);
             self.lives.note_passed(Passed { slot: track.carrier.slot, next, is_counted: false, at: scene.now });
         }
     }
