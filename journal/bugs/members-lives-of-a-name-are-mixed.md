@@ -1,6 +1,6 @@
 # A desk can mistake which life of a name a member's topic is
 
-Status: fixed
+Status: open
 
 **Found by:** a tester who had not written `retire`, with Python on real processes, busy cores and a window of 3 s.
 
@@ -25,7 +25,7 @@ Pairing retirements by their times was rejected, since a member that was paused 
 - The first case remains if a has forgotten its retirement, or if b lags by over 10 s and is live all the same.
 - The first fault remains for a member that began before the retirement and never had the topic, or whose first number is lower than any that the desk compared.
 
-## The cure: a feed never uses a name again
+## A cure that was withdrawn: a feed never uses a name again
 
 | Option, weighed on paper | Verdict |
 |---|---|
@@ -40,12 +40,20 @@ Tests: `a_member_refuses_to_declare_a_name_that_it_has_retired` and `a_topic_doe
 
 A member can check only its own last 65,536 retirements, as it can only its own numbers. A source that breaks the rule across a member's restart is refused by the others alone, and desks then take the restarted one's topic for a later one.
 
+## Now
+
+A restarted member could not know the name, and its messages were dropped with no notice. So `NameRetired` is gone, and [one judge places each topic in a life](../level-members.md).
+The six tests of reused names have their inputs back, with the case of no wait. The outside scripts that showed the fault pass.
+
+It stays open because random worlds still find duplicates, silent skips and pictures that go back: `whatever_fails_no_train_is_shown_wrongly_…` and `trains_come_and_go_with_no_loss_or_warning_…` are expected failures.
+One needs only a single restart: a retired topic in a replayed backlog joins the present life at a new desk if its numbers run on from that one's.
+
 ## Found beside it
 
 One feed began 100 plain topics and 100 of state each second, for 12 s, and retired each after ten messages. Desks and members were cut off, and a member killed. No gap was silent, and nothing came twice or out of order.
 
 - **A fresh last change was called `Stale`** if its topic's retirement came in the same batch, since the stream then had no source to ask: 116 of 290 topics. `replay --onto` plays each such doubt, and had got through a third of a 3 s recording after 10 s. It is fixed: none of 290, and the replay ends whole. Test: `the_last_change_of_a_retired_topic_…`.
 - **A true stale spell still slows a replay.** It waits `behind_after` for each topic of state that begins meanwhile (by reading). With a cut of 1.5 s, a replay that should take 7 s had played 3,804 of 11,900 messages after 11.
-- **A name that is used again within two windows** made a map incomplete for 10 to 30 ms each time, and so at nine looks in ten at this rate. A subscriber of a healthy feed with members was told `Behind` 666 times in 1,190 topics. Members now refuse such a name.
+- **A name that is used again within two windows** made a map incomplete for 10 to 30 ms each time, and so at nine looks in ten at this rate. A subscriber of a healthy feed with members was told `Behind` 666 times in 1,190 topics. A watch now stays complete.
 - **A member that lags by 1 s and calls `alive` all the same** brought each retired topic of state back, live, for its whole life of 0.1 s. It is fixed.
 - **Not traced:** in one run a desk lost 7,654 messages, with notices, around a cut that was meant to last 1.5 s. Its notices are those of a cut of over a window, so the script may have been held up. That cut was not timed. It did not recur in 22 more cuts of that feed.

@@ -264,8 +264,9 @@ impl Group {
             return false;
         };
         let Some((closed_at, last)) = last else { return false };
-        // One that is only unheard may come back with the same numbers.
-        if self.slots.iter().map(|&slot| &members[slot].vitals).all(|it| it.is_over || it.born_by > closed_at) {
+        // One that was heard in the window before may come back with the same numbers.
+        let is_dead = |it: &Vitals| it.is_over || closed_at - it.open_until >= self.history.window;
+        if self.slots.iter().map(|&slot| &members[slot].vitals).all(|it| is_dead(it) || it.born_by > closed_at) {
             self.history.closed_at = closed_at;
         }
         if let Some(epoch) = self.voice.epoch.take_if(|_| self.voice.youngest <= closed_at) {

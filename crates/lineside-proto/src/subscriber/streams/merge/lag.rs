@@ -50,7 +50,11 @@ impl Lag {
                 let is_in_earlier_life =
                     tracks.iter().any(|it| it.carrier.slot == slot && it.is_retired() && !it.reading.has_ended);
                 let has_no_more = track.is_some() || (life.may_be_unknown_to(member) && !is_in_earlier_life);
-                (is_wanted && member.vitals.is_live && has_no_more).then(|| now - member.listed_until())
+                let level_until = match member.listed_until() {
+                    until if member.vitals.is_live => Some(until),
+                    until => member.sworn_until(until).filter(|_| track.is_none() && !member.vitals.is_gone),
+                };
+                level_until.filter(|_| is_wanted && has_no_more).map(|until| now - until)
             }
         });
         let awaited =

@@ -319,8 +319,13 @@ impl Name {
             }
         }
         let track = &mut self.tracks[index];
-        track.is_repeat |=
-            track.place == Place::Unknown && teller.voice.was_last_word(&self.text, (number, digest(&held.payload)));
+        let word = (number, digest(&held.payload));
+        let only_ends_alike = |life: &Life| {
+            life.sequence.last_delivered() == Some(word) && track.news.agrees_with(&life.sequence) == Some(false)
+        };
+        track.is_repeat |= track.place == Place::Unknown
+            && teller.voice.was_last_word(&self.text, word)
+            && !self.lives.ended.iter().any(only_ends_alike);
         track.news.push(held);
         self.follow_up(index, scene, teller);
     }
