@@ -33,7 +33,16 @@ Simulated: 200 histories of 70 steps, each replayed whole, until a moment, and f
 - A topic that was retired during a cut looks like one that a successor dropped. Only later lines tell them apart.
 - A stand-in resumed before desks had met the publisher whose messages it stood for.
 
-The judge allows for one thing that no bus can show. A recorder is a subscriber and a watcher, and while one is paused they follow different lives of a name.
+The judge allows for what no bus can show. A recorder is a subscriber and a watcher, and while one is paused they follow different lives of a name.
+It also lets a desk lack the state of a life that the recorder never had whole, and be stale on any topic of a publisher that the recorder doubted.
+
+## Results
+
+Simulated, 1,000 fresh histories replayed in three ways each: 2,999 held. In the other, a desk lacked one loss notice (`SEEDS=7953..7954`).
+Of the thousand before, two showed a crash where the recorder had seen no end of the life, or saw its close only after `--until` (5073 and 5365).
+
+Real processes on one machine, `outside/finds/tools/onto-round-trip`, 50 seeds once each: 48 held, and one ended with no state to compare.
+The last found that a feed which ended while loading kept desks incomplete. It holds since that was mended.
 
 ## Cost
 

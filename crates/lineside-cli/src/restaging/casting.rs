@@ -12,7 +12,7 @@ use super::lifetime::Lifetime;
 use super::loading::{Completeness, Loading};
 use super::script::{Direction, Part, Script, unrecorded_topic};
 use super::step::{Ending, Kind, PartId, Topics};
-use crate::recording::{Cue, End, Recorded, Recording};
+use crate::recording::{Cue, Recorded, Recording};
 use crate::state_output::{Cause, StateLine, Stream};
 
 /// A recorder meets a running publisher within this time, both as a subscriber and as a watcher.
@@ -21,15 +21,14 @@ const MEETING_TIME: Duration = Duration::from_secs(1);
 pub fn cast(open: impl Fn() -> Result<Recording>) -> Result<Script> {
     let (feeds, recording, mut casting) = (RecordedFeeds::find(open()?)?, open()?, Casting::default());
     casting.completeness.patterns = recording.header.patterns.clone();
-    let end = recording.each(|cue, recorded| {
+    recording.each(|cue, recorded| {
         match feeds.of_member(recorded) {
             Some((feed, event)) => casting.note_member(cue, feed, event),
             None => casting.note(cue, feeds.as_played(recorded, &mut None), &feeds),
         }
         Ok(true)
     })?;
-    let lacks_state = matches!(end, End::Behind(_)) && !casting.followed.is_empty();
-    let lacking = casting.completeness.lasting_gaps(lacks_state);
+    let lacking = casting.completeness.lasting_gaps(!casting.followed.is_empty());
     Ok(Script { feeds, lacking, ..casting.finish() })
 }
 

@@ -119,12 +119,12 @@ impl Completeness {
     }
 
     /// For [`Script::lacking`](super::script::Script::lacking).
-    pub fn lasting_gaps(&self, ends_lacking: bool) -> BTreeMap<u64, Vec<(String, bool)>> {
+    pub fn lasting_gaps(&self, has_state: bool) -> BTreeMap<u64, Vec<(String, bool)>> {
         let mut turns = BTreeMap::<_, Vec<_>>::new();
         let ended =
             self.gaps.iter().flat_map(|(pattern, first, last)| [(pattern, *first, true), (pattern, *last, false)]);
         let standing = self.patterns.iter().filter_map(|pattern| {
-            let since = self.unsynced_since.get(pattern).copied().unwrap_or(ends_lacking.then(Cue::default))?;
+            let since = self.unsynced_since.get(pattern).copied().unwrap_or(has_state.then(Cue::default))?;
             Some((pattern, since.line, true))
         });
         for (pattern, line, lacks) in ended.chain(standing) {
