@@ -38,7 +38,7 @@ It also lets a desk lack the state of a life that the recorder never had whole, 
 
 ## Results
 
-Simulated, 1,000 fresh histories replayed in three ways each: 2,999 held. In the other, a desk lacked one loss notice (`SEEDS=7953..7954`).
+Simulated, 1,000 fresh histories replayed in three ways each: 2,999 held. In the other, a desk lacked the loss notice of a reused name, which is mended.
 Of the thousand before, two showed a crash where the recorder had seen no end of the life, or saw its close only after `--until` (5073 and 5365).
 
 Real processes on one machine, `outside/finds/tools/onto-round-trip`, 50 seeds once each: 48 held, and one ended with no state to compare.

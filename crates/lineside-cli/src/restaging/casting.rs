@@ -66,7 +66,7 @@ struct Life {
     /// The lines that need a topic of which no line has yet said what it is.
     unknown_topics: BTreeMap<String, Vec<u64>>,
     /// The same for a topic of a stream, and whether that surely lost messages.
-    unknown_streams: BTreeMap<String, (u64, bool)>,
+    unknown_streams: BTreeMap<String, (Vec<u64>, bool)>,
     /// The line of each topic's first picture.
     first_pictures: HashMap<String, u64>,
     /// Since it was last in step.
@@ -183,8 +183,9 @@ impl Casting {
             (None, _) => {
                 life.loading.note_named(cue, loss.stream, &self.completeness);
                 let line = self.first_need(cue, id, loss.stream);
-                self.lives[id].unknown_streams.entry(loss.stream.to_owned()).or_insert((line, false)).1 |=
-                    loss.last.is_some();
+                let (lines, has_lost) = self.lives[id].unknown_streams.entry(loss.stream.to_owned()).or_default();
+                lines.push(line);
+                *has_lost |= loss.last.is_some();
             }
         }
     }
@@ -198,7 +199,7 @@ impl Casting {
             .remove(topic)
             .into_iter()
             .flatten()
-            .chain(life.unknown_streams.remove(stream).map(|it| it.0));
+            .chain(life.unknown_streams.remove(stream).unwrap_or_default().0);
         earlier.chain([line]).for_each(|line| self.declare_at(line, id, topic, Kind::plain(stream)));
     }
 
@@ -375,15 +376,15 @@ impl Casting {
     fn finish(mut self) -> Script {
         let patterns = std::mem::take(&mut self.completeness.patterns);
         for id in 0..self.lives.len() {
-            for (stream, (line, has_lost)) in std::mem::take(&mut self.lives[id].unknown_streams) {
+            for (stream, (lines, has_lost)) in std::mem::take(&mut self.lives[id].unknown_streams) {
                 // Desks are told of a loss only if they want a topic of its stream, whose own name may match no pattern.
                 let is_hidden = !patterns.iter().any(|it| topic::matches(it, &stream));
-                let made_up = patterns.iter().filter(|_| is_hidden).find_map(|it| unrecorded_topic(it, line));
+                let made_up = patterns.iter().filter(|_| is_hidden).find_map(|it| unrecorded_topic(it, lines[0]));
                 if made_up.is_some() {
                     self.lives[id].loading.missing.remove(&stream);
                 }
                 let topic = made_up.filter(|_| has_lost).unwrap_or_else(|| stream.clone());
-                self.declare_at(line, id, &topic, Kind::plain(&stream));
+                lines.into_iter().for_each(|line| self.declare_at(line, id, &topic, Kind::plain(&stream)));
             }
             for (topic, lines) in std::mem::take(&mut self.lives[id].unknown_topics) {
                 lines.into_iter().for_each(|line| self.declare_at(line, id, &topic, Kind::plain(&topic)));

@@ -81,3 +81,10 @@ fn desks_get_the_open_notice_of_a_publisher_that_was_given_up_and_came_back() {
     let told = told([message(1), notice, json!({"event": "back"}), message(2)]);
     assert!(last_of(&told, &["loss"]).is_some(), "no open notice");
 }
+
+#[test]
+fn a_name_that_loses_messages_before_and_after_its_retirement_has_both_notices() {
+    let loss = |seq| json!({"event": "loss", "first": seq, "last": seq, "cause": "expired"});
+    let told = told([json!({"event": "new_epoch"}), loss(1), json!({"event": "retired"}), loss(2)]);
+    assert_eq!(told.iter().filter(|it| it["event"] == "loss").count(), 2);
+}
