@@ -32,6 +32,21 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 | A life with unread events in a full table | Its names are copied, and count against `held_bytes` | A larger table: a feed takes kilobytes, and every review passes it |
 | A slow application under a `max_age` | Its notices take in messages down to half the limit, and wait behind other streams' messages | Only the margin: with 1,000 topics the notices alone outlast the limit. The margin for every application: one that was merely away would lose young messages |
 
+## Results
+
+`cargo bench -p lineside --bench queue`: the protocol with no sockets, on a busy machine and without LTO. Each figure is the median of five runs.
+
+| For each event or call | 4,000 topics, 100,000 waiting | Ten times the topics | Ten times the queue |
+|---|---|---|---|
+| Reading | 227 ns | 3.43 times that | 1.25 |
+| With a `max_age` | 625 ns | 1.12 | 1.91 |
+| Asking `freshness` each time | 4.3 µs | 1.15 | 1.03 |
+| `unsubscribe` | 387 µs | 0.63 | 9.44 |
+
+The aim was at most 1.5, and three figures miss it. With ten times the topics nearly half of the events are notices, which cost more than messages. The longer queue is filled ten times as fast, and `unsubscribe` goes through 200 ms of traffic.
+
+Of 17,896 fresh worlds of `swarm --retiring --promises-only`, none panicked and 16 failed. The three that were looked at are in the simulator's `tests/retiring.rs`. Seeds 4000000000005284, 4000000000005716 and 4000000000013739 left owed messages unsettled, and in 4000000000006302 and 4000000000011807 healthy desks lost some. None of those was traced.
+
 ## Wrong guesses
 
 - **"Once no step grows with the topics, the desk catches up."** With 40,000 topics of one message a second, a real desk at about half load lost nothing, but stayed 1.24 s behind in both runs. It got some 630,000 `Behind` and 590,000 `Current`: two notices around every message. The profile was flat. So the monitor slows `Current` down while thousands of topics are behind and the queue is too.
