@@ -20,6 +20,8 @@ A driver that makes no timestamps, or a queue that frees the socket early as net
 
 - *Not built: a sliding window of what left in the last 100 ms.* It keeps a standing queue, from which CoDel drops. Behind another sender's deep queue it would shrink to nothing, while a flight's packets leave together and show the link's own speed.
 - *Wrong at first: to go on when an eighth is left.* That is 5 ms, CoDel's target, and on the fake clock the queue never fell below it at 10 Mbit/s.
+- *Wrong at first: 40 ms whatever else is queued.* Behind another program's flood at 10 Mbit/s, a feed of 12 s that needs 27% of the link took 17 s, and was called `Silent`.
+  So a flight may take twice as long as it has waited, within 300 ms for both. That feed then took 14 s, against 12 s with no flights at all (real, one run each, on busy cores).
 - After a silent drop, a flight is what survived, for a second.
 
 **The engine holds back, and the transport does not block** (`publisher/hold.rs`). While there is no room it asks the protocol only for heartbeats, and goes on reading. Messages stay in the window, whose time has not begun for them.

@@ -9,7 +9,13 @@ At 1% loss a desk lost nothing, and was up to 5.3 s late. With `max_rate` at 0.9
 
 **Fix.** None. A publisher that is [held back](../back-pressure.md) could give catch-up a larger share, or leave a part of its link idle. Either slows the feed. `max_rate` or `--rate` below the link helps.
 
-**Test.** None yet.
+**Test.** The two expected failures in `own_link.rs` among the scenarios.
 
 **Read by someone else.** A larger share for catch-up would let one desk slow `publish`, against promise 4. So the cure is a part of the link that is left idle whether or not anybody asks.
 Catch-up is now outside `max_rate`, so the run with that is out of date.
+
+**With [flights](../own-queue.md),** real, at 20 Mbit/s, one run each: a cut of 0.3 s lost nothing, as it did without them at that speed, and one of 1.5 s lost 8,252 of 130,000.
+A desk without multicast, and with no fault, loses over 40% of such a file, with flights or without, and `pub` gives 0.
+
+**Tried, and taken out.** Copies were sent before more data whenever no desk had multicast. It changed nothing, since that desk gets no copies: it must first show by fetching that its path has room,
+and it fetched at 2% of the feed. To slow the feed until it has fetched would be to wait for a desk.

@@ -26,5 +26,7 @@ It also fails if the outage ended under 1.5 s before that, since no desk had tim
 Failing for every refusal would fail a feed whose desks had fetched all that they wanted. At first refused bytes were set against those sent again. But the host's queue drops unicast without a word, so repeats hid the shortfall, in 7 runs of 12 once catch-up had become quicker.
 `pub_that_begins_in_an_outage_ends_well_only_if_its_messages_have_left` and the two tests after it show both verdicts.
 
+**Later.** A link that is down and a queue that sticks [are waited for](accepted-lost-and-ok.md). A firewall's refusals are not.
+
 **Left.** To wait out every refusal would also save the messages, but would block a paced feed for each outage, and delay following a network that moves.
 `fq_codel` could not be tried: `tc` refused it on the test machine.

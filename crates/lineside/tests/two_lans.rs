@@ -461,3 +461,31 @@ fn a_spare_lan_with_too_small_an_mtu_stops_no_start_and_is_used_once_it_is_mende
     set_mtu(1500);
     bus.await_verdict(1, None);
 }
+
+#[test]
+fn a_lan_that_has_just_returned_does_not_overtake_what_waits_unread_from_the_other() {
+    use lineside::transport::{Datagram, Destination, Purpose, open_for_publisher, open_for_subscriber};
+    let (lans, config) = (lans(), config(&[]));
+    let mut feed = lans[0].host(FEED).run(|| open_for_publisher(&config)).unwrap();
+    let mut desk = lans[0].host(DESK).run(|| open_for_subscriber(&config)).unwrap();
+    let addresses = desk.lan_addresses().unwrap();
+    // Sends a datagram on each of these LANs, and gives the order in which they are read once all have come.
+    let mut exchange = |on: &[usize]| {
+        let (began, mut order) = (Instant::now(), Vec::new());
+        for &lan in on {
+            let to = Destination::Peer(addresses[lan]);
+            let routes = [0, 1].map(|it| (it == lan).then_some(to));
+            feed.send_on_lans(&[Datagram { to, purpose: Purpose::Control, bytes: b"x" }], &[routes]);
+        }
+        let unread = || lans[0].host(DESK).shell("ss -Huan | awk '$2 > 0'").unwrap().lines().count();
+        while unread() < on.len() {
+            assert!(began.elapsed() < PATIENCE, "they never came");
+        }
+        desk.receive_on_lans(&mut |lan, _, _, _| order.push(lan)).unwrap();
+        order
+    };
+    for survivor in [1, 0] {
+        (0..10).for_each(|_| assert_eq!(exchange(&[survivor]), [survivor]));
+        assert_eq!(exchange(&[survivor, 1 - survivor]), [survivor, 1 - survivor]);
+    }
+}

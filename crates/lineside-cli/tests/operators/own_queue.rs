@@ -89,15 +89,16 @@ fn pub_sends_all_of_a_file_though_its_queue_refuses_everything_for_a_while() {
 
 #[test]
 fn a_tight_loop_of_long_messages_is_held_back_by_a_full_link() {
-    let network = Network::with_hosts(1).unwrap();
-    shape(&network, "eth0", "20mbit", "pfifo limit 50");
+    let network = Network::with_hosts(2).unwrap();
+    shape(&network, "eth0", "40mbit", "pfifo limit 80");
     let mut publisher = publishing(&network, "");
+    let _desk = listening(network.host(1), "news --raw");
     let (mut input, line) = (publisher.stdin.take().unwrap(), "x".repeat(1_000_000) + "\n");
     std::thread::spawn(move || (0..60).try_for_each(|_| input.write_all(line.as_bytes())));
-    eventually("eight have left", || {
+    eventually("thirty have left", || {
         let (accepted, sent) = (counter(&publisher, "messages_published"), bytes_sent(&network) / 1_000_000);
         assert!(accepted < sent + 12, "{accepted} MB were accepted, and {sent} have left");
-        (sent >= 8).then_some(())
+        (sent >= 30).then_some(())
     });
 }
 
@@ -151,8 +152,11 @@ fn pub_fails_if_its_firewall_shuts_out_one_desk_of_two() {
     let network = Network::with_hosts(3).unwrap();
     refuse(&network, &format!("ip daddr {}", network.host(1).address()));
     let publisher = publishing(&network, "");
-    let _desks = [start(network.host(1), "sub news"), listening(network.host(2), "news")];
+    let mut shut_out = start(network.host(1), "sub news");
     eventually("answers are refused", || (counter(&publisher, "socket_send_failures") >= 3).then_some(()));
+    // So the last answer is one to the other desk.
+    shut_out.pause().unwrap();
+    let _desk = listening(network.host(2), "news");
     assert_fails_for("firewall", publisher);
 }
 
@@ -192,4 +196,17 @@ fn pub_keeps_to_the_slower_of_two_lans_if_only_that_has_a_desk() {
     });
     feed(&mut publisher, kilobytes(1500));
     assert_ends_well_after(1_500_000, &network, publisher);
+}
+
+/// A starved machine may use up the time in which desks are awaited, and then this shows nothing.
+#[test]
+fn a_new_pub_keeps_to_the_slower_of_two_lans_until_desks_have_had_time_to_report() {
+    let network = Network::with_hosts(1).unwrap();
+    let _spare = network.second_lan().unwrap();
+    shape(&network, "eth0", "8mbit", "pfifo limit 20");
+    let began = std::time::Instant::now();
+    let arguments = format!("pub news {} --count 200 --set close_linger=0s {BOTH}", "x".repeat(1000));
+    assert_eq!(run(network.host(0), &arguments).0, 0);
+    let (took, sent) = (began.elapsed(), bytes_sent(&network));
+    assert!(sent > 150_000 || took.as_secs() >= 2, "{sent} bytes left in {took:?}");
 }

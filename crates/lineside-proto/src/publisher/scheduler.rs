@@ -26,6 +26,11 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
+    /// On a slow link the longest run would take seconds, so answers get their share at once.
+    pub fn note_full_link(&mut self) {
+        self.run = self.run.max(LONGEST_RUN);
+    }
+
     /// The kinds of answer that should go before the next lane packet, in order of preference.
     pub fn before_lanes(&mut self) -> &'static [Answer] {
         self.run += 1;

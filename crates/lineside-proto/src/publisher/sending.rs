@@ -50,6 +50,7 @@ impl Publisher {
     /// The driver has had to wait for room on its link, and so was not late for want of a core.
     pub fn note_full_link(&mut self, now: Instant) {
         self.lanes.playhead.pacer.note_full_link(now);
+        self.scheduler.note_full_link();
     }
 
     /// Whether, since the last call, a message has left the window while a subscriber waited for it to be sent again.

@@ -17,6 +17,10 @@ use crate::sys::Departure;
 /// A flight takes the link between half of this and all of it.
 const FLIGHT: Duration = Duration::from_millis(40);
 
+/// Behind other senders' packets a flight may take twice as long as it has waited, or they would crowd it out. But the
+/// two together stay within this.
+const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+
 /// In packets. It takes two departures to tell a speed.
 const LEAST_LIMIT: usize = 2;
 const FIRST_LIMIT: usize = 8;
@@ -47,6 +51,9 @@ enum Reports {
 /// A flight that is being waited for.
 struct Flight {
     size: usize,
+    began_at: Instant,
+    /// How long it is known to have waited for its first departure.
+    waited: Duration,
     departed: usize,
     /// When the first and the latest of those left.
     times: Option<(Duration, Duration)>,
@@ -77,8 +84,8 @@ pub(super) struct OwnQueue {
 }
 
 impl Flight {
-    fn of(size: usize) -> Self {
-        Self { size, departed: 0, times: None }
+    fn of(size: usize, began_at: Instant) -> Self {
+        Self { size, began_at, waited: Duration::ZERO, departed: 0, times: None }
     }
 
     fn note(&mut self, at: Duration) {
@@ -86,10 +93,11 @@ impl Flight {
         self.times = Some((self.times.map_or(at, |it| it.0), at));
     }
 
-    /// How many packets would leave in [`FLIGHT`] at its speed.
+    /// How many packets the next may have, at its speed.
     fn fitting(&self) -> Option<usize> {
         let (first, last) = self.times.filter(|_| self.departed >= LEAST_LIMIT)?;
-        Some(((self.departed - 1) as f64 * FLIGHT.div_duration_f64(last.saturating_sub(first))) as usize)
+        let time = (self.waited * 2).min(LONGEST_QUEUE.saturating_sub(self.waited)).max(FLIGHT);
+        Some(((self.departed - 1) as f64 * time.div_duration_f64(last.saturating_sub(first))) as usize)
     }
 }
 
@@ -109,7 +117,7 @@ impl OwnQueue {
             moved_at: now,
             wary_until: now,
             reports: Reports::Awaited,
-            recent: Flight::of(0),
+            recent: Flight::of(0, now),
             next_id: 0,
             has_newest_left: true,
             written_off_before: None,
@@ -184,8 +192,9 @@ impl OwnQueue {
         if self.has_newest_left && now - self.moved_at >= FLIGHT {
             self.queued = 0;
         }
+        self.flight.iter_mut().filter(|it| it.departed == 0).for_each(|it| it.waited = now - it.began_at);
         let most = if self.has_dropped_lately(now) { self.limit } else { usize::MAX };
-        let recent = std::mem::replace(&mut self.recent, Flight::of(0));
+        let recent = std::mem::replace(&mut self.recent, Flight::of(0, now));
         if let Some(flight) = self.flight.take_if(|it| self.queued == 0 || it.departed >= it.size - it.size / OVERLAP) {
             self.limit = flight.fitting().unwrap_or(self.limit).clamp(LEAST_LIMIT, most.min(2 * self.limit));
             (self.short_at, self.is_loaded) = (now, false);
@@ -198,7 +207,7 @@ impl OwnQueue {
         // The link may have become slower since the limit was set.
         let is_lasting = self.queued > BATCH && now - self.short_at >= FLIGHT;
         if self.flight.is_none() && self.is_loaded && (2 * self.queued > self.limit || is_lasting) {
-            self.flight = Some(Flight::of(self.queued));
+            self.flight = Some(Flight::of(self.queued, now));
         }
     }
 
@@ -327,6 +336,27 @@ mod tests {
             assert!(dropped * 50 < sent, "{dropped} of {sent} with room for {depth}");
             assert_eq!(drops_noticed > 0, dropped > 0);
         }
+    }
+
+    #[test]
+    fn a_flood_behind_100_ms_of_another_senders_packets_gets_half_of_the_link() {
+        let (mut queue, mut now, mut sent) = (OwnQueue::new(at(0)), 0, 0);
+        while now < 10_000_000 {
+            let first = sent;
+            while let Room::For(count) = queue.room(at(now), false) {
+                queue.note_sent(at(now), &[DATA], count.min(BATCH));
+                queue.review(at(now));
+                sent += count.min(BATCH) as u32;
+            }
+            now += 100_000;
+            queue.review(at(now));
+            for id in first..sent {
+                now += 1000;
+                queue.note_departure(at(now), departure(id, now));
+            }
+            queue.review(at(now));
+        }
+        assert!(sent > 5000, "{sent} of 10,000");
     }
 
     #[test]

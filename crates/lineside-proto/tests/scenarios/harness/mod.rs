@@ -242,6 +242,13 @@ impl Bus {
         self.processes[node.0].is_starved = true;
     }
 
+    /// A publisher's own link takes so many datagrams a second, and it waits for that as the library does.
+    pub fn narrow_own_link(&mut self, node: Node, datagrams_per_second: u32) {
+        let process = &mut self.processes[node.0];
+        (process.flight_datagrams, process.is_starved) =
+            ((process::FLIGHT * datagrams_per_second).as_secs() as usize, true);
+    }
+
     /// Makes a subscriber's application stop taking events, or begin again. Its process runs on.
     pub fn set_away(&mut self, node: Node, is_away: bool) {
         self.processes[node.0].is_away = is_away;

@@ -20,6 +20,9 @@ const STOCK_DATAGRAMS: usize = 184;
 /// How many datagrams a driver reads before it runs timers.
 const BATCH: usize = 64;
 
+/// How long a publisher waits for a link that it has filled.
+pub const FLIGHT: Duration = Duration::from_millis(40);
+
 const MILLION: u128 = 1_000_000;
 
 pub enum Role {
@@ -35,6 +38,8 @@ pub struct Process {
     /// Its application takes all the time that it gets, so it reads only when no event waits.
     pub is_starved: bool,
     pub socket_datagrams: usize,
+    /// How many datagrams a publisher's own link takes in a flight.
+    pub flight_datagrams: usize,
     pub time_per_message: Duration,
     /// If not zero, its application polls with no timeout, and sleeps this long after an empty batch.
     pub sleep: Duration,
@@ -68,6 +73,7 @@ impl Process {
             is_away: false,
             is_starved: false,
             socket_datagrams: SOCKET_DATAGRAMS,
+            flight_datagrams: usize::MAX,
             time_per_message,
             sleep: Duration::ZERO,
             busy_until,
@@ -154,11 +160,18 @@ impl Process {
                     .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
+                    let mut count = 0;
                     while let Some(sent) = match net.has_igmp_v2 {
                         true => self.repeater.poll_transmit(now, publisher, &mut self.buffer),
                         false => publisher.poll_transmit(now, &mut self.buffer),
                     } {
                         net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
+                        count += 1;
+                        if count == self.flight_datagrams {
+                            publisher.note_full_link(now);
+                            self.busy_until = bus_time + FLIGHT;
+                            break;
+                        }
                     }
                 }
                 self.is_running = !publisher.is_finished(now);

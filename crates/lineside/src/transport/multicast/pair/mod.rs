@@ -9,6 +9,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use lineside_proto::Instant;
 use lineside_proto::lans::ABSENT;
 use nix::sys::epoll::Epoll;
 
@@ -22,6 +23,11 @@ use crate::{Config, Error, Result, clock, log, sys};
 
 /// How often to look for an interface that was not there at the start.
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A side that has brought nothing in so many reads may have lost what the other brings.
+const ABSENT_AFTER_READS: u8 = 8;
+/// As it returns, so many more batches of the other may go first.
+const MOST_READS_AHEAD: usize = 16;
 
 type Open = fn(&Config) -> Result<Multicast>;
 
@@ -39,6 +45,9 @@ pub(in crate::transport) struct Pair {
     /// For how much longer each side is waited for, since it began late and need be no slower.
     grace: [Duration; 2],
     reach: [Reach; 2],
+    opened_at: Instant,
+    /// For each side, in how many reads the other has brought datagrams since it last did.
+    quiet_reads: [u8; 2],
 }
 
 impl Pair {
@@ -69,6 +78,8 @@ impl Pair {
             names: names.join(" and "),
             grace: Default::default(),
             reach: Default::default(),
+            opened_at: clock::now(),
+            quiet_reads: [0; 2],
             sides,
             readable,
         })
@@ -183,14 +194,32 @@ impl Transport for Pair {
 
     fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
         self.take_in_latecomer();
-        let sides = self.sides.iter_mut().enumerate().filter_map(|(lan, side)| Some((lan, side.as_mut()?)));
-        let counts =
-            sides.map(|(lan, side)| side.receive_batch(&mut |from, bytes, waited| deliver(lan, from, bytes, waited)));
+        // What a side brings as it returns must not overtake what it lost. So it is read first, and delivered last.
+        let (first, mut kept) = (usize::from(self.quiet_reads[1] >= ABSENT_AFTER_READS), Vec::new());
+        let mut counts = [None, None];
+        for lan in [first, 1 - first] {
+            let was_absent = self.quiet_reads[lan] >= ABSENT_AFTER_READS;
+            counts[lan] = self.sides[lan].as_mut().map(|side| {
+                side.receive_batch(&mut |from, bytes, waited| match was_absent {
+                    true => kept.push((from, bytes.to_vec(), clock::now() - waited)),
+                    false => deliver(lan, from, bytes, waited),
+                })
+            });
+        }
+        for _ in 0..if kept.is_empty() { 0 } else { MOST_READS_AHEAD } {
+            let (Some(other), Some(Ok(BATCH..))) = (&mut self.sides[1 - first], &counts[1 - first]) else { break };
+            counts[1 - first] =
+                Some(other.receive_batch(&mut |from, bytes, waited| deliver(1 - first, from, bytes, waited)));
+        }
+        kept.into_iter().for_each(|(from, bytes, came_at)| deliver(first, from, &bytes, clock::now() - came_at));
+        let brought = counts.each_ref().map(|it| matches!(it, Some(Ok(1..))));
+        self.quiet_reads = [0, 1]
+            .map(|lan| if brought[lan] { 0 } else { self.quiet_reads[lan].saturating_add(brought[1 - lan].into()) });
         let larger = |first: io::Result<usize>, second: io::Result<usize>| match (first, second) {
             (Ok(first), Ok(second)) => Ok(first.max(second)),
             (first, second) => first.or(second),
         };
-        counts.reduce(larger).expect("one is present")
+        counts.into_iter().flatten().reduce(larger).expect("one is present")
     }
 
     fn remind_lan(&mut self, lan: usize, source: Ipv4Addr) {

@@ -19,7 +19,10 @@ use crate::{clock, sys};
 const PAUSE: Duration = Duration::from_micros(100);
 
 /// The most that a batch waits for one side after the other has sent it. Nothing is read meanwhile, and no heartbeat goes.
-const MOST_PAUSES: u32 = 1000;
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+/// Until a desk has reported, but no longer than this, a new publisher waits for both links: either may be the only one that counts.
+const DESKS_REPORT_WITHIN: Duration = Duration::from_secs(2);
 
 /// A thread that is held up for so long within a batch can give one side a head start, which the other may make up.
 const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
@@ -40,13 +43,18 @@ impl Pair {
         let sets_pace = self.pacemakers(now);
         let sides = || (0..2).filter(|&lan| sets_pace[lan]).filter_map(|lan| self.sides[lan].as_ref());
         let count = |side: &Multicast| if let Room::For(count) = side.known_room(now) { Some(count) } else { None };
-        let is_one_idle = sides().any(|it| count(it).is_some() && it.queue_is(OwnQueue::is_empty));
+        let is_one_idle =
+            !self.awaits_desks(now) && sides().any(|it| count(it).is_some() && it.queue_is(OwnQueue::is_empty));
         let is_one_full = sides().any(|it| it.known_room(now) == Room::Full && !it.queue_is(OwnQueue::is_overfull));
-        match sides().filter_map(count).min() {
+        match sides().filter(|it| !is_one_idle || it.queue_is(OwnQueue::is_empty)).filter_map(count).min() {
             _ if is_one_full && !is_one_idle => Room::Full,
             Some(count) => Room::For(count),
             None => sides().map(|it| it.known_room(now)).find(|&it| it != Room::Down).unwrap_or(Room::Down),
         }
+    }
+
+    fn awaits_desks(&self, now: Instant) -> bool {
+        self.any_side().is_publishers && self.reach == [Reach::Nobody; 2] && now - self.opened_at < DESKS_REPORT_WITHIN
     }
 
     /// The sides whose room counts: both, unless one is in a better state or reaches desks where the other does not.
@@ -107,15 +115,17 @@ impl Pair {
     /// A side whose queue refuses is waited for if it alone sets the pace, or while the other still has a queue to send.
     fn send_shares(&mut self, shares: &mut [Share<'_>; 2], may_wait: u64, sets_pace: [bool; 2]) {
         let (mut last_try, mut last_ran_at) = (None, clock::now());
-        for pauses in 0.. {
+        let is_needed = [0, 1].map(|lan| !sets_pace[1 - lan] || (sets_pace[lan] && self.awaits_desks(last_ran_at)));
+        let gives_up_at = last_ran_at + LONGEST_WAIT;
+        loop {
             self.offer(shares, &mut last_ran_at);
             let sent = shares[0].sent() | shares[1].sent();
             let waiting =
                 [0, 1].map(|lan| shares[lan].waiting() & if sets_pace[1 - lan] { may_wait } else { u64::MAX });
             let mut is_waited_for = |lan: usize| {
                 waiting[lan] != 0
-                    && pauses < MOST_PAUSES
-                    && (!sets_pace[1 - lan] || self.has_backlog(1 - lan) || self.spend_grace(lan))
+                    && last_ran_at < gives_up_at
+                    && (is_needed[lan] || self.has_backlog(1 - lan) || self.spend_grace(lan))
             };
             if (waiting[0] | waiting[1]) & !sent != 0 || is_waited_for(0) || is_waited_for(1) {
                 last_try = None;
