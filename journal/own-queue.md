@@ -21,7 +21,12 @@ A driver that makes no timestamps, or a queue that frees the socket early as net
 - *Not built: a sliding window of what left in the last 100 ms.* It keeps a standing queue, from which CoDel drops. Behind another sender's deep queue it would shrink to nothing, while a flight's packets leave together and show the link's own speed.
 - *Wrong at first: to go on when an eighth is left.* That is 5 ms, CoDel's target, and on the fake clock the queue never fell below it at 10 Mbit/s.
 - *Wrong at first: 40 ms whatever else is queued.* Behind another program's flood at 10 Mbit/s, a feed of 12 s that needs 27% of the link took 17 s, and was called `Silent`.
-  So a flight may take twice as long as it has waited, within 300 ms for both. That feed then took 14 s, against 12 s with no flights at all (real, one run each, on busy cores).
+  An outside test then found worse: behind one TCP upload with 200 ms of queue, a feed that needs 40% of the link delivered 231 to 640 of 6,000 messages, against 5,980 with no flights.
+  Queued heartbeats used up the limit, and a paced feed's own spacing passed for the link's speed. So heartbeats do not count, the time that a flight took to send is taken from the time that it took to leave,
+  and a flight may take eight times as long as it has waited. The price is that publishers which flood one deep queue together keep about 1.5 s in it.
+  They then overflowed queues that drop from their head, in 2 seeds of 10. So the larger share ends for 30 s when a packet is passed over with no refusal.
+- *Wrong at first: that a packet's first report comes from the publisher's own link.* On a bridge it comes from a port, and the same outside test saw one slow desk make all 19 to 30 s late.
+  A bridge is therefore not gauged, and only refusals count there. A VLAN on top of a bridge is not recognised as one.
 - After a silent drop, a flight is what survived, for a second.
 
 **The engine holds back, and the transport does not block** (`publisher/hold.rs`). While there is no room it asks the protocol only for heartbeats, and goes on reading. Messages stay in the window, whose time has not begun for them.

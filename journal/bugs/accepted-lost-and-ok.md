@@ -23,5 +23,5 @@ The tests are in `own_queue.rs` among the operator's tests.
 | A full link raised alarms of replay, and of its own path | The kernel loops a multicast back before its queue refuses it, so each try came to this host's sockets | A repeated try is not looped back | `…_does_not_take_its_own_datagrams_for_replays` |
 
 **Cost.** The kernel makes a report for each multicast packet, and each batch takes one or two more system calls.
-Behind another program's deep queue a publisher gets only 40 to 200 ms of the link for each pass through that queue, and `publish` waits for the rest.
+Behind another program's deep queue a publisher gets a bounded share of the link for each pass through that queue, and `publish` waits for the rest.
 A close can take a window longer behind a stuck queue. `flush` leaves what the link has no room for to the publisher's thread.

@@ -210,3 +210,18 @@ fn a_new_pub_keeps_to_the_slower_of_two_lans_until_desks_have_had_time_to_report
     let (took, sent) = (began.elapsed(), bytes_sent(&network));
     assert!(sent > 150_000 || took.as_secs() >= 2, "{sent} bytes left in {took:?}");
 }
+
+#[test]
+fn pub_on_a_bridge_does_not_wait_for_a_desks_stuck_port() {
+    let host = lineside_testnet::Namespace::new().unwrap();
+    host.shell(
+        "ip link add hub up type bridge mcast_snooping 0 && ip address add 192.0.2.1/24 dev hub && \
+         ip link add port up master hub type veth peer name desk && ip link set desk up && \
+         tc qdisc add dev port root tbf rate 8bit burst 100k limit 1500000",
+    )
+    .unwrap();
+    eventually("the bridge is up", || host.shell("ip link show hub").unwrap().contains("state UP").then_some(()));
+    let arguments = format!("pub news {} --count 120 --interface hub --set window=2s", "x".repeat(1000));
+    let (code, log) = code_and_log(start_with_log(&host, &arguments, Stdio::piped()));
+    assert_eq!(code, Some(0), "{log}");
+}

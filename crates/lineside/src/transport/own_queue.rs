@@ -17,19 +17,27 @@ use crate::sys::Departure;
 /// A flight takes the link between half of this and all of it.
 const FLIGHT: Duration = Duration::from_millis(40);
 
-/// Behind other senders' packets a flight may take twice as long as it has waited, or they would crowd it out. But the
-/// two together stay within this.
-const LONGEST_QUEUE: Duration = Duration::from_millis(300);
+/// Behind other senders' packets a flight may take so many times as long as it has waited, or they would crowd it out.
+const SHARE: u32 = 8;
+/// A wait as short as this may be for its own first packet.
+const OWN_WAIT: Duration = Duration::from_millis(10);
+/// The wait and the flight together stay within the first of these, unless that leaves the flight less than the second.
+const LONGEST_QUEUE: Duration = Duration::from_millis(1500);
+const SURE_SHARE: Duration = Duration::from_millis(400);
 
 /// In packets. It takes two departures to tell a speed.
 const LEAST_LIMIT: usize = 2;
 const FIRST_LIMIT: usize = 8;
+const MOST_LIMIT: usize = 1 << 16;
 
 /// The next flight follows when no more than one packet in so many is left, so that the link is not idle.
 const OVERLAP: usize = 16;
 
 /// After the queue has dropped packets unsaid, flights do not grow for this long.
 const WARY_FOR: Duration = Duration::from_secs(1);
+
+/// After it has dropped or reordered any, they take no larger share for this long. It would push out packets, or is fair already.
+const MODEST_FOR: Duration = Duration::from_secs(30);
 
 /// A link of 10 kbit/s sends a packet in this time.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -52,6 +60,10 @@ enum Reports {
 struct Flight {
     size: usize,
     began_at: Instant,
+    /// How long it took to send. If it leaves in no more than that, it has added nothing to the queue.
+    sent_in: Duration,
+    /// How many earlier packets have yet to leave.
+    ahead: usize,
     /// How long it is known to have waited for its first departure.
     waited: Duration,
     departed: usize,
@@ -63,14 +75,21 @@ pub(super) struct OwnQueue {
     queued: usize,
     limit: usize,
     flight: Option<Flight>,
-    /// Whether more than heartbeats have been sent since the last flight.
-    is_loaded: bool,
+    /// How many packets have been sent since the last flight, besides heartbeats, and when the first was.
+    loaded: (usize, Instant),
+    /// The size of the last flight, unless the queue has since emptied with no wait.
+    last_size: usize,
     /// Whether messages have been sent since the queue was last empty.
     holds_messages: bool,
     /// When it was last empty, or a flight ended.
     short_at: Instant,
     moved_at: Instant,
     wary_until: Instant,
+    modest_until: Instant,
+    /// The number after the highest that was reported.
+    next_to_leave: u32,
+    /// Refusals may have used up numbers as far as this one.
+    refused_through: Option<u32>,
     reports: Reports,
     /// The departures since the last review.
     recent: Flight,
@@ -85,10 +104,14 @@ pub(super) struct OwnQueue {
 
 impl Flight {
     fn of(size: usize, began_at: Instant) -> Self {
-        Self { size, began_at, waited: Duration::ZERO, departed: 0, times: None }
+        Self { size, began_at, sent_in: Duration::ZERO, ahead: 0, waited: Duration::ZERO, departed: 0, times: None }
     }
 
     fn note(&mut self, at: Duration) {
+        if self.ahead > 0 {
+            self.ahead -= 1;
+            return;
+        }
         self.departed += 1;
         self.times = Some((self.times.map_or(at, |it| it.0), at));
     }
@@ -96,8 +119,9 @@ impl Flight {
     /// How many packets the next may have, at its speed.
     fn fitting(&self) -> Option<usize> {
         let (first, last) = self.times.filter(|_| self.departed >= LEAST_LIMIT)?;
-        let time = (self.waited * 2).min(LONGEST_QUEUE.saturating_sub(self.waited)).max(FLIGHT);
-        Some(((self.departed - 1) as f64 * time.div_duration_f64(last.saturating_sub(first))) as usize)
+        let most = LONGEST_QUEUE.saturating_sub(self.waited).max(SURE_SHARE);
+        let time = (self.waited.saturating_sub(OWN_WAIT) * SHARE).clamp(FLIGHT, most);
+        Some(((self.departed - 1) as f64 * time.div_duration_f64(last.saturating_sub(first + self.sent_in))) as usize)
     }
 }
 
@@ -111,11 +135,15 @@ impl OwnQueue {
             queued: 0,
             limit: FIRST_LIMIT,
             flight: None,
-            is_loaded: false,
+            loaded: (0, now),
+            last_size: 0,
             holds_messages: false,
             short_at: now,
             moved_at: now,
             wary_until: now,
+            modest_until: now,
+            next_to_leave: 0,
+            refused_through: None,
             reports: Reports::Awaited,
             recent: Flight::of(0, now),
             next_id: 0,
@@ -137,7 +165,8 @@ impl OwnQueue {
         }
         self.queued += packets;
         (self.next_id, self.has_newest_left) = (self.next_id.wrapping_add(packets as u32), false);
-        self.is_loaded |= sent.iter().any(|it| it.purpose != Purpose::Control);
+        let load = sent.iter().filter(|it| it.purpose != Purpose::Control).count().min(packets);
+        self.loaded = (self.loaded.0 + load, if self.loaded.0 == 0 { now } else { self.loaded.1 });
         self.holds_messages |= sent.iter().any(|it| it.purpose == Purpose::Data);
     }
 
@@ -146,12 +175,24 @@ impl OwnQueue {
         self.next_id = self.next_id.wrapping_add(1);
     }
 
+    /// A call has not sent all that it was given. It is not known exactly which numbers that has used up.
+    pub(super) fn note_cut_short(&mut self) {
+        self.refused_through = Some(self.next_id.wrapping_add(BATCH as u32));
+    }
+
     pub(super) fn note_departure(&mut self, now: Instant, Departure { id, at }: Departure) {
         let (seen, after) = (&mut self.seen[id as usize % REMEMBERED], id.wrapping_add(1));
         if is_before(id, *seen) {
             return;
         }
         *seen = after;
+        self.refused_through.take_if(|it| is_before(*it, self.next_to_leave));
+        if is_before(self.next_to_leave, id) && self.refused_through.is_none() {
+            self.modest_until = now + MODEST_FOR;
+        }
+        if is_before(self.next_to_leave, after) {
+            self.next_to_leave = after;
+        }
         if self.written_off_before.take().is_some_and(|it| is_before(id, it)) {
             self.reports = Reports::Late;
         } else if self.reports != Reports::Late {
@@ -192,22 +233,32 @@ impl OwnQueue {
         if self.has_newest_left && now - self.moved_at >= FLIGHT {
             self.queued = 0;
         }
-        self.flight.iter_mut().filter(|it| it.departed == 0).for_each(|it| it.waited = now - it.began_at);
-        let most = if self.has_dropped_lately(now) { self.limit } else { usize::MAX };
+        self.flight.iter_mut().for_each(|it| {
+            if now < self.modest_until {
+                it.waited = Duration::ZERO;
+            } else if it.departed == 0 {
+                it.waited = now - it.began_at;
+            }
+        });
+        let most = if self.has_dropped_lately(now) { self.limit } else { MOST_LIMIT };
         let recent = std::mem::replace(&mut self.recent, Flight::of(0, now));
         if let Some(flight) = self.flight.take_if(|it| self.queued == 0 || it.departed >= it.size - it.size / OVERLAP) {
-            self.limit = flight.fitting().unwrap_or(self.limit).clamp(LEAST_LIMIT, most.min(2 * self.limit));
-            (self.short_at, self.is_loaded) = (now, false);
-        } else if let Some(fitting) = recent.fitting().filter(|_| self.queued == 0) {
-            self.limit = self.limit.max(fitting.min(2 * recent.departed).min(BATCH).min(most));
+            let growth = if flight.waited > FLIGHT { 4 } else { 2 };
+            self.limit = flight.fitting().unwrap_or(self.limit).clamp(LEAST_LIMIT, most.min(growth * self.limit));
+            (self.short_at, self.loaded.0, self.last_size) = (now, 0, flight.size);
+        } else if self.queued == 0 {
+            self.limit = self.limit.max(recent.fitting().unwrap_or(0).min(2 * recent.departed).min(BATCH).min(most));
+            self.last_size = 0;
         }
         if self.queued == 0 {
-            (self.is_loaded, self.holds_messages) = (false, false);
+            (self.loaded.0, self.holds_messages) = (0, false);
         }
+        let (size, (loaded, since)) = (self.loaded.0.min(self.queued), self.loaded);
         // The link may have become slower since the limit was set.
-        let is_lasting = self.queued > BATCH && now - self.short_at >= FLIGHT;
-        if self.flight.is_none() && self.is_loaded && (2 * self.queued > self.limit || is_lasting) {
-            self.flight = Some(Flight::of(self.queued, now));
+        let is_lasting = size > BATCH + 2 * self.last_size && now - self.short_at >= FLIGHT;
+        if self.flight.is_none() && (2 * size > self.limit || is_lasting) {
+            let sent_in = (now - since).mul_f64(size as f64 / loaded as f64);
+            self.flight = Some(Flight { sent_in, ahead: self.queued - size, ..Flight::of(size, now) });
         }
     }
 
@@ -220,7 +271,7 @@ impl OwnQueue {
             }
             Some(_) => Room::Full,
             None if is_wide && !self.has_dropped_lately(now) => Room::For(BATCH),
-            None => Room::For(self.limit.saturating_sub(self.queued).max(1)),
+            None => Room::For(self.limit.saturating_sub(self.loaded.0.min(self.queued)).max(1)),
         }
     }
 
@@ -303,7 +354,7 @@ mod tests {
     /// It has sent one packet that has left, and then so many more.
     fn having_sent(packets: usize) -> OwnQueue {
         let mut queue = OwnQueue::new(at(0));
-        queue.note_sent(at(0), &[DATA], 1 + packets);
+        queue.note_sent(at(0), &vec![DATA; 1 + packets], 1 + packets);
         queue.note_departure(at(0), departure(0, 0));
         queue.review(at(0));
         queue
@@ -344,7 +395,7 @@ mod tests {
         while now < 10_000_000 {
             let first = sent;
             while let Room::For(count) = queue.room(at(now), false) {
-                queue.note_sent(at(now), &[DATA], count.min(BATCH));
+                queue.note_sent(at(now), &vec![DATA; count.min(BATCH)], count.min(BATCH));
                 queue.review(at(now));
                 sent += count.min(BATCH) as u32;
             }
@@ -357,6 +408,32 @@ mod tests {
             queue.review(at(now));
         }
         assert!(sent > 5000, "{sent} of 10,000");
+    }
+
+    /// The link takes a packet each millisecond, and the feed has one for every second of those.
+    #[test]
+    fn a_paced_feed_and_its_heartbeats_keep_up_behind_200_ms_of_an_upload() {
+        let (mut queue, mut due, mut next_id, mut backlog) =
+            (OwnQueue::new(at(0)), VecDeque::<(u32, u64)>::new(), 0, 0);
+        for now in (0..10_000_000).step_by(1000) {
+            while let Some((id, time)) = due.pop_front_if(|it| it.1 <= now) {
+                queue.note_departure(at(now), departure(id, time));
+            }
+            queue.review(at(now));
+            backlog += usize::from(now % 2000 == 0);
+            let count = if let Room::For(count) = queue.room(at(now), false) { count.min(backlog) } else { 0 };
+            backlog -= count;
+            let beats = std::iter::repeat_n(
+                Datagram { purpose: Purpose::Control, ..DATA },
+                if now % 50_000 == 0 { 2 } else { 0 },
+            );
+            for datagram in beats.chain(std::iter::repeat_n(DATA, count)) {
+                queue.note_sent(at(now), &[datagram], 1);
+                due.push_back((next_id, due.back().map_or(0, |it| it.1 + 1000).max(now + 200_000)));
+                next_id += 1;
+            }
+            assert!(backlog < 500, "a second behind at {now} µs");
+        }
     }
 
     #[test]

@@ -98,6 +98,8 @@ impl Multicast {
     fn arrive_at(&mut self, interface: Interface) {
         if interface.index != self.interface.index {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
+            self.is_on_bridge = self.is_publishers && sys::is_bridge(&self.peers, &interface.name);
+            self.gauge.take_if(|_| self.is_on_bridge);
             self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);

@@ -87,6 +87,8 @@ pub struct Multicast {
     counters: SocketCounters,
     egress: Egress,
     gauge: Option<Gauge>,
+    /// A bridge has no gauge. A packet's first report comes from one of its ports, which may be a slow desk's.
+    is_on_bridge: bool,
     refusals: Refusals,
     neighbours: NeighbourWatch,
     /// Without one, the kernel takes datagrams and drops them.
@@ -160,6 +162,7 @@ impl Multicast {
             marking: Marking::new(config),
             egress: Egress::default(),
             gauge: None,
+            is_on_bridge: ports.is_some() && sys::is_bridge(&peers, &interface.name),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),

@@ -26,7 +26,7 @@ impl Multicast {
     /// Takes in what has left. Says whether the host has dropped messages without a word.
     pub(super) fn follow_queue(&mut self, now: Instant) -> bool {
         self.follow_carrier(now);
-        if self.gauge.is_none() {
+        if self.gauge.is_none() && !self.is_on_bridge {
             let start = |reader| Gauge { reader, queue: OwnQueue::new(now), has_all_reports: true };
             self.gauge = DepartureReader::start(&self.to_groups).ok().map(start);
         }

@@ -112,6 +112,7 @@ impl Multicast {
             Some(gauge) if count > 0 && self.has_carrier => gauge.queue.note_sent(now, &offered[..count], taken),
             _ => {}
         }
+        self.gauge.iter_mut().filter(|_| count < offered.len()).for_each(|it| it.queue.note_cut_short());
         progress.looped_back = progress.looped_back.saturating_sub(count);
         // A call that has sent some does not say why it stopped.
         if let Some(length) = packets.next()

@@ -44,9 +44,9 @@ impl Pair {
         let sides = || (0..2).filter(|&lan| sets_pace[lan]).filter_map(|lan| self.sides[lan].as_ref());
         let count = |side: &Multicast| if let Room::For(count) = side.known_room(now) { Some(count) } else { None };
         let is_one_idle =
-            !self.awaits_desks(now) && sides().any(|it| count(it).is_some() && it.queue_is(OwnQueue::is_empty));
+            !self.awaits_desks(now) && sides().any(|it| count(it).is_some() && !it.queue_is(|queue| !queue.is_empty()));
         let is_one_full = sides().any(|it| it.known_room(now) == Room::Full && !it.queue_is(OwnQueue::is_overfull));
-        match sides().filter(|it| !is_one_idle || it.queue_is(OwnQueue::is_empty)).filter_map(count).min() {
+        match sides().filter(|it| !is_one_idle || !it.queue_is(|queue| !queue.is_empty())).filter_map(count).min() {
             _ if is_one_full && !is_one_idle => Room::Full,
             Some(count) => Room::For(count),
             None => sides().map(|it| it.known_room(now)).find(|&it| it != Room::Down).unwrap_or(Room::Down),
@@ -63,7 +63,7 @@ impl Pair {
             let side = self.sides[lan].as_ref()?;
             let is_moving = matches!(side.known_room(now), Room::For(_) | Room::Full);
             let is_taking = side.has_carrier && !side.refusals.stand_for_groups();
-            Some((is_taking, is_moving, self.reach[lan] != Reach::Nobody, side.is_sound(now)))
+            Some((is_taking, self.reach[lan] != Reach::Nobody, is_moving, side.is_sound(now)))
         });
         [ranks[0] >= ranks[1], ranks[1] >= ranks[0]]
     }
