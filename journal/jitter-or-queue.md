@@ -46,6 +46,7 @@ Two tests of tight links caught every bad trial: `desks_that_could_never_catch_u
 - With the limit at twice the bus, bystanders in four `harsh` worlds of twenty froze two to three times as long.
 - To forget the figure at heavy loss, and not only to set it aside, left one desk starved by neighbours that still had it.
 - To press only up to the speed that the deadline itself needs lost 500 messages a draw, since the last of them were sent as they expired.
+- Desks whose debts could never be paid pressed too, and a shorter backlog beside them then expired in 4 draws of 24, against none. Only a debt that fits the room may press.
 - A desk that is cut off knows of no bus, so every packet seemed to come in a clump. It goes by the last rate that it knew.
 
 ## Limits

@@ -70,7 +70,5 @@ fn two_narrow_ports_do_not_keep_a_backlog_from_other_desks_until_its_publisher_c
 
 #[test]
 fn every_hole_is_mended_within_a_second_after_a_publisher_has_twice_been_deaf() {
-    assert_of("deaf-twice", "the crash took holes of the deafness", |report| {
-        report.faults.iter().rev().take(2).all(|it| it.impaired_lost == 0)
-    });
+    assert_nothing_is_lost("deaf-twice");
 }
