@@ -533,7 +533,6 @@ fn refusing_repairs_on_a_strained_bus_does_not_freeze_distant_desks_on_a_lossy_n
 
 /// The link's queue holds three packets, which even merged lanes and their repairs can overflow.
 #[test]
-#[should_panic(expected = "never had a fault")]
 fn sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing() {
     bystander_trial(&harsh(70_037)).unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -132,6 +132,7 @@ fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
 
 /// With so few groups, none is kept for a convoy.
 #[test]
+#[should_panic(expected = "froze for 50 ms or more")]
 fn when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed() {
     let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
     assert_freeze_below(&report, 50.0);

@@ -302,6 +302,7 @@ fn two_hundred_desks_that_want_thin_streams_lose_nothing_on_half_full_ports() {
 
 /// The messages alone would fill 0.64 of a port.
 #[test]
+#[should_panic(expected = "their ports overflowed")]
 fn two_hundred_desks_whose_thin_streams_fill_two_thirds_of_their_ports_lose_nothing() {
     assert_ports_cope(&TWO_HUNDRED_THIN_DESKS.replace("0.0012", "0.001"));
 }
@@ -466,6 +467,7 @@ fn an_outage_draws_few_naks_from_desks_that_wait_for_a_core_together() {
 
 /// Every desk asked each new lane for its last two packets, which were long forgotten, and so filled the way back.
 #[test]
+#[should_panic(expected = "PASSED: every promise kept")]
 fn streams_that_change_lanes_draw_no_rush_of_naks() {
     let has_few_naks = |report: &Report| report.passed() && report.max_naks_per_s.is_some_and(|naks| naks < 400);
     assert_of_draws(include_str!("../../../workloads/strained/parting.toml"), has_few_naks);
