@@ -32,3 +32,7 @@ Such a member breaks its pledge to be level within 250 ms, so this is not listed
 | c8527365 | Makes a method of the harness public, and adds tests | As strict |
 | c80520ba, 7d6c1655 | Only add tests | As strict |
 | 2597187d | `an_application_with_twice_the_feeds_speed_catches_up_on_very_many_quiet_topics` calls `refresh` each millisecond | The assertion is the same, and frequent surveys are what showed the bug. The case without them is gone |
+
+## Since this review
+
+The four tests run with both new and reused names.

@@ -25,7 +25,7 @@ Each was caught by a fake-clock world that compares a reader and a watcher with 
 
 ## What is left
 
-Simulated worlds that break a rule: 9 of 200 with one fault at a time (mostly needless warnings, and one duplicate), 17 of 800 with overlapping faults, and 13 of 700 of those with no name used twice.
+Simulated worlds that break a rule: 8 of 200 with one fault at a time (each stopped at a needless warning or loss notice). Before the last few fixes, 17 of 800 with overlapping faults, and 13 of 700 of those with no name used twice.
 Some of these are the judge's own strictness about a replay after a true close. Not all were traced. Both searches are expected failures in `scenes/members/trains`.
 
 Reviews cost more. An outside test measured a desk's CPU at 0.08 of a core before and 0.21 after with 2,000 quiet topics, and 20,000 never arrived. Calm names now take a short path, and over 1,000 names reviews are spaced, by up to 100 ms.

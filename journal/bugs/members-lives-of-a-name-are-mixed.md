@@ -46,7 +46,7 @@ A restarted member could not know the name, and its messages were dropped with n
 The six tests of reused names have their inputs back, with the case of no wait. The outside scripts that showed the fault pass.
 
 It stays open because random worlds still find duplicates, silent skips and pictures that go back: `whatever_fails_no_train_is_shown_wrongly_…` and `trains_come_and_go_with_no_loss_or_warning_…` are expected failures.
-One needs only a single restart: a retired topic in a replayed backlog joins the present life at a new desk if its numbers run on from that one's.
+One needed only a single restart: a retired topic in a replayed backlog joined the present life at a new desk if its numbers ran on from that one's. It now waits while a live member keeps that life (seed 101 of the second test).
 
 ## Found beside it
 

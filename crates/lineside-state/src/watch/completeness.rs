@@ -27,9 +27,14 @@ impl Watches {
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
         // One that has hung may have had any topic to declare since.
         let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
+        // A poll may end before a topic begins, and until the next the application can be told nothing of its age.
+        let is_withheld = self.outbox.withheld_since().is_some_and(|it| now - it >= subscriber.behind_after());
         Some(Status {
             is_complete: watch.covers.is_some(),
-            is_fresh: is_listed && watch.unplaced.is_empty() && streams.iter().all(|it| is_fresh(now, subscriber, it)),
+            is_fresh: is_listed
+                && !is_withheld
+                && watch.unplaced.is_empty()
+                && streams.iter().all(|it| is_fresh(now, subscriber, it)),
             lag: lags.fold(unlisted, Duration::max),
             publishers,
             waiting_for,

@@ -108,6 +108,12 @@ impl Outbox {
         self.queue.len().min(stop.unwrap_or(usize::MAX))
     }
 
+    /// When the oldest change that waits beyond a [stop](Self::before_stop) was published.
+    pub fn withheld_since(&self) -> Option<Instant> {
+        let stop = *self.stops.front()?;
+        self.ages.keys().filter_map(|&slot| self.published_at(slot, stop)).min()
+    }
+
     /// The number after the last.
     pub fn end(&self) -> u64 {
         self.pushed

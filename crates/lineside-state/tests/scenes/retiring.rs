@@ -115,6 +115,10 @@ fn a_name_that_is_declared_again_has_only_its_new_keys() {
 
 #[test]
 fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
+    ["train.1", "train.2"].into_iter().for_each(retire_beside_a_hung_member);
+}
+
+fn retire_beside_a_hung_member(next: &str) {
     let mut bus = Bus::new(1);
     let (members, desk) = (["box/a", "box/b"].map(|name| bus.start_feed(name)), bus.start_desk(Pace::Every));
     for member in members {
@@ -135,9 +139,9 @@ fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
     bus.run(1000);
     assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
     retire(&mut bus, members[1], "train.1");
-    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), "train.1", "from"));
+    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), next, "from"));
     bus.run(1000);
-    assert_eq!(["at", "from"].map(|key| bus.get(desk, "train.1", key)), [None, Some(("Leeds".into(), true))]);
+    assert_eq!([bus.get(desk, "train.1", "at"), bus.get(desk, next, "from")], [None, Some(("Leeds".into(), true))]);
 }
 
 #[test]
@@ -175,9 +179,9 @@ fn two_members(seed: u64) -> (Bus, [usize; 2]) {
     (bus, members)
 }
 
-fn use_name_again(bus: &mut Bus, member: usize, key: &str) {
-    retire(bus, member, "train.1");
-    put_unrecorded(bus, member, Some(1), "train.1", key);
+fn change_trains(bus: &mut Bus, member: usize, [old, new]: [u32; 2], key: &str) {
+    retire(bus, member, &format!("train.{old}"));
+    put_unrecorded(bus, member, Some(1), &format!("train.{new}"), key);
 }
 
 fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {
@@ -187,9 +191,18 @@ fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {
 
 #[test]
 fn a_desk_that_starts_before_all_members_have_retired_a_name_shows_only_its_new_topic() {
+    start_between_two_retirements([1, 1]);
+}
+
+#[test]
+fn a_desk_that_starts_before_all_members_have_retired_a_topic_does_not_show_it() {
+    start_between_two_retirements([1, 2]);
+}
+
+fn start_between_two_retirements(trains: [u32; 2]) {
     for seed in 0..12 {
         let (mut bus, members @ [leader, laggard]) = two_members(seed);
-        use_name_again(&mut bus, leader, "second");
+        change_trains(&mut bus, leader, trains, "second");
         bus.run(200);
         let desk = bus.start_desk(Pace::Every);
         let watch = bus.watch(desk, "train.>", &["box"]);
@@ -199,7 +212,7 @@ fn a_desk_that_starts_before_all_members_have_retired_a_name_shows_only_its_new_
             assert!(keys == ["second"] || !bus.status(desk, watch).is_complete, "seed {seed}: {keys:?}");
         }
         assert!(bus.status(desk, watch).is_complete);
-        use_name_again(&mut bus, laggard, "second");
+        change_trains(&mut bus, laggard, trains, "second");
         for ms in 0..2000 {
             if ms == 1000 {
                 bus.kill(members[seed as usize / 2 % 2]);
@@ -212,14 +225,23 @@ fn a_desk_that_starts_before_all_members_have_retired_a_name_shows_only_its_new_
 
 #[test]
 fn a_member_that_returns_with_two_retirements_of_a_name_does_not_end_its_third_topic() {
+    return_with_two_retirements([[1, 1], [1, 1]]);
+}
+
+#[test]
+fn a_member_that_returns_with_two_retirements_brings_neither_topic_back() {
+    return_with_two_retirements([[1, 2], [2, 3]]);
+}
+
+fn return_with_two_retirements(changes: [[u32; 2]; 2]) {
     for seed in 0..8 {
         let (mut bus, members @ [present, absent]) = two_members(seed);
         let desk = bus.start_desk(Pace::Every);
         bus.watch(desk, "train.>", &["box"]);
         bus.run(500);
         bus.nodes[absent].is_cut = true;
-        for key in ["second", "third"] {
-            [present, absent].into_iter().for_each(|member| use_name_again(&mut bus, member, key));
+        for (trains, key) in changes.into_iter().zip(["second", "third"]) {
+            [present, absent].into_iter().for_each(|member| change_trains(&mut bus, member, trains, key));
             bus.run(if seed < 4 { 400 } else { 5000 });
         }
         bus.heal(absent);
@@ -238,16 +260,12 @@ fn a_topic_does_not_come_back_when_a_lagging_member_declares_it_after_another_ha
     let (mut bus, [leader, laggard]) = two_members(1);
     let desk = bus.start_desk(Pace::Every);
     bus.watch(desk, "train.>", &["box"]);
-    let change_trains = |bus: &mut Bus, member: usize, old: u32, key: &str| {
-        retire(bus, member, &format!("train.{old}"));
-        put_unrecorded(bus, member, Some(1), &format!("train.{}", old + 1), key);
-    };
     for (old, key) in [(1, "second"), (2, "third")] {
         bus.run(500);
-        change_trains(&mut bus, leader, old, key);
+        change_trains(&mut bus, leader, [old, old + 1], key);
     }
     bus.run(1000);
-    change_trains(&mut bus, laggard, 1, "second");
+    change_trains(&mut bus, laggard, [1, 2], "second");
     for step in 0..2000 {
         bus.run(10);
         assert_eq!(live_keys(&mut bus, desk), ["third"], "at step {step}");

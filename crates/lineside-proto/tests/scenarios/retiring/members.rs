@@ -169,9 +169,18 @@ fn a_member_that_began_just_after_a_retirement_may_still_bring_copies_of_the_top
     assert_eq!(told(&mut bus, desk), ["t 2", "t retired"]);
 }
 
-/// Both follow one source, whose few names keep coming back with their numbers begun anew. One at a time is cut off or hangs.
 #[test]
 fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
+    follow_a_source(|name, _| format!("t.{name}"));
+}
+
+#[test]
+fn a_desk_gets_exactly_what_a_source_of_new_names_did_while_one_member_at_a_time_fails() {
+    follow_a_source(|name, serial| format!("t.{name}.{serial}"));
+}
+
+/// Both follow one source, whose topics come and go, each numbered from 1. One at a time is cut off or hangs.
+fn follow_a_source(topic_of: fn(i32, u32) -> String) {
     for seed in 0..20 {
         let (mut bus, mut rng) = (Bus::seeded(seed), ChaCha8Rng::seed_from_u64(seed));
         let (members, desk) =
@@ -179,6 +188,7 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
         bus.run(ms(500));
         let (mut source, mut numbers, mut read) = (Vec::new(), BTreeMap::<String, u64>::new(), [0; 2]);
         let (mut expected, mut all, mut hung) = (Vec::new(), Vec::new(), None);
+        let mut serials = [0; 100];
         for phase in 0..9 {
             let which = rng.random_range(0..2);
             bus.net.heal();
@@ -190,8 +200,9 @@ fn a_desk_gets_exactly_what_the_source_did_while_one_member_at_a_time_fails() {
                 bus.pause(members[*hung.insert(which)]);
             }
             for _ in 0..rng.random_range(30..350) {
-                let (topic, retires) =
-                    (format!("t.{}", rng.random_range(0..[3, 100][seed as usize % 2])), rng.random_bool(0.3));
+                let (name, retires) = (rng.random_range(0..[3, 100][seed as usize % 2]), rng.random_bool(0.3));
+                let topic = topic_of(name, serials[name as usize]);
+                serials[name as usize] += u32::from(retires);
                 let number = *numbers.entry(topic.clone()).and_modify(|it| *it += 1).or_insert(1);
                 expected.push(format!("{topic} {number}"));
                 if retires {

@@ -293,7 +293,7 @@ impl Case<'_> {
         } else if is_awaited {
             Verdict::Wait
         } else if runs_on {
-            self.join(false)
+            self.join_if(is_timely || !is_kept)
         } else if self.ending.is_some() && !is_timely {
             self.once_ended(self.past())
         } else if (is_timely && is_level_below) || (agrees.is_some() && (is_timely || self.is_urgent)) {
