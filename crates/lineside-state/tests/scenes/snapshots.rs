@@ -495,3 +495,27 @@ fn snapshots_keep_within_the_spare_memory_and_every_desk_still_gets_one() {
         bus.kill(desk);
     }
 }
+
+/// Snapshots are freed only from the oldest on, so the slow desk's keeps all later ones.
+#[test]
+#[should_panic(expected = "waited for its state")]
+fn a_desk_that_fetches_a_snapshot_slowly_keeps_no_other_waiting() {
+    let mut bus = Bus::with_defaults(1);
+    (bus.settings.window, bus.state_bytes) = (Duration::from_secs(600), 1 << 20);
+    let feed = bus.start_feed("box");
+    (0..200).for_each(|n| bus.put(feed, "track", &n.to_string(), &"x".repeat(1000)));
+    bus.complete(feed);
+    bus.run(1000);
+    let slow = bus.start_desk(Pace::Every);
+    bus.nodes[slow].bytes_per_ms = Some(10);
+    bus.watch(slow, "track", &["box"]);
+    for n in 0..9 {
+        bus.put(feed, "track", "0", &n.to_string());
+        bus.run(300);
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, "track", &["box"]);
+        bus.run(2000);
+        assert!(bus.shows(desk, watch, feed, "track"), "desk {n} waited for its state");
+        bus.kill(desk);
+    }
+}
