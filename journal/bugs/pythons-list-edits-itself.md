@@ -1,6 +1,6 @@
 # Python's list edits itself, and hides old messages
 
-Status: fixed
+Status: fixed, but what a list has yet to be given expires after a window, with a notice. An outside test of the fix found that, and `test_a_list_keeps_its_messages_however_slowly_it_is_read` shows it
 
 **Found by:** outside tests of the clients, on real processes.
 

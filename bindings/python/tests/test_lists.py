@@ -226,3 +226,12 @@ def test_a_list_that_is_thrown_away_takes_its_events_and_no_later_notice(publish
         south.source_gone()
         time.sleep(PAUSE_S)
         assert isinstance(next(it for it in subscriber if isinstance(it, Behind | Message)), Behind)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="what a list has yet to be given expires with the library's queue")
+def test_a_list_keeps_its_messages_however_slowly_it_is_read(subscriber: Subscriber) -> None:
+    with Publisher("north", window="1s") as publisher:
+        last = burst(subscriber, publisher)
+        events = subscriber.poll(20)
+        time.sleep(4)
+        assert last in seqs(events)
