@@ -23,7 +23,7 @@ fn layout(kind: u8) -> &'static str {
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
         16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn)?(a)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
+            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn?(nnn))?(a)!(n)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
         }
         17 => "tttnnnnn?(n)nnnnnnn!(b)nnb*(n)",
         18 => "tttnn",
@@ -40,7 +40,7 @@ fn layout(kind: u8) -> &'static str {
         32 => "tnnnnnnn*(nnnnn)",
         33 => "nnn*(r)",
         40 => "t*(nn)",
-        41 => "*(nnnnnn)",
+        41 => "*(nnnnnnn)",
         48 => "tt",
         49 => "tnnnnnnnnnnnnnnn*(annnnnnn?(n)nnnnnnn!(b)nnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
