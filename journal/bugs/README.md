@@ -6,10 +6,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
+- [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come](jitter-passes-for-a-queue.md)
+- [Two forgotten topics of one name end in the wrong order](forgotten-namesakes-end-out-of-order.md)
+- [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
@@ -18,12 +20,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ## Partly fixed
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
 - [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
-- [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
@@ -31,7 +33,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
-- [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
@@ -40,9 +41,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
-- [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
-- [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
+- [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
@@ -55,7 +55,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A full table of senders lets copies through the envelope](a-full-table-lets-copies-through.md)
 - [A life that nobody hears until its successor has begun is only named](a-life-that-is-mute-until-its-successor.md)
 - [Without the key, recorded heartbeats make a sound screen look stale](a-recording-greys-a-screen.md)
-- [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A desk whose machine was frozen skips the start of what began meanwhile](frozen-machine-joins-late.md)
 - [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
@@ -63,9 +62,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ## Fixed
 
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
+- [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
 - [A busy watcher with a backlog ignores new publishers, and stays `Synced`](a-busy-watcher-never-reviews.md)
+- [A C program is not told `Behind`](a-c-program-is-not-told-behind.md)
 - [State that lacked a change from between two watches was fresh for a moment](a-change-between-two-watches.md)
+- [A changed wire kept its format number](a-changed-wire-kept-its-number.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
@@ -74,15 +76,26 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With 196,608 names known, a rewind or a dropped topic loses messages untold](a-crowded-table-loses-messages-untold.md)
 - [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
 - [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
+- [A publisher behind a deep queue is taken for a recording](a-deep-queue-passes-for-a-recording.md)
+- [A large message that only waits for its turn passes for a hole](a-deferred-message-passes-for-a-hole.md)
+- [A desk loses its place in `unicast_budget`](a-desk-loses-its-place-in-the-budget.md)
+- [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
+- [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
+- [A feed's numbers are skipped, repeated or misnamed](a-feeds-numbers-are-skipped-repeated-or-misnamed.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
+- [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
 - [A desk that is short of room calls a hung feed's topics current](a-forgotten-feed-is-called-current.md)
+- [A forked child inherits its parent's locks and counts](a-forked-child-inherits-its-parents-counts.md)
+- [A forked worker crashes on its own handles](a-forked-worker-crashes-on-its-own-handles.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
 - [After a first hello that waited for ARP, live messages seem 2 s old](a-hello-that-waited-for-arp.md)
 - [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
+- [A Java watcher runs out of heap, and then skips changes](a-java-watcher-runs-out-of-heap.md)
 - [A watcher that loses changes while it fetches a snapshot ignores a clean restart for 9 s](a-lapsed-snapshot-holds-up-a-successor.md)
+- [A large state aborts a desk that has little memory](a-large-state-aborts-a-small-desk.md)
 - [The checker calls a message savable that went with its publisher](a-late-kill-passes-for-a-needless-loss.md)
 - [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
 - [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
@@ -92,21 +105,48 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
+- [A member stands in for a time that it never knew](a-member-stands-in-for-a-time-that-it-never-knew.md)
 - [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
+- [A new subscription's first hole is given up as too old](a-new-subscriptions-hole-seems-old.md)
+- [A new watch is complete without a publisher that it could know of](a-new-watch-leaves-out-a-publisher.md)
+- [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
+- [A poll sleeps through a signal](a-poll-sleeps-through-a-signal.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
+- [After a publisher has been deaf, desks ration their requests for seconds](a-ration-outlasts-a-publishers-deafness.md)
+- [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
+- [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
+- [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
+- [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
+- [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
+- [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
+- [A slow reader panics as its queue expires](a-slow-reader-panics-as-its-queue-expires.md)
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
+- [A stale topic is called current as its publisher closes](a-stale-topic-is-current-at-a-close.md)
+- [A desk that started behind deep queues skipped a number with no notice](a-start-behind-deep-queues-skips-a-number.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
+- [A topic of state is taken for the retired one whose name or stream it has](a-topic-is-taken-for-a-retired-one.md)
+- [A process on two LANs is known by its first address](a-two-lan-process-is-known-by-its-first-address.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
+- [A watcher is told that all is fresh while its news waits](a-watcher-is-fresh-while-its-news-waits.md)
+- [A watcher of many topics sticks at the edge of stale](a-watcher-sticks-at-the-edge-of-stale.md)
+- [A watcher unpacks its whole backlog at once](a-watcher-unpacks-its-whole-backlog.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
+- [Accepted messages are lost on the publisher's own host, and `close` succeeds](accepted-lost-and-ok.md)
+- [Alarms missed processes that ran and were of no use, and paged for a spare](alarms-miss-applications-that-hang.md)
+- [An edge-triggered watcher sleeps through its publisher's death](an-edge-triggered-watcher-sleeps-through-a-death.md)
 - [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
+- [An error quotes the bus key](an-error-quotes-the-key.md)
+- [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
+- [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
 - [Ending one watch put off `Stale` in another](an-unwatch-puts-off-stale.md)
 - [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
@@ -138,10 +178,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A snapshot of a life that has closed holds up the next life](closed-snapshot-holds-up-successor.md)
 - [A publisher that is replaced in a short cut, and closes before it ends, is ignored though it lingers](closed-within-a-cut-stays-buried.md)
 - [Closing publishers took every port, and their successors could not be found](closing-publishers-take-every-port.md)
+- [Commands at a hang-up, and input that was read as something else](commands-at-a-hang-up-and-doubtful-input.md)
+- [`record`, `pub` and `put` drop what they have in hand, and give 0](commands-drop-what-they-have-in-hand.md)
+- [Commands and alerts say less than they know](commands-say-less-than-they-know.md)
 - [A new watch is complete, and empty, while a healthy publisher is still naming its topics](complete-while-names-come.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
@@ -159,6 +203,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` and `ls` pass a desk that cannot reach one of its `peers`](doctor-passes-an-unreachable-peer.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
+- [`doctor` passed broken hosts, and blamed sound parts](doctor-passes-or-blames-wrongly.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
 - [A dropped topic's last messages vanish with no notice](dropped-topic-vanishes.md)
@@ -184,6 +229,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A switch that forgot only the control group still made a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)
+- [Forgotten topics count against the limit](forgotten-topics-count-against-the-limit.md)
+- [Four faults of the rewritten merge](four-faults-of-the-rewritten-merge.md)
 - [After a cut, a watch is complete and fresh without a publisher that began in it](fresh-just-after-a-cut.md)
 - [A watch is complete and fresh without a live publisher that does not answer](fresh-without-a-publisher.md)
 - [A subscription just after its publisher's machine was frozen skips its first messages](frozen-publisher-joined-late.md)
@@ -199,6 +246,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [In Java, each call from another thread waits for a quiet poller](java-calls-wait-for-a-quiet-poller.md)
 - [In Java, a loop over a busy map's changes cannot be interrupted](java-changes-ignores-an-interrupt.md)
 - [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
+- [Java's collector closes a publisher that is in use](javas-collector-closes-a-publisher-in-use.md)
+- [A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come](jitter-passes-for-a-queue.md)
 - [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
 - [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
 - [A desk whose host booted after a publisher's lives began puts them in random order](just-booted-desk-shuffles-lives.md)
@@ -207,6 +256,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The lab passed losses and silent gaps at a desk that has a fault](lab-excuses-impaired-desks.md)
 - [The lab would have passed a late start, a false `Silent` or a missed life](lab-left-promises-unjudged.md)
 - [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
+- [The lanes' copies of packets take a publisher far past `window_bytes`](lanes-copies-pass-window-bytes.md)
+- [Large messages that follow many small ones are fetched too slowly, and expire](large-messages-after-small-ones.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
 - [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
@@ -230,9 +281,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Made-up topics could take gigabytes from `ls` and `top`](made-up-topics-fill-an-observer.md)
 - [With many `peers`, a desk that polls seldom finds a publisher too late](many-peers-and-rare-polls.md)
 - [With many `peers`, a new desk that rewinds over a restart loses the earlier life](many-peers-hide-an-elder.md)
+- [`max_age` holds for the wrong messages, and counts them wrongly](max-age-is-todays.md)
+- [`max_age` takes a patient topic's messages](max-age-takes-a-patient-topics-messages.md)
+- [A member whose first messages differ waits for the other's next sign of life](members-that-differ-at-first-wait-for-a-sign-of-life.md)
 - [Messages come again from a publisher that was given up, before its unknown topics are called behind](messages-return-before-the-warning.md)
+- [Messages that were sent late are skipped, given up, or hold up a successor](messages-that-were-sent-late.md)
 - [A desk with `peers` was told that there was no publisher, when that had missed a rotation of the key](missed-rotation-taken-for-no-publisher.md)
 - [A dead publisher that a desk never admitted greyed its screen for longer than the window](named-host-greys-past-the-window.md)
+- [A page of names, or a message, that comes before an earlier name is dropped](names-that-come-out-of-order.md)
 - [A path that is only a few bytes too narrow freezes a stream for three seconds](nearly-wide-enough-path.md)
 - [A desk whose multicast has failed misses a new publisher, and is called current](new-publisher-without-multicast.md)
 - [After 900 crashes a desk never finds a publisher again](nine-hundred-crashes.md)
@@ -245,6 +301,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Python and Java hand over old messages before `Behind`](old-messages-before-behind.md)
 - [Without the key, a desk's own old requests could cut it off from a publisher that had restarted](old-requests-cut-off-a-desk.md)
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
+- [One entry in `peers` hides another publisher's restart](one-entry-in-peers-hides-a-restart.md)
 - [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
 - [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
@@ -269,16 +326,22 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
 - [A printed replay can end on a key's old value](printed-replay-steps-back.md)
 - [`doctor --probe` tests ports that the bus does not use](probe-tests-the-wrong-ports.md)
+- [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
 - [`pub --rate` bursts after its input was idle](pub-rate-banks-idle-time.md)
 - [`pub` gives 0 when a firewall refuses every datagram](pub-with-every-send-refused.md)
 - [After its address changes, a publisher accepts messages that it never sends](publisher-address-changes.md)
 - [A desk misses a publisher that the network shuts out, and is called current](publisher-shut-out.md)
 - [A publisher on a crowded core serves its desks at a fraction of their leases](publisher-that-runs-in-fits.md)
+- [Publishers abort under a limit on memory, where `publish` should fail](publishers-overrun-a-memory-limit.md)
 - [A restart of `lineside put` is told as a conflict of names, or fails for want of a port](put-closes-late.md)
 - [In Python 3.11, a finalizer that uses a watcher hangs the program](python-finalizer-deadlock.md)
+- [Python hangs at exit, and other threads wait behind a poll](python-holds-its-handle-while-it-waits.md)
+- [Python loses a program's last messages as it ends](python-loses-the-last-messages-at-exit.md)
 - [A Python watcher with two readers loses updates when they turn slow](python-second-reader-loses-updates.md)
 - [In Python, an exception from a signal's handler loses messages, with no notice](python-signal-loses-events.md)
 - [In Python, a publisher in a `multiprocessing` worker is not closed at exit](python-worker-exit.md)
+- [Queued events lean on tables that move on](queued-events-lean-on-tables-that-move-on.md)
+- [Quick lives of one name come out of order](quick-lives-come-out-of-order.md)
 - [A desk that was already fetching got a burst at a twentieth of its speed](ration-slows-a-burst.md)
 - [Threads that read a `LiveMap` without pause keep it from its feed](readers-starve-a-live-map.md)
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
@@ -293,6 +356,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
 - [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
 - [Without the key, recordings made a publisher seal answers that a desk could not open](recordings-spoil-a-publishers-answers.md)
+- [A refused topic stays behind for good, or its notice names delivered messages](refused-topics-that-end.md)
 - [A replay makes a part of a load complete if that life dropped a topic](replay-completes-a-part-at-a-removal.md)
 - [A replay makes a third of a load complete](replay-completes-a-part-of-a-load.md)
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
@@ -307,6 +371,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay keeps a publisher stale for good, if it came back after a standby had taken its name](replay-keeps-a-twin-stale.md)
 - [After a failover and back, a replay serves the old state as live](replay-keeps-the-state-from-before-a-failover.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
+- [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
 - [A fast replay of short jobs runs out of descriptors](replay-runs-out-of-descriptors.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
@@ -363,6 +428,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
+- [The dissector can crash tshark](the-dissector-crashes-tshark.md)
+- [The largest `held_bytes` panics a desk](the-largest-held-bytes-panics.md)
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)

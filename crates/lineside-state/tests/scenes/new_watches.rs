@@ -70,3 +70,16 @@ fn a_desks_second_watch_waits_for_the_successor_of_a_publisher_that_has_closed_a
     start_box(&mut bus, "north");
     assert_eq!(first_synced(&mut bus, (desk, watch), 1000).as_deref(), Some("north south"));
 }
+
+#[test]
+fn a_new_watch_does_not_wait_for_a_publisher_that_has_retired_all_its_state() {
+    let mut bus = Bus::with_defaults(1);
+    let [_, south] = ["north", "south"].map(|name| start_box(&mut bus, name));
+    bus.run(1000);
+    let (now, feed) = (bus.now(), bus.feed(south));
+    let topic = feed.topics.remove("signal.south").unwrap();
+    feed.keeper.retire(now, &mut feed.publisher, topic).unwrap();
+    bus.run(1000);
+    let watch = start_watch(&mut bus, "signal.>");
+    assert_eq!(first_synced(&mut bus, watch, 600).as_deref(), Some("north"));
+}

@@ -62,6 +62,8 @@ struct Life {
     /// Once it has closed, the uptimes at which it did so and at which it will leave.
     closing: Option<(Duration, Duration)>,
     state_topics: u32,
+    /// By its latest heartbeat, as desks count it.
+    keeps_state: bool,
     asked_at: Option<Instant>,
     unanswered: u8,
 }
@@ -124,6 +126,9 @@ impl Witness {
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.0.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.state_topics = life.state_topics.max(beat.state_topics());
+        if beat.uptime >= life.uptime {
+            life.keeps_state = beat.state_topics() > 0;
+        }
         if beat.uptime > life.uptime {
             life.hear(now, beat.uptime);
             if life.proof.is_none() {
@@ -170,7 +175,7 @@ impl Witness {
             true
         });
         let proven = self.lives.values().filter(|it| it.proof.is_some() && it.is_worth_naming(now));
-        self.keepers = proven.filter(|it| it.state_topics > 0).count() as u16;
+        self.keepers = proven.filter(|it| it.keeps_state).count() as u16;
         let excess = self.ends.len().saturating_sub(MAX_ENDS);
         self.forgotten_ends += self.ends.drain(..excess).count() as u64;
         if now - self.named_at < UNNAMED_FOR {
@@ -267,6 +272,7 @@ impl Witness {
                 alive_at: now,
                 closing: None,
                 state_topics: 0,
+                keeps_state: false,
                 asked_at: None,
                 unanswered: 0,
             };
