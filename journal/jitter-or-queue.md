@@ -52,4 +52,4 @@ Two tests of tight links caught every bad trial: `desks_that_could_never_catch_u
 ## Limits
 
 Jitter on the publisher's side of a narrow link is spaced out by that link, and still passes for a queue. Above 10 MB/s gaps are too short to measure, so recurring delay there is always excused.
-That may cost bystanders behind 100 Mbit/s: `when_fetching_gains_no_ground_…` froze them for 122 ms in its own draw and 390 ms in one of 24 others, where none had frozen before. It is expected to fail.
+Behind 100 Mbit/s, `when_fetching_gains_no_ground_…` froze bystanders for 122 ms in its own draw and 390 ms in one of 24 others, where none had frozen before. Doubling that limit changed neither, so the cause is not known. The test is expected to fail.
