@@ -53,3 +53,14 @@ Two tests of tight links caught every bad trial: `desks_that_could_never_catch_u
 
 Jitter on the publisher's side of a narrow link is spaced out by that link, and still passes for a queue. Above 10 MB/s gaps are too short to measure, so recurring delay there is always excused.
 Behind 100 Mbit/s, `when_fetching_gains_no_ground_…` froze bystanders for 122 ms in its own draw and 390 ms in one of 24 others, where none had frozen before. Doubling that limit changed neither, so the cause is not known. The test is expected to fail.
+
+## Tests that these changes turned
+
+Each is unchanged, and expected to fail. The figures are the draws in which it held, of 24 others.
+
+| Test | Before | After | |
+|---|---|---|---|
+| `a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_…` | 24 | 3 | **A regression.** Desks with no fault lose in 21 worlds of 96, and did in none of 192 |
+| `when_fetching_gains_no_ground_…` | 24 | 23 | Perhaps one |
+| `two_hundred_desks_whose_thin_streams_…` | 22 | 19 | An old bug. Measured just before the last changes |
+| `streams_that_change_lanes_draw_no_rush_of_naks` | 10 | 10 | An old bug |

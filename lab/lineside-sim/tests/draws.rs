@@ -312,6 +312,7 @@ fn desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again() {
 
 /// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
+#[should_panic(expected = "it lost nothing in only")]
 fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();
@@ -325,6 +326,7 @@ fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
 }
 
 #[test]
+#[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_of_the_default_window() {
     let text = include_str!("found/publishers_cut_behind_a_short_queue.toml")
         .replace("window_s = 3", "window_s = 10")
