@@ -26,7 +26,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 [shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
 
 **Trusting the screen.** [Members that are level](level-members.md) · [the queue](the-queue.md) · [judging at hand-over](judging-at-hand-over.md) · [the publisher's own queue](own-queue.md) · [jitter or a queue](jitter-or-queue.md) · [replay onto a bus](restaging.md) · [the known issues before these](known-issues-at-696d5182.md) ·
-the tests that they changed, for [members](changed-tests-members-and-queue.md), [clients](changed-tests-clients-and-networks.md) and [the rest](changed-tests-state-recovery-and-tools.md)
+the tests that they changed, for [members](changed-tests-members-and-queue.md), [clients](changed-tests-clients-and-networks.md), [the simulator](changed-tests-simulator-and-judges.md) and [the rest](changed-tests-state-recovery-and-tools.md)
 
 **The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·
 [restarts and dropped topics](restarts-and-dropped-topics.md) · [lives that were not seen whole](unseen-lives.md) · [the beacon](beacon.md) · [exactly what was asked for](exactly-what-was-asked-for.md) · [hostile networks](hostile-networks.md)

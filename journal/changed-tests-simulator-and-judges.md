@@ -60,3 +60,7 @@ Seeds 5073 and 5365 are known to show a false crash, and no expected failure run
 | The dissector's tests (e8dc0064) | Stricter: tshark's death by a signal fails them | Nothing new |
 | The forked child in `api.c` ends by `exec` (e8dc0064) | Justified: it cannot reach what the other thread held. A missing warning, a hang or a failed `exec` still fails | The child's leaks. Its other memory errors no longer set Valgrind's exit code either |
 | `lineside-fuzz/tests/fields.rs` (1a918fa1, 19e88bda) | As strict. The layouts gain exactly `Level`, `keepers` and a snapshot's `topic`, and a call gains an argument. No assertion changed | Nothing |
+
+## What was done about it
+
+The first form of the test of a deaf publisher is back, unchanged, beside the new one. It fails on its third seed, and is expected to. The policer's test has its own seed again. The README lists the new expected failures. The other points stand.

@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
 - [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
+- [A desk without multicast takes a starved publisher for a queue, and loses messages](a-starved-publisher-passes-for-a-queue.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [Two forgotten topics of one name end in the wrong order](forgotten-namesakes-end-out-of-order.md)
@@ -120,6 +121,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
 - [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
+- [A publisher that has retired its state slows every new watch](a-retired-topic-slows-every-new-watch.md)
+- [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
@@ -135,6 +138,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A topic of state is taken for the retired one whose name or stream it has](a-topic-is-taken-for-a-retired-one.md)
 - [A process on two LANs is known by its first address](a-two-lan-process-is-known-by-its-first-address.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
+- [A watch is fresh between two topics of a name](a-watch-is-fresh-between-two-topics-of-a-name.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
 - [A watcher is told that all is fresh while its news waits](a-watcher-is-fresh-while-its-news-waits.md)
 - [A watcher of many topics sticks at the edge of stale](a-watcher-sticks-at-the-edge-of-stale.md)

@@ -40,3 +40,5 @@ Its ports are also too quick for a desk to measure, so none counts as filling it
 **Attacked by someone else:** On real processes, eight desks that each wanted an eighth of the topics, on narrow ports of their own at 3% loss and with cuts, fared the same with and without the rule that keeps full ports out of crowds (one run each). Only the one that wanted most, and fell behind from the start, lost messages. That is too small to test the rule at scale.
 
 **Since [the new recovery](../data-plane-status.md),** `two_hundred_desks_whose_thin_streams_fill_two_thirds_of_their_ports_lose_nothing` passes unchanged, and no longer counts as an expected failure.
+
+**Since wire format 8** the test with ports two thirds full fails on its draw, and is expected to ([the check](../changed-tests-simulator-and-judges.md)).

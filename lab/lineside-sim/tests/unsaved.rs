@@ -96,5 +96,5 @@ fn small_worlds_whose_losses_were_never_traced_lose_nothing() {
 #[should_panic(expected = "it lost")]
 fn two_hundred_desks_lose_nothing_though_their_thin_publishers_are_behind_a_policer() {
     let text = include_str!("../../../workloads/hard/policed-thin-publishers.toml");
-    (2..=9).for_each(|seed| assert_nothing_is_lost(&format!("seed = {seed}\n{text}"), Charges::default()));
+    (1..=9).for_each(|seed| assert_nothing_is_lost(&format!("seed = {seed}\n{text}"), Charges::default()));
 }
