@@ -26,7 +26,14 @@ impl Watches {
                     }
                     self.note_standing(now, slot);
                     let shown = &self.table.streams[self.table.streams[slot].feed.unwrap_or(slot)];
-                    self.losses += u64::from(loss.cause != Cause::TooOld && !shown.is_in_step());
+                    // A life that closed before a watch began has made no change that the watch could miss.
+                    let closed_first = || {
+                        let from = subscriber.state_sources().find(|it| it.source().epoch == loss.source.epoch);
+                        let closed_by = from.and_then(|it| it.closed_by(now));
+                        closed_by.is_some_and(|at| shown.views.iter().all(|it| at < self.watches[&it.watch].began_at))
+                    };
+                    let is_excused = loss.cause == Cause::TooOld || (is_end && closed_first());
+                    self.losses += u64::from(!is_excused && !shown.is_in_step());
                 }
             }
             Event::Retired(it) => self

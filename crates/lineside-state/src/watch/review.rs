@@ -15,6 +15,7 @@ use super::{MOST_UNNAMED, Watches};
 impl Watches {
     pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
         self.reviewed_at = now;
+        self.forget_absentees(now, subscriber);
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
         // By the end of that time the others have named the one that is missed.

@@ -83,3 +83,55 @@ fn a_new_watch_does_not_wait_for_a_publisher_that_has_retired_all_its_state() {
     let watch = start_watch(&mut bus, "signal.>");
     assert_eq!(first_synced(&mut bus, watch, 600).as_deref(), Some("north"));
 }
+
+#[test]
+fn a_watch_begun_after_a_close_stops_waiting_a_window_after_the_publisher_has_gone() {
+    let mut bus = Bus::with_defaults(1);
+    let window = bus.settings.window.as_millis() as u64;
+    let [north, _] = ["north", "south"].map(|name| start_box(&mut bus, name));
+    let [running, renewed, other] = ["signal.>", "signal.>", "track.>"].map(|it| start_watch(&mut bus, it));
+    bus.run(500);
+    bus.close(north);
+    bus.run(200);
+    let new = start_watch(&mut bus, "signal.>");
+    let [second, renewal] = [other, renewed].map(|(desk, _)| (desk, bus.watch(desk, "signal.>", &[])));
+    bus.unwatch(renewed.0, renewed.1);
+    let expecting = bus.start_desk(Pace::Every);
+    let expecting = (expecting, bus.watch(expecting, "signal.>", &["north"]));
+    bus.run(window);
+    assert_eq!(first_synced(&mut bus, new, window / 2), None);
+    assert_eq!(bus.synced(second.0, second.1), None);
+    assert_eq!(bus.get(expecting.0, "signal.north", "17"), None, "a closed life gives a new watch no keys");
+    bus.run(window);
+    for (desk, watch) in [new, second] {
+        assert_eq!(bus.synced(desk, watch).as_deref(), Some("south"));
+    }
+    assert_eq!(bus.status(expecting.0, expecting.1).waiting_for, ["north"]);
+    for (desk, watch) in [running, renewal] {
+        assert_eq!(bus.status(desk, watch).waiting_for, ["north"]);
+        assert_eq!(bus.get(desk, "signal.north", "17"), Some(("danger".into(), false)));
+    }
+    start_box(&mut bus, "north");
+    bus.run(1000);
+    assert_eq!(bus.synced(new.0, new.1).as_deref(), Some("north south"));
+}
+
+#[test]
+fn a_watch_begun_as_a_replaced_publisher_stops_lingering_counts_no_loss() {
+    let mut bus = Bus::new(1);
+    let old = start_box(&mut bus, "north");
+    bus.run(300);
+    bus.close(old);
+    start_box(&mut bus, "north");
+    bus.run(1400);
+    let watches = Vec::from_iter((0..200).map(|_| {
+        bus.run(1);
+        start_watch(&mut bus, "signal.>")
+    }));
+    bus.kill(old);
+    bus.run(2000);
+    for (desk, watch) in watches {
+        assert_eq!(bus.synced(desk, watch).as_deref(), Some("north"));
+        assert_eq!(bus.desk(desk).subscriber.counters().state_losses, 0, "desk {desk}");
+    }
+}
