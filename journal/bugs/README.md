@@ -137,6 +137,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A topic of state is taken for the retired one whose name or stream it has](a-topic-is-taken-for-a-retired-one.md)
 - [A process on two LANs is known by its first address](a-two-lan-process-is-known-by-its-first-address.md)
+- [A watch that begins while a closed publisher lingers waits for good, or counts a loss](a-watch-begun-after-a-close-waits-for-good-or-counts-a-loss.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A watch is fresh between two topics of a name](a-watch-is-fresh-between-two-topics-of-a-name.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
