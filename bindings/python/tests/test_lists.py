@@ -231,7 +231,7 @@ def test_a_list_that_is_thrown_away_takes_its_events_and_no_later_notice(publish
 @pytest.mark.xfail(raises=AssertionError, reason="what a list has yet to be given expires with the library's queue")
 def test_a_list_keeps_its_messages_however_slowly_it_is_read(subscriber: Subscriber) -> None:
     with Publisher("north", window="1s") as publisher:
-        last = burst(subscriber, publisher)
-        events = subscriber.poll(20)
-        time.sleep(4)
-        assert last in seqs(events)
+        let_arrive(subscriber, 4000, lambda: publisher.publish("signal.17", bytes(100)))
+        for event in subscriber.poll(20):
+            assert not isinstance(event, Loss)
+            time.sleep(0.005)

@@ -277,9 +277,18 @@ impl Case<'_> {
         let runs_on = first >= next || (agrees.is_none() && track.reached >= Some(next - 1));
         let is_level_below =
             member.sworn_until(track.reading.read_until) > Some(life.advanced_at.max(arrival.published_at) + SKEW);
+        // Between members that run side by side, have retired nothing and have never been level, time will tell no more.
+        let is_unsworn =
+            |it: &Member| it.level_since() == Instant::NEVER && !it.vitals.is_gone && !it.vitals.has_closed;
+        let runs_beside = lives.ended.is_empty()
+            && tracks.iter().all(|it| !it.is_retired() && is_unsworn(&scene.members[it.carrier.slot]))
+            && tracks
+                .iter()
+                .any(|it| life.has(it) && scene.members[it.carrier.slot].vitals.open_until > member.vitals.born_by);
         if !life.sequence.has_begun() {
             self.join_if(is_timely || scene.has_only(slot))
-        } else if (first == next && (is_timely || !is_kept || life.sequence.first_early().is_some()))
+        } else if (agrees == Some(false) && runs_beside)
+            || (first == next && (is_timely || !is_kept || life.sequence.first_early().is_some()))
             || (is_timely
                 && life.was_live
                 && Some(member.whole_since()) <= open_until.min(Some(life.advanced_at))
