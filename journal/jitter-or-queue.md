@@ -64,3 +64,6 @@ Each is unchanged, and expected to fail. The figures are the draws in which it h
 | `when_fetching_gains_no_ground_…` | 24 | 23 | Perhaps one |
 | `two_hundred_desks_whose_thin_streams_…` | 22 | 19 | An old bug. Measured just before the last changes |
 | `streams_that_change_lanes_draw_no_rush_of_naks` | 10 | 10 | An old bug |
+
+**The first was then mended, and passes.** A desk that was short of time let the lanes' bursts stand even where they waited for only 3 ms, because the queue held three packets. Delay then gave no warning, and catch-up overflowed the link.
+It now presses on only where those bursts wait for over twice `STANDING_QUEUE`. The test holds in 23 of 24 other draws: one world of 185 loses, where none of 192 did before all this. `savable/half-full-ticks` still loses nothing in 24.

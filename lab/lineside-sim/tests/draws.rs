@@ -326,7 +326,6 @@ fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
 }
 
 #[test]
-#[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_two_thirds_of_the_default_window() {
     let text = include_str!("found/publishers_cut_behind_a_short_queue.toml")
         .replace("window_s = 3", "window_s = 10")
