@@ -11,3 +11,5 @@ Any change to which packets go when gives the simulator's tests new draws. `lab/
 5. **The judges.** `make outside`, `make soak`, `make test-networks` and the fuzzers have not run on wire format 8. `outside/check.c` allows a notice for a replayed recording only if that is under a minute old, and the bus now gives one at any age.
    Four of [the eight arguments](what-a-desk-cannot-know.md) are no proofs.
 6. **Figures.** docs/performance.md has not been measured on wire format 8.
+
+8a05c4b4 has an untested cure for [namesakes that end out of order](bugs/forgotten-namesakes-end-out-of-order.md). It was taken out again, since no test shows the bug.

@@ -4,7 +4,6 @@
 //! settled here, no listing is believed and no stream is started. A loss could be named on the wrong topic, or a name's
 //! new messages could come before its old end.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::endings::Ending;
@@ -50,11 +49,7 @@ impl Streams {
                 }
                 CatalogItem::Retired(retirement) => self.retire(count, retirement, sink),
                 CatalogItem::Forgotten(run) => {
-                    // The earlier topics of a name were forgotten first, whatever order the news comes in.
-                    let in_run = self.directory.topics_from(run.start).take_while(|it| it.0 < run.end);
-                    let names = BTreeSet::from_iter(in_run.clone().map(|topic| self.directory.names(topic).0));
-                    let namesakes = names.into_iter().flat_map(|name| self.directory.names_matching(name));
-                    let gone = BTreeSet::from_iter(namesakes.filter(|it| it.0 < run.start).chain(in_run));
+                    let gone = Vec::from_iter(self.directory.topics_from(run.start).take_while(|it| it.0 < run.end));
                     gone.into_iter().for_each(|topic| self.forget(topic, clocks, sink));
                 }
                 CatalogItem::Gap(gap) => self.pass_gap(gap, clocks, subscriptions, sink),

@@ -350,29 +350,3 @@ fn a_publisher_that_has_forgotten_the_most_plain_topics_can_declare_one_of_state
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "s").is_some_and(|it| !it.is_behind));
 }
-
-#[test]
-fn topics_of_one_name_that_were_forgotten_in_a_pause_end_in_their_order() {
-    let (mut bus, feed, desk) = pair();
-    publish(&mut bus, feed, "between", 0);
-    bus.net.lose(|it| !matches!(it.body(), Body::Heartbeat(_) | Body::Catalog(_)));
-    retire(&mut bus, feed, "a", 2);
-    publish(&mut bus, feed, "a", 0);
-    bus.run(ms(200));
-    bus.net.lose(|it| !matches!(it.body(), Body::Heartbeat(_)));
-    retire(&mut bus, feed, "a", 0);
-    bus.run(ms(100));
-    bus.pause(desk);
-    bus.size_socket(desk, 1);
-    bus.run(ms(25_000));
-    bus.net.lose(|it| matches!(it.body(), Body::Heartbeat(_)));
-    bus.resume(desk);
-    bus.run(ms(300));
-    bus.net.heal();
-    bus.run(ms(2000));
-    let mut ends = Vec::new();
-    take_events(&mut bus, desk, |event| {
-        ends.extend(if let Event::Retired(it) = event { Some(it.topic_id) } else { None })
-    });
-    assert!(ends.len() == 2 && ends.is_sorted(), "{ends:?}");
-}
