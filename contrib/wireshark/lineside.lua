@@ -41,7 +41,7 @@ local layouts = {
     },
     Turnover = { "live_topics number", "forgotten number" },
     Pledge = { "alive_until time", "is_member flag", "level ?Level" },
-    Level = { "since time", "kept_since time", "at time" },
+    Level = { "level_since time", "kept_since time", "at time" },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state !KeptState", "has_answered flag" },
     Foreigner = { "other_epoch tag", "other_name text", "other_address address", "other_port number", "other_format number" },
     LastEnd = { "ends number", "other_epoch tag", "gone_by time", "other_state ?KeptState" },
@@ -127,8 +127,14 @@ local kind_names = {}
 for number, kind in pairs(kinds) do kind_names[number] = kind[1] end
 local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, EXTENDED - 1) }
 
+-- Wireshark has one type for each name, whatever layouts use it.
+local declared_by = {}
+
 local function field(name, type)
-    fields[name] = fields[name] or (declare[type] or ProtoField.none)("lineside." .. name, (name:gsub("_", " ")))
+    local declaration = declare[type] or ProtoField.none
+    assert((declared_by[name] or declaration) == declaration, "two types of field are called " .. name)
+    declared_by[name] = declaration
+    fields[name] = fields[name] or declaration("lineside." .. name, (name:gsub("_", " ")))
 end
 
 for _, layout in pairs(layouts) do
