@@ -1,6 +1,6 @@
 # The dissector failed on every other start of Wireshark
 
-Status: mended
+Status: fixed
 
 **Found by:** CI, in `tshark_reads_a_lossy_bus_as_the_library_does`, which had passed on the same commit just before.
 

@@ -1,14 +1,12 @@
 //! Ending tidily on Ctrl-C.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
@@ -55,6 +53,11 @@ impl Interrupt {
         Ok(Self { is_requested, bell })
     }
 
+    #[cfg(test)]
+    pub fn never() -> Self {
+        Self { is_requested: Arc::default(), bell: UnixStream::pair().unwrap().0 }
+    }
+
     pub fn wait(&self) {
         while !self.is_requested() {
             self.sleep(Duration::MAX);
@@ -72,98 +75,11 @@ impl Interrupt {
     }
 }
 
-/// Standard input, which ends early on Ctrl-C so that the publisher can close its stream. It then takes the rest of a
-/// line that it has begun, if that comes in time, and no more: a successor may read on from the same pipe.
-pub struct Input<'a> {
-    file: File,
-    interrupt: &'a Interrupt,
-    check: &'a dyn Fn() -> lineside::Result<()>,
-    on_drained: &'a dyn Fn(),
-    has_read: bool,
-    /// How much it has read of a line that has yet to end.
-    line_bytes: usize,
-    most_ahead_bytes: usize,
-}
-
-impl<'a> Input<'a> {
-    /// It calls `on_drained` whenever its reader has used up some input, and no more is waiting.
-    pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
-        let file = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-        Ok(Self {
-            file,
-            interrupt,
-            check: &|| Ok(()),
-            on_drained,
-            has_read: false,
-            line_bytes: 0,
-            most_ahead_bytes: usize::MAX,
-        })
-    }
-
-    /// For a reader that has used up some input already, so that `on_drained` is due unless more is waiting.
-    pub fn after_other_input(self) -> Self {
-        Self { has_read: true, ..self }
-    }
-
-    /// While nothing comes, it calls `check` now and then, and fails if that does.
-    pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
-        Self { check, ..self }
-    }
-
-    /// It reads no further past a line's end than this, or than that line is long.
-    pub fn reading_ahead(self, most_ahead_bytes: usize) -> Self {
-        Self { most_ahead_bytes: most_ahead_bytes.max(1), ..self }
-    }
-
-    fn note_read(&mut self, bytes: usize) {
-        if std::mem::replace(&mut self.has_read, bytes > 0) && bytes == 0 {
-            (self.on_drained)();
-        }
-    }
-}
-
-impl Read for Input<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.line_bytes > 0 || !self.interrupt.is_requested() {
-            let (is_ending, mut watched) =
-                (self.interrupt.is_requested(), [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)]);
-            let wait = if self.has_read && !is_ending { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
-            match ppoll(&mut watched, Some(wait.into()), None) {
-                Ok(0) if is_ending => self.line_bytes = 0,
-                Ok(0) if self.has_read => self.note_read(0),
-                Ok(0) | Err(Errno::EINTR) => (self.check)().map_err(io::Error::other)?,
-                Ok(_) if self.interrupt.is_requested() && self.line_bytes == 0 => {}
-                Ok(_) => {
-                    let most =
-                        if self.interrupt.is_requested() { 1 } else { self.most_ahead_bytes.max(self.line_bytes) };
-                    let bytes = (&self.file).take(most as u64).read(buffer)?;
-                    let after_newline = buffer[..bytes].iter().rev().position(|&byte| byte == b'\n');
-                    self.line_bytes = after_newline.unwrap_or(self.line_bytes + bytes);
-                    self.note_read(bytes);
-                    return Ok(bytes);
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(0)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
 
     use super::*;
-
-    #[test]
-    fn a_long_line_takes_few_reads_however_little_may_be_read_ahead() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, "x".repeat(60_000) + "\n").unwrap();
-        let interrupt = Interrupt { is_requested: Arc::default(), bell: UnixStream::pair().unwrap().0 };
-        let mut input = Input::standard(&interrupt, &|| ()).unwrap().reading_ahead(1);
-        input.file = file.reopen().unwrap();
-        assert!((0..20).any(|_| input.read(&mut [0; 1 << 16]).unwrap() == 0));
-    }
 
     /// Until a publisher has begun to close, its successor is its twin and cannot have its port.
     #[test]

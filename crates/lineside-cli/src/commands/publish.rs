@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
 use crate::closing::close_after;
-use crate::interrupt::{Input, Interrupt};
+use crate::input::Input;
+use crate::interrupt::Interrupt;
 use crate::lines::Lines;
 use crate::role_options::RoleOptions;
 use crate::table::show;

@@ -13,7 +13,8 @@ use lineside::{Config, MAX_KEY_BYTES, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
 use super::publish::default_name;
 use crate::closing::close_after;
-use crate::interrupt::{Input, Interrupt};
+use crate::input::Input;
+use crate::interrupt::Interrupt;
 use crate::lines::Lines;
 use crate::role_options::RoleOptions;
 
@@ -90,7 +91,7 @@ fn keep(
     if arguments.follow {
         let say_alive = || _ = arguments.role.say_alive(publisher);
         let input = Input::standard(&interrupt, &say_alive)?.after_other_input().checking(&check);
-        let mut lines = Lines::new(BufReader::new(input), MAX_MESSAGE_BYTES);
+        let mut lines = Lines::new(BufReader::with_capacity(1 << 16, input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;
             let read = arguments.role.read(publisher, line.bytes).with_context(|| format!("line {number}"))?;

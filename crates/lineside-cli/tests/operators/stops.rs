@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 
 use lineside_testnet::{Namespace, mortal};
 
-use crate::shell::{LINESIDE, eventually, feed, finish, follow, parse_lines, run, start};
+use crate::shell::{LINESIDE, eventually, feed, follow, parse_lines, run, start};
 
 #[test]
 fn pub_sends_every_line_that_it_has_taken_from_a_pipe_and_leaves_the_rest_for_its_successor() {
@@ -29,16 +31,48 @@ fn pub_sends_every_line_that_it_has_taken_from_a_pipe_and_leaves_the_rest_for_it
     assert_eq!(publisher.wait().unwrap().code(), Some(0));
 }
 
-#[test]
-fn put_and_pub_fail_if_they_are_stopped_with_half_a_line() {
+/// Its exit code, and what it left of a line and a half.
+fn stop_in_mid_line(command: &str, signal: &str, reading: OwnedFd, mut writing: impl Write) -> (Option<i32>, String) {
     let host = Namespace::new().unwrap();
-    for (topic, command) in [("a", "put a --follow"), ("b", "pub b")] {
-        let mut publisher = start(&host, &format!("{command} --interface lo"));
-        feed(&mut publisher, "N17=clear\nN1");
-        run(&host, &format!("sub {topic} --rewind 60s --count 1 --timeout 60s --interface lo"));
-        publisher.terminate().unwrap();
-        let _open = publisher.stdin.take();
-        assert_eq!(finish(publisher).0, 1, "{command}");
+    writing.write_all(b"N17=clear\nN1").unwrap();
+    let mut publisher = mortal(LINESIDE);
+    publisher.args(command.split(' ')).args(["--interface", "lo", "--set", "close_linger=500ms"]);
+    let mut publisher = host.spawn(publisher.stdin(reading.try_clone().unwrap())).unwrap();
+    run(&host, "sub a --rewind 60s --count 1 --timeout 60s --interface lo");
+    host.shell(&format!("kill -{signal} {}", publisher.id())).unwrap();
+    let code = publisher.wait().unwrap().code();
+    drop(writing);
+    (code, std::io::read_to_string(fs::File::from(reading)).unwrap())
+}
+
+#[test]
+fn put_and_pub_leave_half_a_line_in_their_pipe_for_a_successor_however_they_end() {
+    for (command, signal, code) in
+        [("put a --follow", "TERM", Some(0)), ("pub a", "TERM", Some(0)), ("pub a", "KILL", None)]
+    {
+        let (reading, writing) = std::io::pipe().unwrap();
+        assert_eq!(stop_in_mid_line(command, signal, reading.into(), writing), (code, "N1".into()), "{command}");
+    }
+}
+
+#[test]
+fn put_and_pub_fail_if_they_are_stopped_with_half_a_line_from_a_socket() {
+    for command in ["put a --follow", "pub a"] {
+        let (reading, writing) = UnixStream::pair().unwrap();
+        assert_eq!(stop_in_mid_line(command, "TERM", reading.into(), writing).0, Some(1), "{command}");
+    }
+}
+
+#[test]
+fn pub_sends_lines_that_are_longer_than_its_pipe_or_come_in_parts() {
+    let host = Namespace::new().unwrap();
+    let mut desk = start(&host, "sub a --json --rewind 60s --timeout 60s --interface lo");
+    let (mut publisher, mut events) = (start(&host, "pub a --interface lo"), follow(&mut desk));
+    for line in ["short".to_owned(), "x".repeat(300_000), "y".repeat(40_000)] {
+        // Such parts take a page of the pipe each, so it is full at half its size.
+        line.as_bytes().chunks(2049).for_each(|part| feed(&mut publisher, part));
+        feed(&mut publisher, "\n");
+        assert!(events.find(|it| it["event"] == "message").unwrap()["payload"] == line);
     }
 }
 
