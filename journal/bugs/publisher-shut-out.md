@@ -19,6 +19,6 @@ and sends them copies. It needs a bus of its own.
 
 A publisher that nobody hears is sent ten hellos a second by each of the others.
 
-**Limits.** It takes up to a second to notice, and topics pass for current meanwhile. Copies are limited by `unicast_budget`.
+**Limits.** It took up to a second to notice, which was [mended later](current-while-a-newborn-is-shut-out.md). Copies are limited by `unicast_budget`.
 A publisher that neither hears another nor is heard by one, and that the desk does not list, cannot be known of: no datagram passes between it and the rest of the bus. Nor can it tell its application, for it gets the same datagrams as the first process of a new bus. Its gauge `subscribers` is 0.
 A host that is in neither the desk's `sources` nor any other publisher's stays shut out without a word, for that is what the list is for.

@@ -50,6 +50,7 @@ impl Subscriber {
             let feed = self.feeds[slot].insert(Feed::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
             feed.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
+            feed.was_found_late = now - self.reading.until() > SILENT_AFTER;
             feed.forecast_verdict(&self.desk);
             self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));
             self.slots.insert(epoch, slot);
@@ -123,11 +124,13 @@ impl Subscriber {
             self.feeds[slot].iter_mut().for_each(|feed| feed.forecast_verdict(&self.desk));
             let Some(feed) = &self.feeds[slot] else { continue };
             let is_useless = if feed.contact.token().is_none() {
-                let is_recording = self.dates.is_recording(feed.apparent_age);
+                let was_followed = self.forgotten.get(feed.epoch).is_some();
+                let is_recording = !feed.has_ended_unasked()
+                    && self.dates.is_recording(feed.apparent_age, feed.liveness.beat_came_at, was_followed);
                 let is_gone = feed.liveness.is_silent() && (is_recording || !self.awaits_first_answer(feed));
                 let is_useless = is_gone || (is_besieged && now > feed.found_at + STEP);
-                if is_gone {
-                    self.give_up_unanswered(now, slot, is_recording);
+                if is_gone && !is_recording {
+                    self.give_up_unanswered(now, slot);
                 }
                 is_useless
             } else {
@@ -154,24 +157,25 @@ impl Subscriber {
             && !self.active_feeds().any(is_successor)
     }
 
-    /// A life has gone without answering. It may have been real, whatever its date, so it gets the open notice. If it
-    /// closed, it has replaced those that it is known to have followed.
-    fn give_up_unanswered(&mut self, now: Instant, slot: usize, seems_recorded: bool) {
+    /// A life has gone without answering. It may have been real, so it gets the open notice. If it closed before it
+    /// could be asked, it has replaced those that it is known to have followed.
+    fn give_up_unanswered(&mut self, now: Instant, slot: usize) {
         let Some(feed) = &mut self.feeds[slot] else { return };
-        feed.seems_recorded = seems_recorded;
         if !self.hearsay.is_told(feed.epoch) {
             feed.give_up_unnamed(now, &mut self.desk);
             if feed.has_told_of_unnamed() || feed.is_of_no_concern() {
                 self.hearsay.tell(feed.epoch);
             }
         }
-        if let Some(born_on) = feed.born_on.filter(|_| feed.liveness.has_closed()) {
+        if let Some(born_on) = feed.born_on.filter(|_| feed.liveness.has_closed() && feed.has_ended_unasked()) {
             let (name_hash, host) = (feed.name_hash, *feed.contact.heard_from(feed.contact.address)[0].ip());
             let born_at = feed.liveness.beat_came_at - feed.liveness.beat_uptime;
-            // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same clock.
+            // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same
+            // clock: a successor's lies between the elder's last heartbeat and the birth that our own clock shows.
             let is_earlier = |it: &Feed| {
+                let possible = it.liveness.beat_uptime..=born_at - it.contact.born_after() + STEP;
                 it.contact.proven_addresses().any(|at| *at.ip() == host)
-                    && it.born_on.is_some_and(|on| on.saturating_add(it.liveness.beat_uptime) <= born_on)
+                    && it.born_on.and_then(|on| born_on.checked_sub(on)).is_some_and(|gap| possible.contains(&gap))
             };
             for elder in self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash && is_earlier(it)) {
                 elder.name_taken_at = elder.name_taken_at.max(born_at);

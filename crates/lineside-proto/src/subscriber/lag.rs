@@ -162,8 +162,9 @@ impl Subscriber {
     /// A publisher that has not been heard, cannot be read or finds no room may have any topic. Absent unless that is too much.
     fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
         let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
-        let since =
-            self.other_formats.all().map(|it| it.first_heard_at).chain(self.blind_since).chain(turned_away).min();
+        let shut_out = self.hearsay.unheard_since(|epoch| self.slots.contains_key(epoch));
+        let unheard = [self.blind_since, shut_out, turned_away];
+        let since = self.other_formats.all().map(|it| it.first_heard_at).chain(unheard.into_iter().flatten()).min();
         let (limit, subscriptions) = (self.monitor.limit(), &self.desk.subscriptions);
         let passed_over =
             succession::has_passed_over_newborn(now, self.active_feeds(), &self.feeds, limit, subscriptions)

@@ -201,9 +201,9 @@ fn a_recording_of_an_unknown_epoch_neither_begins_it_nor_ends_the_living_one() {
         }
         bus.resume(living);
         bus.run(ms(1000));
-        // It is taken for a life that could not be asked, and under a key for one whose clock is slow.
+        // With no key, it is taken for a life that could not be asked.
         let story = [NewEpoch(living), Got(living, 1..=2), unnamed(dead)];
-        assert_eq!(without_silences(bus.story(desk)), story);
+        assert_eq!(without_silences(bus.story(desk)), story[..if is_keyed { 2 } else { 3 }]);
         assert!(!bus.screen(desk).is_warned("a"));
     }
 }

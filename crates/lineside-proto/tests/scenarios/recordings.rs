@@ -206,13 +206,9 @@ fn under_a_key_no_publisher_vouches_for_a_recording() {
     bus.run(ms(62_000));
     let (newcomer, desk) = (bus.start_publisher("newcomer"), bus.start_subscriber("a"));
     let tape = tape.take();
-    [witness, newcomer].into_iter().for_each(|to| play(&mut bus, &tape, to));
+    [witness, newcomer, desk].into_iter().for_each(|to| play(&mut bus, &tape, to));
     bus.run(ms(3000));
     assert_eq!(bus.story(desk), []);
-    // A desk that hears it cannot tell it from a life with a slow clock.
-    (0..3).for_each(|_| play(&mut bus, &tape, desk));
-    bus.run(ms(3000));
-    assert_eq!(bus.story(desk), [unnamed(dead)]);
     assert!(!bus.screen(desk).is_behind(">"));
 }
 
@@ -306,26 +302,102 @@ fn recordings_of_a_crowds_start_do_not_make_a_lone_routed_publisher_wait_its_tur
     assert!(bus.worst_latency(desk) < ms(1300), "a message took {:?}", bus.worst_latency(desk));
 }
 
+/// The publisher's clock is two minutes slow. The desk is paused throughout its life, or else the desk's hellos are lost.
+fn assert_a_crash_with_a_slow_clock_is_named(desks_age: Duration, is_paused: bool) {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let desk = bus.start_subscriber("a");
+    bus.run(desks_age);
+    if is_paused {
+        bus.pause(desk)
+    } else {
+        bus.net.lose(move |it| it.from == desk)
+    }
+    bus.wall_clock -= ms(120_000);
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1500));
+    bus.crash(feed);
+    bus.resume(desk);
+    bus.run(ms(5000));
+    assert_eq!(bus.story(desk), [unnamed(feed)], "it was taken for a recording");
+}
+
 #[test]
-fn under_a_key_a_lone_publisher_with_a_slow_clock_that_crashes_before_it_answers_is_named() {
-    for is_paused in [true, false] {
-        let mut bus = Bus::new();
-        bus.settings.is_keyed = true;
-        let desk = bus.start_subscriber("a");
+fn under_a_key_a_publisher_with_a_slow_clock_that_crashes_while_a_desk_is_paused_is_named() {
+    assert_a_crash_with_a_slow_clock_is_named(ms(100), true);
+}
+
+#[test]
+fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_ran_at_its_date() {
+    assert_a_crash_with_a_slow_clock_is_named(ms(121_000), false);
+}
+
+/// The desk gets the same bytes at the same times as from an old recording, which must bring no notice.
+#[test]
+#[should_panic(expected = "taken for a recording")]
+fn under_a_key_a_deaf_publisher_whose_slow_clock_dates_it_before_a_desks_start_is_named() {
+    assert_a_crash_with_a_slow_clock_is_named(ms(100), false);
+}
+
+/// The desk gets the same bytes at the same times as from a publisher with a slow clock, whose crash must have its notice.
+#[test]
+#[should_panic(expected = "taken for a life")]
+fn under_a_key_an_old_recording_that_is_played_while_a_desk_is_paused_brings_no_notice() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (witness, dead) = (bus.start_subscriber("a"), bus.start_publisher("dead"));
+    let tape = bus.net.record(move |it| it.to == witness);
+    bus.run(ms(1000));
+    bus.crash(dead);
+    bus.run(ms(62_000));
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(100));
+    bus.pause(desk);
+    play(&mut bus, &tape.take(), desk);
+    bus.resume(desk);
+    bus.run(ms(5000));
+    assert_eq!(bus.story(desk), [], "it was taken for a life");
+}
+
+#[test]
+fn under_a_key_a_publisher_behind_a_queue_of_over_a_minute_is_named_when_it_crashes() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(100));
+    bus.net.filter(move |it, _| if it.to == desk { Fate::Late(ms(70_000)) } else { Fate::Arrives });
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1500));
+    bus.crash(feed);
+    bus.run(ms(75_000));
+    assert_eq!(bus.story(desk), [unnamed(feed)]);
+}
+
+#[test]
+fn a_recorded_close_does_not_replace_a_silent_publisher_whose_clock_was_set_back() {
+    for (is_keyed, is_paused) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bus = Bus::closing_briefly();
+        bus.settings.is_keyed = is_keyed;
+        let (witness, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+        let tape = bus.net.record(move |it| it.to == witness);
         bus.run(ms(100));
+        bus.close(old);
+        bus.run(ms(3000));
+        bus.net.heal();
+        // A desk that runs is not deceived even by a date that falls within the silence.
+        bus.wall_clock -= ms(if is_paused { 3_600_000 } else { 4500 });
+        let (mut bus, feed, desk) = bus.with_pair();
+        bus.net.cut(feed);
+        bus.run(ms(2000));
         if is_paused {
-            bus.pause(desk)
-        } else {
-            bus.net.lose(move |it| it.from == desk)
+            bus.pause(desk);
         }
-        bus.wall_clock -= ms(120_000);
-        let feed = bus.start_publisher("feed");
-        bus.publish(feed, "a", 5);
-        bus.run(ms(1500));
-        bus.crash(feed);
+        play(&mut bus, &tape.take(), desk);
         bus.resume(desk);
-        bus.run(ms(5000));
-        assert_eq!(bus.story(desk), [unnamed(feed)]);
+        bus.run(ms(12_000));
+        assert!(bus.screen(desk).is_behind("a"), "a recording has ended it: {is_keyed}, {is_paused}");
     }
 }
 

@@ -983,9 +983,7 @@ fn a_desk_that_is_paused_for_half_a_window_keeps_its_copies_from_a_later_one() {
     finish(&mut bus, feed, &[first]);
 }
 
-/// It conflicts with the promise that the first comers keep their copies, since many honest desks may share a NAT's address.
 #[test]
-#[should_panic(expected = "one host has spent the whole budget")]
 fn many_desks_of_one_host_leave_room_in_the_budget_for_another_host() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
@@ -1015,7 +1013,6 @@ fn a_desk_that_never_had_multicast_blames_no_switch_when_its_copies_of_lanes_sta
 }
 
 #[test]
-#[should_panic(expected = "passed for current")]
 fn a_publisher_that_the_network_shuts_out_makes_a_desk_behind_in_time() {
     let (mut bus, _, desk) = Bus::pair();
     bus.net.host = 2;
@@ -1027,4 +1024,45 @@ fn a_publisher_that_the_network_shuts_out_makes_a_desk_behind_in_time() {
         bus.screen(desk).is_behind(">")
     });
     assert!(millis.unwrap() <= 275, "the screen passed for current for {millis:?} ms");
+}
+
+#[test]
+fn a_shut_out_publisher_makes_a_desk_behind_in_time_among_many_and_though_nobody_hears_its_multicast() {
+    for (seed, others, is_heard) in (0..8).flat_map(|it| [(it, 1, false), (it, 12, true), (it, 12, false)]) {
+        let mut bus = Bus::seeded(seed);
+        let desk = bus.start_subscriber("a");
+        (0..others).for_each(|n| _ = bus.start_publisher(&format!("feed{n}")));
+        bus.run(ms(2000 + 7 * seed));
+        bus.net.host = 2;
+        let hidden = bus.start_publisher("hidden");
+        bus.net.lose(move |it| it.from == hidden && (it.to == desk || (it.is_multicast && !is_heard)));
+        bus.publish(hidden, "a", 1);
+        bus.run(ms(275));
+        assert!(bus.screen(desk).is_behind(">"), "seed {seed}, {others} others, {is_heard}");
+    }
+}
+
+#[test]
+fn a_desk_whose_peers_give_one_of_the_usual_ports_finds_a_restart_on_another() {
+    for is_closed in [true, false] {
+        let mut bus = Bus::new();
+        bus.net.port = Some(101);
+        let old = bus.start_publisher("feed");
+        let desk = start_peer(&mut bus, &[old]);
+        bus.subscriber(desk).0.set_publisher_ports(100..=115);
+        bus.net.lose(move |it| it.is_multicast && it.to == desk);
+        bus.publish(old, "a", 5);
+        bus.run(ms(2000));
+        if is_closed {
+            bus.close(old)
+        } else {
+            bus.crash(old)
+        }
+        bus.net.port = Some(if is_closed { 107 } else { 100 });
+        let new = bus.start_publisher("feed");
+        bus.publish(new, "a", 5);
+        bus.run(ms(5000));
+        assert!(bus.story(desk).contains(&Got(new, 1..=5)), "{:?}", bus.story(desk));
+        assert!(!bus.screen(desk).is_behind(">"));
+    }
 }

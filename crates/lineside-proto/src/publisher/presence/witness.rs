@@ -49,6 +49,9 @@ const ASKING_TAKES: Duration = ms(200);
 /// One that nobody has named for so long may be unheard, and greets its neighbours in turn by unicast.
 const UNNAMED_FOR: Duration = ms(500);
 
+/// A publisher that is older than this names one that is younger in its next heartbeat, out of turn.
+const NEWBORN_FOR: Duration = ms(1000);
+
 #[derive(Debug)]
 struct Life {
     name: CompactString,
@@ -66,6 +69,8 @@ struct Life {
     keeps_state: bool,
     asked_at: Option<Instant>,
     unanswered: u8,
+    /// It was met as a newborn, and has yet to be named.
+    is_news: bool,
 }
 
 #[derive(Debug)]
@@ -178,7 +183,10 @@ impl Witness {
         self.keepers = proven.filter(|it| it.keeps_state).count() as u16;
         let excess = self.ends.len().saturating_sub(MAX_ENDS);
         self.forgotten_ends += self.ends.drain(..excess).count() as u64;
-        if now - self.named_at < UNNAMED_FOR {
+        let is_passed_over = self.named_at == self.born_at
+            && now - self.born_at > HEARTBEAT_INTERVAL
+            && self.lives.values().any(|life| life.uptime >= NEWBORN_FOR + (now - self.born_at));
+        if now - self.named_at < UNNAMED_FOR && !is_passed_over {
             return None;
         }
         let (epoch, life) = in_turn(&self.lives, self.last_greeted).find(|(_, life)| life.proof.is_some())?;
@@ -188,6 +196,12 @@ impl Witness {
 
     /// Moves on to the life for our next heartbeat to name.
     pub fn name_next(&mut self, now: Instant) -> Option<Epoch> {
+        if let Some((&epoch, life)) = self.lives.iter_mut().find(|(_, it)| it.is_news && it.proof.is_some()) {
+            life.is_news = false;
+            if life.is_worth_naming(now) {
+                return Some(epoch);
+            }
+        }
         let (epoch, _) = in_turn(&self.lives, self.last_named).find(|(_, it)| it.is_worth_naming(now))?;
         self.last_named = epoch;
         Some(epoch)
@@ -275,6 +289,7 @@ impl Witness {
                 keeps_state: false,
                 asked_at: None,
                 unanswered: 0,
+                is_news: beat.uptime < NEWBORN_FOR && now - self.born_at >= NEWBORN_FOR,
             };
             self.lives.insert(epoch, life);
         }

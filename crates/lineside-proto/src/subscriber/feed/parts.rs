@@ -54,8 +54,8 @@ pub(in crate::subscriber) struct Feed {
     pub born_on: Option<Duration>,
     /// The birth of the latest life of its name that closed and left without answering.
     pub name_taken_at: Instant,
-    /// It has gone without answering, and its date is old. It gets its notice, but no watch waits for its name.
-    pub seems_recorded: bool,
+    /// The subscriber had not been reading when its first heartbeat came.
+    pub was_found_late: bool,
     /// Until it answers: whether the list denies it all that is wanted, and for which hosts and how many subscriptions.
     pub(super) forecast: Option<(bool, [Ipv4Addr; 2], u64)>,
     pub ended_at: Instant,
@@ -163,7 +163,7 @@ impl Feed {
             apparent_age: Duration::ZERO,
             born_on: None,
             name_taken_at: Instant::default(),
-            seems_recorded: false,
+            was_found_late: false,
             forecast: None,
             ended_at: Instant::NEVER,
             untold_since: Instant::NEVER,

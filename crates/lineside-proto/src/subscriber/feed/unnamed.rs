@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::parts::Feed;
 use crate::subscriber::desk::Desk;
-use crate::subscriber::presence::{Lived, Standing};
+use crate::subscriber::presence::{Lived, SILENT_AFTER, Standing};
 use crate::subscriber::streams::Subscriptions;
 use crate::{Cause, Instant};
 
@@ -23,6 +23,11 @@ impl Feed {
         let is_in_doubt = self.directory().may_grow() || !self.liveness.has_expired(now);
         self.may_owe_unnamed(now, subscriptions)
             || (!self.liveness.has_closed() && is_in_doubt && subscriptions.select_more_than(self.directory(), since))
+    }
+
+    /// Whether all its heartbeats lay unread until it had gone, so that its want of an answer says nothing against it.
+    pub fn has_ended_unasked(&self) -> bool {
+        self.was_found_late && self.liveness.beat_came_at < self.found_at + SILENT_AFTER
     }
 
     pub fn has_told_of_unnamed(&self) -> bool {
@@ -51,7 +56,7 @@ impl Feed {
     }
 
     fn list_unnamed_state(&self, desk: &mut Desk) {
-        if self.state_topics > 0 && !self.seems_recorded && self.may_lack_wanted_names() {
+        if self.state_topics > 0 && self.may_lack_wanted_names() {
             desk.unnamed_state.add(self.source(), Lived::BornBy(self.contact.born_by()));
         }
     }

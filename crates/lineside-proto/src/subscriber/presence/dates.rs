@@ -1,7 +1,8 @@
-//! Guesses whether a life that never answered was an old recording, on a bus with a key.
+//! Tells an old recording from a life that crashed before it could answer, on a bus with a key.
 //!
-//! Nothing in such a life's datagrams depends on what the subscriber chose, so only their date can differ. A clock may be
-//! wrong, so the guess never costs a loss notice. It only keeps watches from waiting for a publisher that is long gone.
+//! Nothing in such a life's datagrams depends on what the subscriber chose, so only their date can differ. A wrong clock
+//! or a deep queue must not cost a loss notice. So a date counts as old only beside every clock that is known to be
+//! running, and only if the subscriber was not there to miss that life. See journal/recordings-and-slow-clocks.md.
 
 use std::time::Duration;
 
@@ -36,7 +37,9 @@ impl Dates {
         self.worst_skew = self.worst_skew.max(apparent_age);
     }
 
-    pub fn is_recording(&self, apparent_age: Duration) -> bool {
+    /// Whether a life whose first heartbeat seemed so old, and whose last came at this time, is owed no notice.
+    pub fn is_recording(&self, apparent_age: Duration, came_at: Instant, was_followed: bool) -> bool {
         apparent_age.saturating_sub(self.worst_skew) > TOLERANCE
+            && (was_followed || self.began.is_some_and(|(began_at, _)| apparent_age > came_at - began_at))
     }
 }

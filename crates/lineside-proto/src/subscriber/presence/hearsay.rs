@@ -21,6 +21,9 @@ const MAX_TOLD: usize = 16_384;
 const UNHEARD_AFTER: Duration = ms(300);
 const KNOCK_EVERY: Duration = ms(250);
 
+/// A newborn is named by this age, even if it has had to greet a publisher that its multicast does not reach.
+const NAMED_WITHIN: Duration = ms(150);
+
 /// Whatever window a heartbeat states, this is long enough for one publisher to name all the others.
 const LONGEST_DOUBT: Duration = Duration::from_secs(15);
 
@@ -123,6 +126,12 @@ impl Hearsay {
     /// Since when some life that others hear has been missed.
     pub fn missed_since(&self) -> Option<Instant> {
         self.sought.values().filter(|it| it.is_in_doubt).map(|it| it.missed_at).min()
+    }
+
+    /// Since when such a life may have been publishing, if it is new. One that has a feed shows its own age.
+    pub fn unheard_since(&self, has_feed: impl Fn(&Epoch) -> bool) -> Option<Instant> {
+        let unheard = self.sought.iter().filter(|(epoch, it)| it.is_in_doubt && !has_feed(epoch));
+        unheard.map(|(_, it)| it.missed_at - NAMED_WITHIN).min()
     }
 
     pub fn seeks_any(&self) -> bool {

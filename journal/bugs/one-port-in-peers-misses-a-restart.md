@@ -1,0 +1,16 @@
+# An entry in `peers` with one port misses a restart on another
+
+Status: fixed
+
+**Found by** reading, and then shown on the fake clock: after `Closed`, the desk got none of the successor's messages and no notice.
+
+**Cause.** A publisher takes the first free port, and its predecessor keeps the old one while it lingers. The desk knocked only at the port that it was given, and ignored what was said of others.
+
+**Fix.** While a given port that has had a publisher is empty, and is one of `unicast_ports`, the desk searches the rest of those on that host, and believes sightings there.
+
+**Option rejected.** To treat the whole host as listed from the start would grey for good a desk whose firewall opens only that port.
+
+**Test.** `a_desk_whose_peers_give_one_of_the_usual_ports_finds_a_restart_on_another`.
+
+**Cost.** Such a search can also find the host's other publishers, which the desk then follows. If a firewall hides them, `>` is behind while the port is empty, and gets a notice.
+A port outside the desk's `unicast_ports` is still the only one tried, since the desk knows no range for it.
