@@ -127,7 +127,9 @@ def judge_subscriber(desk):
                     rule("repairable" + " after a kill" * excused, number in got[topic], *here)
             if is_calm(own, published) and published > opened + 2 * SECOND:
                 rule("prompt", told - published < 500 * MS, *here, "told", at(told))
-            late_ticks = [it for it in ticks if published + 400 * MS < it[0] < told] if told > published + 400 * MS else []
+            late_ticks = (
+                [it for it in ticks if published + 400 * MS < it[0] < told] if told > published + 400 * MS else []
+            )
             for time, standing in late_ticks:
                 if not any(it["kind"] in ("pause", "hang") and it["from"] < time < it["to"] + 100 * MS for it in own):
                     if any(time < it["until"] for it in owed) and not any(it[3] < time for it in notices + losses[">"]):
