@@ -9,6 +9,7 @@ The seed draws `lans`, `key`, `list`, `twins`, `age`, `peers` and `hold` (each 0
 A fault is p (publisher) or d (desk), and then k (kill), c (close), p (pause), x (cut), h (hang), s (slow) or t (twin).
 `seconds`, `ops`, `pace`, `scale` and `x` set the length, calls and faults a second, and factors for faults and load.
 `pad` adds so many topics and `crowd` idle publishers. `odd`, `wild`, `long`, `same`, `forget` and `pledge` add rarer cases.
+`jitter` puts the desks behind lines that reorder by so many milliseconds. `lag` delays the second LAN at half of the hosts.
 CONTROL=1: no faults and no loss.
 """
 
@@ -23,6 +24,7 @@ import time
 
 sys.dont_write_bytecode = True
 from rig import CONTROL, HERE, Host, Node, lan, main, now, work
+from wan import Line
 
 SEED = int(sys.argv[3]) if sys.argv[3:] else 1
 O = dict(it.split("=") for it in sys.argv[4:]) | ({"loss": "0"} if CONTROL else {})
@@ -292,6 +294,10 @@ def scene():
     for i in range(LANS):
         lan(i)
     H = [Host(LANS) for _ in range(12)]
+    for h in H[4:] if "jitter" in O else []:
+        Line(h, 0, delay=5, jitter=O["jitter"], reorders=1)
+    for h in H[::2] if "lag" in O else []:
+        Line(h, 1, delay=O["lag"])
     S = {"window": f"{int(W * 1000)}ms"}
     if LANS > 1:
         S["interfaces"] = "eth0,eth1"

@@ -131,9 +131,10 @@ def judge_subscriber(desk):
                 [it for it in ticks if published + 400 * MS < it[0] < told] if told > published + 400 * MS else []
             )
             for time, standing in late_ticks:
-                if not any(it["kind"] in ("pause", "hang") and it["from"] < time < it["to"] + 100 * MS for it in own):
-                    if any(time < it["until"] for it in owed) and not any(it[3] < time for it in notices + losses[">"]):
-                        rule("late is Behind", standing & {topic, ">"}, *here, "at", at(time), "told", at(told))
+                if any(it["kind"] in ("pause", "hang") and it["from"] < time < it["to"] + 100 * MS for it in own):
+                    continue
+                if any(time < it["until"] for it in owed) and not any(it[3] < time for it in notices + losses[">"]):
+                    rule("late is Behind", standing & {topic, ">"}, *here, "at", at(time), "told", at(told))
         if is_last and any(it["until"] == NEVER for it in wanting):
             rule("Current in the end", not all(it[1] & {topic, ">"} for it in ticks[-20:]), desk, ticks[-1][0], topic)
             rule("SpareBack in the end", not lost_spares, desk, ticks[-1][0], lost_spares)
