@@ -1,15 +1,17 @@
 # Two forgotten topics of one name end in the wrong order
 
-Status: open
+Status: fixed
 
 **Found by:** the random worlds with retired topics and slow readers
 
-**How it showed.** After a pause of over two windows, a desk got `Retired` for the later topic of a name, and then a notice and `Retired` for the earlier one (fake clock).
+**How it showed.** After a pause of over two windows, a desk got `Retired` for the later topic of a name, and then a notice and `Retired` for the earlier one (fake clock, one world of 256).
 
-It showed in one world of 256, whose draw has since changed.
+**Cause.** A publisher joins the tombstones of neighbouring topics, and the joined one takes the last one's place in the catalog. So an earlier topic's tombstone can come after a later one's. `learn_names` acted on a page's tombstones before it acted on the page's count of all that is forgotten.
 
-**Cause.** Not traced. Probably a page of the catalog called the later one forgotten, and `learn_names` acted on that before the page's count of all that is forgotten.
+**Fix.** The count goes first, and forgets the topics in the order of their retirements.
 
-**Tried.** Four scenes written for that order of events all passed, so a change that forgets a name's earlier topics first could not be shown to help.
+**Wrong guess.** Four earlier scenes passed, because the stream was being followed, and the silence had already settled the first topic. It takes a stream that still waits for its start.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `forgotten_topics_of_one_name_end_in_order_though_the_catalog_lists_the_later_first`.

@@ -118,6 +118,14 @@ pub struct SubscriberRecord {
 }
 
 impl SubscriberRecord {
+    /// When the notice for `>` came that names a message. It does so only if the message is of a later topic than the last
+    /// that the subscriber was told of in that stream and epoch, and that one's `Retired` has come.
+    pub(crate) fn wildcard_notice_of(&self, (stream, epoch, seq): (usize, u64, u64)) -> Option<Nanos> {
+        let latest = self.visits.iter().rfind(|it| (it.stream, it.epoch) == (stream, epoch));
+        latest.filter(|it| it.retired && it.next <= seq)?;
+        Some(self.unnamed.iter().rfind(|it| it.epoch == epoch)?.at)
+    }
+
     /// When it held that a publisher's path over a LAN was down.
     pub(crate) fn path_down(&self, publisher: usize, lan: usize) -> Spans {
         let told = || self.paths.iter().filter(|it| (it.1, it.2) == (publisher, lan));
@@ -158,6 +166,8 @@ pub(crate) struct Visit {
     pub(crate) next: u64,
     /// An open notice has ended it.
     pub(crate) closed: bool,
+    /// `Retired` has followed its last number.
+    pub(crate) retired: bool,
     pub(crate) witness: Option<Witness>,
 }
 

@@ -1,9 +1,8 @@
-//! Failures that the swarm has found in worlds with retired topics, and that are still open. Each file says what is known.
+//! Failures that the swarm has found in worlds with retired topics. Each file says what went wrong.
 
 use lineside_sim::swarm::trial;
 
 #[test]
-#[should_panic(expected = "Stale")]
 fn a_name_that_is_retired_again_and_again_is_behind_on_a_narrow_link() {
     if let Err(failure) =
         trial(include_str!("found/a_name_that_is_retired_again_and_again_is_behind_on_a_narrow_link.toml"))
@@ -13,7 +12,6 @@ fn a_name_that_is_retired_again_and_again_is_behind_on_a_narrow_link() {
 }
 
 #[test]
-#[should_panic(expected = "Stale")]
 fn a_renewed_and_retired_name_is_behind_after_pauses() {
     if let Err(failure) = trial(include_str!("found/a_renewed_and_retired_name_is_behind_after_pauses.toml")) {
         panic!("{failure}");
@@ -21,7 +19,6 @@ fn a_renewed_and_retired_name_is_behind_after_pauses() {
 }
 
 #[test]
-#[should_panic(expected = "SilentGap")]
 fn a_slow_desk_that_renews_a_retired_name_passes_over_nothing() {
     if let Err(failure) = trial(include_str!("found/a_slow_desk_that_renews_a_retired_name_passes_over_nothing.toml")) {
         panic!("{failure}");

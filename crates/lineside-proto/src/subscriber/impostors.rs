@@ -49,9 +49,7 @@ pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<Feed>]) {
             };
             let lives = Vec::from_iter(feeds.iter().flatten().filter(is_replaced).chain([feed]).map(|it| it.epoch));
             guard.unfed.retain(|_, (epoch, _)| !lives.contains(epoch));
-        } else if may_be_fed && feed.is_over() {
-            guard.unfed.retain(|name, (epoch, _)| *epoch != feed.epoch || !feed.streams().refusals.permit(name));
-        } else if may_be_fed {
+        } else if may_be_fed && !feed.is_over() {
             feed.directory().wanted_names().for_each(|name| _ = guard.unfed.remove(name));
         }
     }

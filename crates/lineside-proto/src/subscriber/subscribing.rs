@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::desk::Desk;
 use super::parts::Subscriber;
-use super::streams::{GRACE, JoinPoint};
+use super::streams::JoinPoint;
 use crate::time::ms;
 use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic};
 
@@ -71,17 +71,12 @@ impl Subscriber {
     /// Ends a subscription, and says whether it existed.
     ///
     /// It is still owed what was published up to 250 ms ago. Unless all that is known to have been told, its messages
-    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn.
-    /// Those that are [lent](Self::lend) stay, since the application may have had them already.
+    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn,
+    /// unless a loss notice follows them. Those that are [lent](Self::lend) stay, since the application may have had them.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
         let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
         self.each_feed(|feed, desk| feed.unsubscribe(now, &pattern, desk));
-        if self.feeds.iter().flatten().any(|feed| feed.may_withdraw(now, &pattern, &mut self.desk.inbox)) {
-            self.desk.inbox.retain_since(now - GRACE, |slot, event, is_lent| {
-                self.feeds[slot].as_mut().is_none_or(|feed| feed.keeps(now, event, is_lent))
-            });
-        }
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));

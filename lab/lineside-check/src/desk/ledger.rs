@@ -303,6 +303,7 @@ impl Ledger {
                 first: seq,
                 next: seq,
                 closed: false,
+                retired: false,
                 witness: None,
             });
             return index;

@@ -207,7 +207,11 @@ impl Checker {
 
     /// The life so far. A process that may be killed should save one several times a second.
     pub fn record(&self, now: Nanos) -> SubscriberRecord {
-        let record = self.ledger.record(&self.slots);
+        let mut record = self.ledger.record(&self.slots);
+        for visit in &mut record.visits {
+            let topic = &self.plan.topics[self.plan.streams[visit.stream].topic].name;
+            visit.retired = self.retirements.has_ended_with(topic, visit.epoch, visit.next - 1);
+        }
         let is_open = |visit: &&Visit| !visit.closed && record.holdings[visit.holding].span.until == FOREVER;
         let awaited = record.visits.iter().filter(is_open).map(|visit| (visit.stream, visit.epoch, visit.next));
         SubscriberRecord {

@@ -19,6 +19,8 @@ struct Told {
     /// The last message that was delivered or named.
     through: u64,
     retired: Option<u32>,
+    /// `through` at the last `Retired`.
+    retired_after: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +89,13 @@ impl Retirements {
             }
             _ => Ok(()),
         };
-        told.retired = told.retired.max(Some(id));
+        (told.retired, told.retired_after) = (told.retired.max(Some(id)), Some(told.through));
         verdict
+    }
+
+    /// Whether this message ends a topic, and that end has been told.
+    pub(super) fn has_ended_with(&self, topic: &str, epoch: u64, seq: u64) -> bool {
+        let name = self.0.get(topic).filter(|name| seq.is_multiple_of(name.every));
+        name.and_then(|name| name.epochs.get(&epoch)).is_some_and(|told| told.retired_after == Some(seq))
     }
 }

@@ -36,6 +36,8 @@ pub(super) struct Screen {
     topic_named: HashMap<String, usize>,
     /// By topic, where `None` stands for all.
     warnings: BTreeMap<Option<usize>, Warning>,
+    /// The topics whose own warnings have ended under the one for all, each with the last poll before either.
+    assured_earlier: HashMap<usize, Nanos>,
     /// The topics that were dropped while behind, and have had no word since.
     dropped_behind: HashSet<usize>,
     /// By publisher: when its latest epoch was announced. Nothing is claimed of an epoch before then.
@@ -56,6 +58,7 @@ impl Screen {
             held_since: HashMap::new(),
             topic_named: HashMap::new(),
             warnings: BTreeMap::new(),
+            assured_earlier: HashMap::new(),
             dropped_behind: HashSet::new(),
             announced_at: vec![FOREVER; plan.publishers.len()],
             boldest: BTreeMap::new(),
@@ -85,7 +88,7 @@ impl Screen {
     pub(super) fn told(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) -> Result<(), &'static str> {
         let topic = topic.map(|name| self.topic_named.get(name).copied().ok_or("is not held")).transpose()?;
         // While every topic is behind, a poll assures nothing, and a topic's own warning may then take over from that.
-        let assured_at = self.warnings.get(&None).map_or(self.polled_at, |all| all.assured_at);
+        let assured_at = self.assured_at(topic);
         let was_dropped = topic.is_some_and(|topic| self.dropped_behind.remove(&topic));
         let was_behind = match is_behind {
             true => self.warnings.insert(topic, Warning { since: now, assured_at }).is_some(),
@@ -128,15 +131,28 @@ impl Screen {
 
     fn claim_of_currency(&self, plan: &Plan, message: MessageId) -> Option<Claim> {
         let stream = plan.streams[message.0];
-        let warnings = [None, Some(stream.topic)].map(|topic| self.warnings.get(&topic));
-        let at = warnings.iter().flatten().fold(self.polled_at, |at, warning| at.min(warning.assured_at));
+        let at = self.assured_at(Some(stream.topic));
         let is_owed = at > self.held_since.get(&stream.topic)? + MARGIN + LIMIT;
         let claim = || Claim { breach: Breach::Stale, at, message, not_before: at - LIMIT };
         (is_owed && at > self.announced_at[stream.publisher]).then(claim)
     }
 
+    /// The last poll at which neither this topic nor all of them were behind.
+    fn assured_at(&self, topic: Option<usize>) -> Nanos {
+        let warnings = [None, topic].into_iter().filter_map(|topic| Some(self.warnings.get(&topic)?.assured_at));
+        let earlier = topic.and_then(|topic| self.assured_earlier.get(&topic).copied());
+        warnings.chain(earlier).fold(self.polled_at, Nanos::min)
+    }
+
     /// Says whether there was one.
     fn end_warning(&mut self, now: Nanos, topic: Option<usize>) -> bool {
+        match topic {
+            Some(own) if self.warnings.contains_key(&None) => {
+                _ = self.assured_earlier.insert(own, self.assured_at(topic))
+            }
+            Some(_) => {}
+            None => self.assured_earlier.clear(),
+        }
         let warning = self.warnings.remove(&topic);
         self.long_alarms.extend(warning.and_then(|warning| warning.if_long(now, topic)));
         warning.is_some()

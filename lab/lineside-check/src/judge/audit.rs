@@ -310,7 +310,7 @@ impl<'a> Audit<'a> {
         self.flag(breach, notice.at, debt.stream, format_args!("the notice of {}..{last} {why}", notice.first));
     }
 
-    /// Owed pairs after the last that was settled.
+    /// Owed pairs after the last that was settled by its number.
     fn check_tail(&mut self, debt: &Debt<'a>, tail: Range<u64>) {
         if tail.is_empty() {
             return;
@@ -318,6 +318,11 @@ impl<'a> Audit<'a> {
         let (plan, impaired) = (self.plan(), &self.impaired[debt.publisher]);
         let (oldest, left) = (debt.timetable.time_of(tail.start), debt.held.until);
         let due = self.deadline(debt.publisher, oldest);
+        let first = (debt.stream, debt.life.epoch, tail.start - debt.base + 1);
+        if let Some(at) = self.record.wildcard_notice_of(first).filter(|&at| at <= due) {
+            self.lose(debt, tail, Some(at.min(left)));
+            return;
+        }
 
         // No bus can deliver what an impaired publisher has not sent, so that excuses a subscriber's leaving too.
         let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left));

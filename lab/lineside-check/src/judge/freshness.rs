@@ -20,6 +20,9 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
     let (name, mut violations) = (&plan.subscribers[record.subscriber].name, Violations::default());
     for &Claim { breach, at, message: (stream, epoch, seq), not_before } in &record.claims {
         let Some(life) = publishers.iter().find(|life| life.epoch == epoch) else { continue };
+        if breach == Breach::Stale && record.wildcard_notice_of((stream, epoch, seq)).is_some_and(|told| told <= at) {
+            continue;
+        }
         let timetable = plan.timetable(stream);
         let base = timetable.count_before(life.from);
         let is_awaited = || {

@@ -86,8 +86,6 @@ pub(in crate::subscriber) struct Feed {
     pub reckonings: usize,
     #[cfg(test)]
     pub reviews: usize,
-    #[cfg(test)]
-    pub events_tested: usize,
     /// Whether we want something of it, and it is in a hurry.
     pub is_hurried: bool,
     /// Messages known to exist that have not arrived, as of the last step.
@@ -187,8 +185,6 @@ impl Feed {
             reckonings: 0,
             #[cfg(test)]
             reviews: 0,
-            #[cfg(test)]
-            events_tested: 0,
             is_hurried: false,
             backlog: 0,
             message_bytes: 0.0,

@@ -52,20 +52,14 @@ impl Feed {
         let fed_at = now - self.lag_of(now, ">").unwrap_or_default();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         let (subscriptions, _, mut sink) = desk.for_names();
-        for topic in self.streams.admit_forgotten(self.standing == Standing::Current, clocks, subscriptions, &mut sink)
-        {
-            let name = self.directory().names(topic).0;
-            if desk.guard.unfed.get(name).is_some_and(|it| it.0 == self.epoch) {
-                desk.guard.unfed.remove(name);
-            }
-        }
-        let (subscriptions, _, mut sink) = desk.for_names();
+        self.streams.admit_forgotten(self.standing == Standing::Current, clocks, subscriptions, &mut sink);
         for topic in self.streams.judge_again(self.standing == Standing::Current, clocks, subscriptions, &mut sink) {
             let name = self.directory().names(topic).0;
             if desk.subscriptions.join_point(name).is_some() {
                 desk.guard.unfed.insert(name.into(), (self.epoch, fed_at));
             }
         }
+        desk.guard.unfed.retain(|name, (epoch, _)| *epoch != self.epoch || !self.streams.refusals.permit(name));
         let has_offended = self.offends;
         self.look_for_offence(0, desk);
         if has_offended && !self.offends {

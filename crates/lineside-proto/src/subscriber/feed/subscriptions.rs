@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::parts::Feed;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
-use crate::subscriber::streams::{Clocks, GRACE, Inbox, JoinPoint, QueuedEvent, Stream, Subscriptions};
+use crate::subscriber::streams::{Clocks, JoinPoint, Stream, Subscriptions};
 use crate::time::ms;
 use crate::wire::{End, Located};
-use crate::{Instant, TopicId, TopicKind};
+use crate::{Instant, TopicId};
 
 /// A life whose end has been told gets this long to say how far a rewind reaches. Then all of its window is named.
 const LOCATED_WITHIN: Duration = ms(75);
@@ -122,6 +122,7 @@ impl Feed {
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
         let is_closed = self.standing == Standing::Closed;
         self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
+        self.streams.withdraw(now, pattern, &self.survey.clock, &mut desk.inbox);
         self.look_for_offence(0, desk);
         self.follow_up_calls(now, desk);
     }
@@ -167,29 +168,5 @@ impl Feed {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.begin_again(after, clocks, &desk.subscriptions);
         self.locator.disbelieve_answers();
-    }
-
-    /// Whether a message of a matching topic waits, and is young enough to be withdrawn.
-    pub fn may_withdraw(&self, now: Instant, pattern: &str, inbox: &mut Inbox) -> bool {
-        let dropped = self.directory().names_matching(pattern).filter(|&topic| !self.directory().is_wanted(topic));
-        let mut waiting = dropped.filter_map(|topic| inbox.last_mention(self.streams.slot, topic));
-        waiting.any(|(_, stamp)| self.survey.clock.age(now, stamp.uptime()) <= GRACE)
-    }
-
-    /// Whether a waiting event stays after a subscription has ended. A message must be wanted, or old enough to be owed.
-    pub fn keeps(&mut self, now: Instant, event: &QueuedEvent, is_spared: bool) -> bool {
-        #[cfg(test)]
-        {
-            self.events_tested += 1;
-        }
-        let is_kept = is_spared
-            || !matches!(*event, QueuedEvent::Message { topic, stamp, .. }
-            if self.directory().kind(topic) != TopicKind::Snapshots
-                && !self.directory().is_wanted(topic)
-                && !self.streams.refusals.contain(topic)
-                && !self.directory().is_retired(topic)
-                && self.survey.clock.age(now, stamp.uptime()) <= GRACE);
-        self.streams.note_withdrawal(event, is_kept);
-        is_kept
     }
 }

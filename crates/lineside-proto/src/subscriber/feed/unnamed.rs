@@ -36,6 +36,7 @@ impl Feed {
 
     /// Gives the open notice for the topics that it may have had, and that were never named here.
     pub fn give_up_unnamed(&mut self, now: Instant, desk: &mut Desk) {
+        self.notices.note_open_notices();
         // Its last heartbeat may have waited in the socket for any time.
         let listed_at = self.contact.time_of(self.survey.listed_until(&self.streams)).min(self.liveness.beat_came_at);
         if self.may_have_unnamed(now, listed_at, &desk.subscriptions) {

@@ -101,6 +101,9 @@ pub struct Entry {
     pub event: QueuedEvent,
 }
 
+/// A chunk of a row, and an entry of that.
+pub type Spot = (usize, usize);
+
 #[derive(Debug, Clone, Copy)]
 pub struct Wait {
     /// The first review after the chunk was sealed.

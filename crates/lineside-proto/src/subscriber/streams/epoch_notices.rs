@@ -17,6 +17,8 @@ pub struct EpochNotices {
     told_of_epoch: bool,
     told_of_twin: bool,
     told_of_silence: bool,
+    /// The number of its `Silent` in the inbox, for as long as no open notice has followed that.
+    silence: Option<u64>,
     told_of_service: Service,
 }
 
@@ -30,12 +32,13 @@ impl EpochNotices {
             told_of_epoch: false,
             told_of_twin: false,
             told_of_silence: false,
+            silence: None,
             told_of_service: Service::Multicast,
         }
     }
 
     pub fn resume(&mut self, former: &Self) {
-        *self = Self { slot: self.slot, has_told_of_unnamed: true, ..*former };
+        *self = Self { slot: self.slot, has_told_of_unnamed: true, silence: None, ..*former };
     }
 
     pub fn is_announced(&self) -> bool {
@@ -75,10 +78,21 @@ impl EpochNotices {
         if std::mem::replace(&mut self.told_of_service, service) != service {
             inbox.push(self.slot, QueuedEvent::Served(service));
         }
-        if is_silent != self.told_of_silence {
-            self.told_of_silence = is_silent;
-            inbox.push(self.slot, if is_silent { QueuedEvent::Silent } else { QueuedEvent::Back });
+        if std::mem::replace(&mut self.told_of_silence, is_silent) == is_silent {
+            return;
         }
+        // A silence that ends before the application has heard of it would be a false alarm.
+        if is_silent {
+            self.silence = Some(inbox.end());
+            inbox.push(self.slot, QueuedEvent::Silent);
+        } else if !self.silence.take().is_some_and(|number| inbox.withdraw_silence(number)) {
+            inbox.push(self.slot, QueuedEvent::Back);
+        }
+    }
+
+    /// Its streams are given open notices, which only `Back` can lift.
+    pub fn note_open_notices(&mut self) {
+        self.silence = None;
     }
 
     /// The last that is said of an epoch that has been announced.

@@ -82,6 +82,7 @@ impl Heads {
         self.noted_until = number + 1;
         for (subject, date) in subjects(event) {
             let backlog = self.backlogs.entry(author).or_default();
+            backlog.all.0.pop_back_if(|last| last.1 == date);
             backlog.all.add(position, number, date);
             let line = backlog.lines.entry(subject).or_default();
             line.runs.add(position, number, date);
@@ -124,6 +125,12 @@ impl Heads {
     /// The number after an author's last event.
     pub fn end_of(&self, author: Author) -> Option<u64> {
         Some(self.backlogs.get(&author)?.all.0.back()?.0 + 1)
+    }
+
+    /// The numbers of some of a topic's events, ascending. They include those of the messages that come last.
+    pub fn numbers(&self, author: Author, topic: TopicId) -> impl DoubleEndedIterator<Item = u64> {
+        let line = self.backlogs.get(&author).and_then(|it| it.lines.get(&Subject::Topic(topic)));
+        line.into_iter().flat_map(|line| &line.runs.0).map(|run| run.0)
     }
 
     /// The number and the date of the last event that waits and mentions a topic.
@@ -269,7 +276,7 @@ impl Screen<'_> {
 impl Runs {
     fn add(&mut self, position: u64, number: u64, date: Stamp) {
         self.drop_read(position);
-        while self.0.pop_back_if(|last| last.1 >= date).is_some() {}
+        while self.0.pop_back_if(|last| last.1 > date).is_some() {}
         self.0.push_back((number, date));
     }
 

@@ -159,6 +159,17 @@ impl Hold {
         }
     }
 
+    /// For records that no stream holds yet. They leave half of the room to those that one does.
+    pub fn try_charge(&mut self, bytes: usize) -> bool {
+        let fits = self.held_bytes + bytes <= self.limit_bytes / 2;
+        self.held_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
+    pub fn refund(&mut self, bytes: usize) {
+        self.held_bytes -= bytes;
+    }
+
     /// Lets a few spare buffers go, so that those of a backlog are not kept for good.
     pub fn review(&mut self) {
         self.spare.truncate(self.spare.len() - self.spare.len() / 64);

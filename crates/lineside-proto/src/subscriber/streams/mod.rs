@@ -41,6 +41,7 @@ mod survey;
 mod too_old;
 mod turnover;
 mod verdicts;
+mod withdrawal;
 
 pub(super) use self::authors::{Author, Authors, Names};
 pub(super) use self::bounds::Clocks;

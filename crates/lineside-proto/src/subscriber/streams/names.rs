@@ -28,6 +28,9 @@ impl Streams {
         sink: &mut Sink<'_>,
     ) -> bool {
         self.directory.most_topics = page.most_topics;
+        // Tombstones are in no order, so the topics whose retirements are known go first.
+        self.turnover.forgotten = self.turnover.forgotten.max(page.forgotten.0.unwrap_or_default());
+        self.forget_due(clocks, sink);
         let known = self.directory.topic_count();
         for (count, item) in page.items_after(known) {
             let places = self.directory.places();
@@ -57,7 +60,6 @@ impl Streams {
             self.directory.pass_to(count);
             *topic_room -= self.directory.places() - places;
         }
-        self.turnover.forgotten = self.turnover.forgotten.max(page.forgotten.0.unwrap_or_default());
         self.forget_due(clocks, sink);
         let kept = self.directory.topic_count();
         let has_read = !self.has_room(*topic_room) && {
@@ -77,6 +79,9 @@ impl Streams {
         clocks: Clocks<'_>,
         (_, topic_room, mut sink): (&Subscriptions, &mut usize, Sink<'_>),
     ) -> Heartbeat<'a> {
+        if !self.has_room(*topic_room) {
+            self.nameless.clear(sink.hold);
+        }
         let Some(turnover) = beat.turnover.0 else { return beat.clone() };
         (self.turnover.has_begun, self.turnover.forgotten) = (true, self.turnover.forgotten.max(turnover.forgotten));
         if !is_over {
@@ -126,6 +131,7 @@ impl Streams {
             let next = self.former_cursors.get(id.index()).map_or(0, |&it| it).max(generation.base + 1);
             self.streams[id.index()] = Stream::new(id, self.had_all_names_at).resumed_at(next);
             self.streams[id.index()].learn_of(self.listings.of(id).1);
+            self.have_parted.remove(id);
             self.routes.set_sent_live(id, entry.kind != TopicKind::Snapshots);
         } else if self.streams[id.index()].interest() == Interest::None
             && self.directory.topics_of(id).iter().rev().all(|&it| self.directory.is_retired(it))
@@ -140,7 +146,9 @@ impl Streams {
         // A subscription can have ended before a name comes, and still be owed something.
         let live = subscriptions.join_point(entry.topic).map(|join| (join, None));
         let declared_after = declared_after.max(self.turnover.last_retired_at);
-        let ended = subscriptions.ended(entry.topic, |at| clocks.owed_before(at).uptime() > declared_after);
+        let runs_to_call = self.have_parted.contains(id);
+        let end = |at| if runs_to_call { clocks.end_at(at) } else { clocks.owed_before(at) };
+        let ended = subscriptions.ended(entry.topic, |at| end(at).uptime() > declared_after);
         self.limit_ages(topic, &ended, clocks, subscriptions);
         for (join, ended_at) in ended.into_iter().map(|it| (it.join, Some(it.at))).chain(live) {
             if retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact)) {
@@ -158,7 +166,10 @@ impl Streams {
                 {
                     self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
                 }
-                ended_at.into_iter().for_each(|at| self.streams[id.index()].bounds.part(topic, at, clocks));
+                if let Some(at) = ended_at {
+                    self.streams[id.index()].bounds.part(topic, at, clocks);
+                    self.have_parted.insert(id);
+                }
             }
         }
         Some(())

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use rustc_hash::FxHashMap;
 
 use super::authors::{Author, Authors};
-use super::chunk::{Chunk, Entry, QueuedEvent, Scope};
+use super::chunk::{Chunk, Entry, QueuedEvent, Scope, Spot};
 use crate::subscriber::presence::StreamKey;
 use crate::{Cause, Epoch, SubscriberCounters, TopicId};
 
@@ -33,9 +33,6 @@ impl Sequence {
         }
     }
 }
-
-/// A chunk of the row, and an entry of that.
-type Spot = (usize, usize);
 
 pub struct Sieve<'a> {
     pub chunks: Vec<Chunk>,

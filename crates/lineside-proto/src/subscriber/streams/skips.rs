@@ -45,6 +45,15 @@ impl Skips {
         self.ranges.is_empty() && self.singles.is_none()
     }
 
+    pub fn has(&self, seq: u64) -> bool {
+        let has_single = |words: &VecDeque<(u64, u64)>| {
+            let place = words.binary_search_by_key(&(seq - seq % 64), |word| word.0);
+            place.is_ok_and(|place| words[place].1 >> (seq % 64) & 1 == 1)
+        };
+        self.ranges.get(self.ranges.partition_point(|it| it.end <= seq)).is_some_and(|it| it.contains(&seq))
+            || self.singles.as_ref().is_some_and(|it| has_single(&it.words))
+    }
+
     pub fn add(&mut self, new: Range<u64>) {
         if !new.is_empty() {
             self.close_runs();

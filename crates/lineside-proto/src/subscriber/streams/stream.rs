@@ -70,6 +70,8 @@ pub struct Stream {
     stop: u64,
     /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
     told_until: u64,
+    /// The last message that went to the application, or 0.
+    last_shown: u64,
     /// Present while any of its topics is retired and not forgotten.
     endings: Option<Box<Endings>>,
     /// The last message that came and was wanted by no subscription, or 0.
@@ -108,6 +110,7 @@ impl Stream {
             progress: Progress::new(born_after.unwrap_or_default()),
             stop: u64::MAX,
             told_until: 1,
+            last_shown: 0,
             endings: None,
             last_unwanted: 0,
             bounds: Bounds::default(),
@@ -330,14 +333,17 @@ impl Stream {
         }
     }
 
-    /// A message that was waiting for the application has been withdrawn. Each that stays must be shown to `keep`.
-    pub fn withdraw(&mut self, seq: u64) {
-        self.told_until = self.told_until.min(seq);
-        self.skips.add(seq..seq + 1);
+    /// These messages, which ascend and were waiting for the application, have been withdrawn.
+    pub fn withdraw(&mut self, messages: &[u64]) {
+        messages.iter().for_each(|&seq| self.skips.add(seq..seq + 1));
+        while messages.first().is_some_and(|&first| first < self.told_until) && self.skips.has(self.told_until - 1) {
+            self.told_until -= 1;
+        }
+        self.last_shown = self.last_shown.min(self.told_until - 1);
     }
 
     /// The application will be told of the messages before this.
-    pub fn keep(&mut self, until: u64) {
+    fn keep(&mut self, until: u64) {
         self.told_until = self.told_until.max(until);
     }
 
@@ -608,8 +614,11 @@ impl Stream {
                 Subject { ends_next: Some(topic), ..self.subject(outlet.shares_stream(topic).then_some(topic)) };
             outlet.loss(subject, (self.next.seq, None), Cause::Expired, 0);
         }
-        if ending.is_none_or(|it| !it.is_told) && self.bounds.admit(topic, retired_by) {
-            outlet.retired(topic, retired_by);
+        if self.bounds.admit(topic, retired_by) {
+            match ending {
+                Some(ending) => self.tell_ending(ending, outlet),
+                None => outlet.retired(topic, retired_by),
+            }
         }
     }
 
@@ -660,17 +669,21 @@ impl Stream {
             && let Some(ending) = endings.pass_before(self.next.seq)
         {
             if outlet.is_wanted(ending.topic) {
-                if self.bounds.admit(ending.topic, ending.at) && !std::mem::replace(&mut ending.is_told, true) {
-                    self.told_until = self.told_until.max(ending.last + 1);
-                    // After messages of the next topic of its name, it would seem to end that one.
-                    let is_late =
-                        self.told_until > ending.last + 1 && self.progress.last_delivered() > ending.at.uptime();
-                    if !(is_late && outlet.has_successor(ending.topic)) {
-                        outlet.retired(ending.topic, ending.at);
-                    }
+                let (told, is_owed) = (*ending, self.bounds.admit(ending.topic, ending.at));
+                ending.is_told |= is_owed;
+                if is_owed {
+                    self.tell_ending(told, outlet);
                 }
-                self.bounds.end(ending.topic);
+                self.bounds.end(told.topic);
             }
+        }
+    }
+
+    /// After messages of the next topic of its name, it would seem to end that one.
+    fn tell_ending(&mut self, ending: Ending, outlet: &mut Outlet<'_>) {
+        self.keep(ending.last + 1);
+        if !(ending.is_told || (self.last_shown > ending.last && outlet.has_successor(ending.topic))) {
+            outlet.retired(ending.topic, ending.at);
         }
     }
 
@@ -791,7 +804,7 @@ impl Stream {
     #[inline]
     fn note_passed(&mut self, record: &Record<'_>, is_told: bool) {
         if is_told {
-            self.told_until = record.position.seq + 1;
+            (self.last_shown, self.told_until) = (record.position.seq, record.position.seq + 1);
             self.skips.close_run(record.topic);
         } else {
             self.last_unwanted = record.position.seq;

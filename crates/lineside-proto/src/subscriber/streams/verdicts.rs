@@ -36,23 +36,23 @@ impl Streams {
         refused.into_iter().filter(|&topic| self.refuse(topic, is_delivering, sink)).collect()
     }
 
-    /// Tells of the topics that a new pass lets in too late, since their publisher has forgotten them. Returns them.
+    /// Tells of the topics that a new pass lets in too late, since their publisher has forgotten them.
     pub fn admit_forgotten(
         &mut self,
         is_delivering: bool,
         clocks: Clocks<'_>,
         subscriptions: &Subscriptions,
         sink: &mut Sink<'_>,
-    ) -> Vec<TopicId> {
+    ) {
         let refused = self.refusals.topics.keys().copied();
-        let mut admitted = Vec::from_iter(refused.filter(|&it| self.refusals.permit(self.directory.names(it).0)));
+        let admitted = Vec::from_iter(refused.filter(|&it| self.refusals.permit(self.directory.names(it).0)));
         let is_any_wanted = admitted.iter().any(|&it| subscriptions.join_point(self.directory.names(it).0).is_some());
         if is_any_wanted && std::mem::take(&mut self.refusals.has_forgotten_more) && is_delivering {
             sink.counters.loss_notices += 1;
             sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Refused));
         }
-        admitted.retain(|&topic| {
-            let Some((first, stamp)) = self.refusals.forgotten.remove(&topic) else { return false };
+        for topic in admitted {
+            let Some((first, stamp)) = self.refusals.forgotten.remove(&topic) else { continue };
             let join = subscriptions.join_point(self.directory.names(topic).0);
             if is_delivering && join.is_some_and(|join| self.reaches(join, stamp.uptime(), clocks.contact)) {
                 sink.outlet(&self.directory, self.slot).ended_while_refused(topic, first, stamp);
@@ -60,9 +60,7 @@ impl Streams {
             sink.outlet(&self.directory, self.slot).forget(topic);
             self.refusals.topics.remove(&topic);
             self.turnover.note_forgotten(topic);
-            true
-        });
-        admitted
+        }
     }
 
     /// Nothing of the topic has been told from message `first` on. Returns its stream, if that is to resume at the present.

@@ -3,6 +3,7 @@
 mod ages;
 mod lag;
 mod tables;
+mod withdrawals;
 
 use std::collections::HashSet;
 use std::time::Duration;

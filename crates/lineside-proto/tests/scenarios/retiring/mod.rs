@@ -2,6 +2,7 @@
 
 mod judge;
 mod members;
+mod namesakes;
 mod refused;
 mod worlds;
 

@@ -40,3 +40,16 @@ fn a_topic_that_was_retired_while_refused_is_not_behind_once_its_replaced_publis
     });
     assert_eq!(behind, [true, false]);
 }
+
+#[test]
+fn a_topic_that_was_retired_while_refused_is_not_behind_after_its_retirement_is_told() {
+    let (mut bus, feed, desk) = pair();
+    set_list(&mut bus, desk, &[("a", "other")]);
+    retire(&mut bus, feed, "a", 0);
+    bus.run(ms(500));
+    set_list(&mut bus, desk, &[]);
+    bus.run(ms(100));
+    assert_eq!(told(&mut bus, desk), ["a 2.. Refused", "a retired"]);
+    bus.run(ms(30));
+    assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0);
+}

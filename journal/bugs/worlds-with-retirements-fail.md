@@ -1,0 +1,18 @@
+# Simulated worlds with retired topics and slow readers fail
+
+Status: fixed
+
+**Found by:** the swarm. 16 of 17,896 worlds of `swarm --retiring --promises-only` failed. Seeds below are counted from 4 x 10^15.
+
+| How it showed | Seeds | Cause | Fix | Test |
+|---|---|---|---|---|
+| A silent gap before an open notice | 1507, 2334, 6814 | `unsubscribe` withdrew young messages, and left the notice that followed them | Only the messages that end a topic's waiting events are withdrawn | `unsubscribing_leaves_no_gap_before_a_notice_that_waits` |
+| A desk that was behind at `unsubscribe` got a name's messages only up to its next retirement | 1724, 2230, 8955 | A topic that is behind runs as far as the call. The next topic of its name was taken up only if it was 250 ms older than the call | It runs as far as the call too | `a_desk_that_is_behind_when_it_unsubscribes_gets_each_topic_of_a_name_as_far_as_the_call` |
+| Healthy desks fell behind at 5% loss, and lost that backlog in a crash | 6302 | Only 32 KiB of messages could wait for their topics' names. A feed of 2 MB/s that kept declaring topics was mostly fetched | Up to 4 MiB wait for each epoch, within half of `held_bytes` | `a_burst_that_comes_before_its_topics_name_needs_no_fetch` |
+
+**Two were the checker's mistakes.**
+
+- A name's last known topic had its `Retired`, and the publisher died before the next one's name came (5284, 5716, 13739). The notice for `>` names such messages, but the checker took it only for an epoch that the desk never met. It now takes it too for what follows a `Retired` that came in its right place, if the notice is on time. The messages still count as lost.
+- A topic's own warning ended and began again while `>` was behind (8735). The checker then dated both from the warning for `>`, and called the time before that current.
+
+**Cost.** That memory, while names are lacking. The queue keeps 16 bytes for each waiting event, where it kept them for each topic and millisecond.
