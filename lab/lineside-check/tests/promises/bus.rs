@@ -32,6 +32,8 @@ pub enum Event {
         last: Option<u64>,
     },
     Blackout(Nanos),
+    /// The first topic of stream 0, in its first epoch, ends after this message.
+    Retired(u64),
     /// These three are of publisher 0.
     Refused,
     Unnamed {
@@ -242,6 +244,11 @@ impl Bus {
                 }
                 Event::Unnamed { epoch } => {
                     checker.loss(now, Notice { publisher: names(0).0, epoch, stream: ">", first: 1, last: None });
+                }
+                Event::Retired(last) => {
+                    let topic = Declaration { publisher: names(0).0, epoch: epoch_of(0, 0), topic: names(0).1, id: 0 };
+                    checker.topic_of_message(now, topic, last);
+                    checker.retired(now, topic);
                 }
                 Event::Refused => checker.refused(now, names(0).0, epoch_of(0, 0)),
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),

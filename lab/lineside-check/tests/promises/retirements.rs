@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use lineside_check::{Checker, Declaration, Notice};
-use lineside_workload::{Plan, Scale, Workload};
+use lineside_check::{Breach, Checker, Declaration, Notice};
+use lineside_workload::{Plan, Scale, Workload, seconds};
 
 use self::Told::*;
+use crate::bus::{Bus, Event, epoch_of};
+use crate::{PUBLISHER_CRASH, assert_breaches};
 
 #[derive(Debug, Clone, Copy)]
 enum Told {
@@ -49,4 +51,32 @@ fn a_retirement_must_come_once_and_between_the_messages_of_two_topics() {
         &[Message(0, 2), Message(0, 3)],
     ];
     stories.into_iter().for_each(|story| assert_eq!(violations(story), 1, "{story:?}"));
+}
+
+#[test]
+fn a_notice_for_unnamed_topics_settles_only_what_follows_a_retirement_that_was_told() {
+    let text = format!(
+        "duration_s = 12
+        window_s = 2
+        feed = [{{ name = 'feed', publishers = 2, racks = [0, 0], topics = 8, rate = 400, retire_every = 100 }}]
+        desks = [{{ name = 'desk', count = 2, racks = [1, 1], topics = 8 }}]
+        fault = [{{ {PUBLISHER_CRASH} }}]"
+    );
+    for (last, is_end_told, noticed_s, breaches) in [
+        (200, true, Some(6.0), &[][..]),
+        (200, false, Some(6.0), &[Breach::Unsettled]),
+        (199, true, Some(6.0), &[Breach::Unsettled]),
+        (200, true, Some(11.0), &[Breach::Unsettled]),
+        (200, true, None, &[Breach::Unsettled]),
+    ] {
+        let (mut bus, epoch) = (Bus::on(&Workload::parse(&text).unwrap()), epoch_of(0, 0));
+        let ended_s = seconds(bus.plan.timetable(0).time_of(last) - 1);
+        assert_eq!(bus.withhold(0, ended_s, 5.0)[0].seq, last + 1);
+        bus.events.retain(|(_, event)| !matches!(event, Event::Loss { stream: 0, .. }));
+        if is_end_told {
+            bus.add(5.0, Event::Retired(last));
+        }
+        noticed_s.into_iter().for_each(|at_s| bus.add(at_s, Event::Unnamed { epoch }));
+        assert_breaches(&bus, breaches);
+    }
 }
