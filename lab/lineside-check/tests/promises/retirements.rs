@@ -65,7 +65,7 @@ fn a_notice_for_unnamed_topics_settles_only_what_follows_a_retirement_that_was_t
     for (last, is_end_told, noticed_s, breaches) in [
         (200, true, Some(6.0), &[][..]),
         (200, false, Some(6.0), &[Breach::Unsettled]),
-        (199, true, Some(6.0), &[Breach::Unsettled]),
+        (199, true, Some(6.0), &[Breach::Unsettled, Breach::MisplacedRetirement]),
         (200, true, Some(11.0), &[Breach::Unsettled]),
         (200, true, None, &[Breach::Unsettled]),
     ] {
