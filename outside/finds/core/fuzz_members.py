@@ -10,14 +10,13 @@ and `calm` tenths of a second pass before the next. judge_members.py checks the 
 import heapq
 import itertools
 import json
-import os
 import random
 import subprocess
 import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import CONTROL, HERE, Host, Node, lan, main, now, work
+from rig import CONTROL, HERE, Host, Node, lan, main, now, work, write_list
 from wan import Line, without_multicast
 
 dice = random.Random(int(sys.argv[3]) if sys.argv[3:] else 1)
@@ -53,12 +52,6 @@ def fault(kind, who, seconds, begin, end):
     later(seconds, lambda: (end(), entry.update(to=now())))
 
 
-def write_list(rules=""):
-    with open(work("list.new"), "w") as file:
-        file.write(f"rules = [{rules}]\n")
-    os.rename(work("list.new"), work("list"))
-
-
 class Member:
     def __init__(self, name):
         self.name, self.host = name, Host(RUN["lans"])
@@ -82,7 +75,7 @@ class Desk:
             for number in self.host.lans:
                 Line(self.host, number, delay=dice.choice([2, 15]), jitter=dice.choice([2, 15]), reorders=1)
         self.settings = without_multicast(self.host, [it.host for it in members]) if "p" in traits else {}
-        self.settings |= {"publishers_file": work("list")} if "l" in traits else {}
+        self.settings |= {"publishers_file": work("list.toml")} if "l" in traits else {}
 
     def start(self):
         self.node, self.held = Node(self.host, self.kind, wait=False, **common, **self.settings), {}

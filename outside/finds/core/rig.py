@@ -243,7 +243,10 @@ def is_named(n, losses):
 
 def allow_all_but(*patterns):
     """Writes a list of who may publish what, in which nobody may publish these, and returns its path."""
-    rules = ", ".join(f'{{ pattern = "{it}", names = [] }}' for it in patterns)
+    return write_list(", ".join(f'{{ pattern = "{it}", names = [] }}' for it in patterns))
+
+
+def write_list(rules=""):
     with open(work("list.new"), "w") as file:
         file.write(f"rules = [{rules}]\n")
     os.rename(work("list.new"), work("list.toml"))
