@@ -25,3 +25,6 @@ A second attack found that the fix can hang a worker: if the thread that imports
 **The argument and the new test, checked by someone who wrote neither.** **This is a choice, and not an impossibility.** SIGTERM can be caught, and a library that caught it could pass the old test. It would take the signal from the application, and make `terminate()` wait for a window. The choice not to is reasonable, and the promises allow a crash its loss.
 The cost is high in one idiom. Of 40 real workers under `with Pool()` whose only job published once and returned, no message arrived: 38 had a notice, and 2 had none (one run, on busy cores).
 The new test waits for the message before it terminates the worker, so it shows that a crash is told, and not that loss. The limit was only in the Python README, and is now under the third promise.
+
+**Two workers that the fix missed,** found by an outside test of the clients. A worker's own worker inherited the first handler, which ended it before the second could run. There is one handler, and each process starts its own thread for it.
+A spawned worker that opens a publisher at import does not know its parent yet. `test_sigterm_closes_the_publisher_of_a_workers_worker_…` shows both.

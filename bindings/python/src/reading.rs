@@ -6,7 +6,7 @@
 use std::any::Any;
 use std::collections::VecDeque;
 
-use lineside::{Readiness, WatchId};
+use lineside::{Moment, Readiness, WatchId};
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyWeakrefReference};
 
@@ -18,6 +18,8 @@ pub struct Item {
     pub object: Py<PyAny>,
     /// It is of a kind that is put in ahead of those that wait.
     pub overtakes: bool,
+    /// It may stand for any number of the events that waited.
+    pub is_loss: bool,
     pub watch: Option<WatchId>,
 }
 
@@ -52,6 +54,7 @@ pub struct Reading {
 /// What the latest list has yet to be given.
 pub struct Claim {
     list: Py<PyWeakrefReference>,
+    began_at: Moment,
     /// How many of the events that waited, and how many items in all if notices are put in.
     left: usize,
     room: usize,
@@ -88,8 +91,15 @@ impl Reading {
         let left = limit.min(self.drawn.len() + self.source.left());
         if left > 0 {
             let list = PyWeakrefReference::new(list)?.unbind();
-            self.claim =
-                Some(Claim { list, left, room: limit, notices: self.drawn.len(), is_given: false, is_looped: false });
+            self.claim = Some(Claim {
+                list,
+                began_at: Moment::now(),
+                left,
+                room: limit,
+                notices: self.drawn.len(),
+                is_given: false,
+                is_looped: false,
+            });
         }
         Ok(left > 0)
     }
@@ -111,10 +121,16 @@ impl Reading {
             if self.drawn.is_empty() {
                 return Ok(false);
             }
+            let ends =
+                most == 1 && self.drawn[0].is_loss && claim.began_at.elapsed() >= lineside::Subscriber::LONGEST_BATCH;
             for item in self.drawn.drain(..wanted.min(self.drawn.len())) {
                 claim.left -= usize::from(claim.notices > 0 || !item.overtakes);
                 (most, claim.room, claim.notices) = (most - 1, claim.room - 1, claim.notices.saturating_sub(1));
                 list.append(item.object)?;
+            }
+            // Or a slow loop would go on through newer events in place of those that are gone, and its screen never be drawn.
+            if ends {
+                claim.left = 0;
             }
         }
         if claim.len() == 0 {

@@ -134,6 +134,13 @@ pub fn length(list: &Bound<'_, PyList>) -> PyResult<usize> {
     Ok(with_claim(list, Claim::fix_len)?.unwrap_or(0) + list.len())
 }
 
+/// Unlike `length`, it leaves room for a notice to be put in.
+#[pyfunction]
+#[pyo3(signature = (list, /))]
+pub fn has_items(list: &Bound<'_, PyList>) -> PyResult<bool> {
+    Ok(!list.is_empty() || receiver_of(list)?.is_some())
+}
+
 /// A loop over a list.
 #[pyclass(module = "lineside._native")]
 pub struct Pass {

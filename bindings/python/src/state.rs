@@ -115,6 +115,7 @@ impl Source for Open {
             into.extend(object.map(|object| Item {
                 object,
                 overtakes: overtakes(&update),
+                is_loss: matches!(update, Update::OutOfDate { .. }),
                 watch: Some(update.watch()),
             }));
             Ok(())

@@ -22,35 +22,43 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// It is locked only together with the interpreter, and so never during a fork.
 static GUARD: Mutex<Option<Guard>> = Mutex::new(None);
 
+/// The child of a fork inherits the handler with its flags, but not the thread.
 struct Guard {
-    publishers: mpsc::Sender<Weak<Handle<Open>>>,
-    /// The signal then ends the process at once.
+    has_come: Arc<AtomicBool>,
+    /// While there is no thread, the signal ends the process at once.
     is_off: Arc<AtomicBool>,
+    thread: Option<mpsc::Sender<Weak<Handle<Open>>>>,
 }
 
 /// The signal must have no handler of the program's.
 #[pyfunction]
 pub fn close_on_sigterm(publisher: &Publisher) -> PyResult<()> {
-    let mut guard = GUARD.lock().unwrap_or_else(PoisonError::into_inner);
-    if guard.is_none() {
-        let ((publishers, opened), has_come) = (mpsc::channel(), Arc::<AtomicBool>::default());
-        let is_off = Arc::new(AtomicBool::new(true));
-        flag::register_conditional_default(SIGTERM, Arc::clone(&is_off))?;
-        flag::register(SIGTERM, Arc::clone(&has_come))?;
+    let mut slot = GUARD.lock().unwrap_or_else(PoisonError::into_inner);
+    let guard = match &mut *slot {
+        Some(guard) => guard,
+        empty => {
+            let (has_come, is_off) = (Arc::default(), Arc::new(AtomicBool::new(true)));
+            flag::register_conditional_default(SIGTERM, Arc::clone(&is_off))?;
+            flag::register(SIGTERM, Arc::clone(&has_come))?;
+            empty.insert(Guard { has_come, is_off, thread: None })
+        }
+    };
+    if guard.thread.is_none() {
+        let ((thread, opened), has_come) = (mpsc::channel(), Arc::clone(&guard.has_come));
         thread::Builder::new().name("lineside-term".into()).spawn(move || stand_guard(&opened, &has_come))?;
-        is_off.store(false, SeqCst);
-        *guard = Some(Guard { publishers, is_off });
+        guard.is_off.store(false, SeqCst);
+        guard.thread = Some(thread);
     }
-    guard.iter().for_each(|guard| _ = guard.publishers.send(Arc::downgrade(&publisher.0)));
+    guard.thread.iter().for_each(|thread| _ = thread.send(Arc::downgrade(&publisher.0)));
     Ok(())
 }
 
-/// For the child of a fork, which has the handler and not the thread.
+/// For the child of a fork.
 #[pyfunction]
 pub fn die_on_sigterm() {
-    if let Some(guard) = GUARD.lock().unwrap_or_else(PoisonError::into_inner).take() {
+    if let Some(guard) = &mut *GUARD.lock().unwrap_or_else(PoisonError::into_inner) {
         guard.is_off.store(true, SeqCst);
-        std::mem::forget(guard);
+        std::mem::forget(guard.thread.take());
     }
 }
 

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -119,6 +120,45 @@ assert (status, worker.exitcode) == (signal.SIGTERM, -signal.SIGTERM)
 
 def test_sigterm_still_ends_a_worker_with_a_publisher_and_a_child_of_that_worker() -> None:
     run(STUCK_PROGRAM)
+
+
+SUPERVISED_PROGRAM = """
+import multiprocessing, sys, time, lineside
+
+context = multiprocessing.get_context(sys.argv[1])
+early = lineside.Publisher("worker", close_linger="1h") if __name__ == "__mp_main__" else None
+
+def work():
+    publisher = early or lineside.Publisher("worker", close_linger="1h")
+    publisher.publish("signal.17", b"clear")
+    time.sleep(60)
+
+def supervise(is_seen):
+    with lineside.Publisher("supervisor", bus="another"):
+        worker = context.Process(target=work)
+        worker.start()
+        is_seen()
+        worker.terminate()
+        worker.join()
+
+if __name__ == "__main__" and sys.argv[1] == "spawn":
+    supervise(input)
+elif __name__ == "__main__":
+    context.Process(target=supervise, args=[(seen := context.Event()).wait]).start()
+    input()
+    seen.set()
+"""
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn"])
+def test_sigterm_closes_the_publisher_of_a_workers_worker_and_one_that_was_opened_at_import(
+    subscriber: Subscriber, tmp_path: Path, start: str
+) -> None:
+    (file := tmp_path / "service.py").write_text(SUPERVISED_PROGRAM)
+    with subprocess.Popen([sys.executable, file, start], stdin=subprocess.PIPE, bufsize=0) as program:
+        assert program.stdin and next(it.payload for it in subscriber if isinstance(it, Message)) == b"clear"
+        program.stdin.write(b"\n")
+        assert payloads_until_closed(subscriber) == []
 
 
 THREADED_PROGRAM = """

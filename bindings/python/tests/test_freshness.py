@@ -109,7 +109,7 @@ def test_a_slow_loop_over_a_list_is_told_before_its_first_old_message(
     for event in batch:
         seen.append(event)
         is_behind |= isinstance(event, Behind)
-        assert is_behind or len(seen) <= 3
+        assert is_behind or len(seen) <= 3 or not isinstance(event, Message)
         if asks:
             subscriber.freshness("signal.17")
         time.sleep(0.3 if len(seen) == 3 else 0)
@@ -118,13 +118,13 @@ def test_a_slow_loop_over_a_list_is_told_before_its_first_old_message(
     assert subscriber.poll(60) == [lineside.Current("signal.17")]
 
 
-def test_adding_a_list_to_another_runs_no_python_code_that_could_be_interrupted(
+def test_testing_a_list_and_adding_it_to_another_run_no_python_code_that_could_be_interrupted(
     subscriber: Subscriber, publisher: Publisher
 ) -> None:
     batch, calls = burst_in_one_list(subscriber, publisher), []
     kept: list[Event] = []
     sys.setprofile(lambda frame, event, argument: calls.append(event))
-    kept += batch
+    kept += batch or []
     sys.setprofile(None)
     assert len(kept) >= 50 and "call" not in calls
 

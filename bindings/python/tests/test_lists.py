@@ -235,3 +235,12 @@ def test_a_list_keeps_its_messages_however_slowly_it_is_read(subscriber: Subscri
         for event in subscriber.poll(20):
             assert not isinstance(event, Loss)
             time.sleep(0.005)
+
+
+def test_a_slow_loop_ends_once_the_events_that_waited_are_gone(subscriber: Subscriber) -> None:
+    with Publisher("north", window="1s") as publisher:
+        last = let_arrive(subscriber, 4000, lambda: publisher.publish("signal.17", b""))
+        for event in subscriber.poll(20):
+            assert not isinstance(event, Message) or event.seq <= last
+            publisher.publish("signal.17", b"")
+            time.sleep(0.005)

@@ -24,10 +24,8 @@ class Batch(list[Item]):
         # since a native callable is not bound to its instance.
         __iter__ = property(partial(MethodType, _native.Pass))
         __len__ = property(partial(MethodType, _native.length))
+        __bool__ = property(partial(MethodType, _native.has_items))
         __radd__ = property(partial(MethodType, _native.complete))
-
-    def __bool__(self) -> bool:
-        return self._receiver is not None or len(self) > 0
 
     def __reduce__(self) -> tuple[type[list[Item]], tuple[list[Item]]]:
         return list, (self.copy(),)

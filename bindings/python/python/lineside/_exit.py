@@ -22,7 +22,9 @@ def close_at_the_end(owner: object, publisher: Publisher) -> None:
             _close(former)
     _publishers[publisher] = weakref.finalize(owner, publisher.begin_close)
     _publishers[publisher].atexit = False
-    if multiprocessing.parent_process() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+    # A spawned worker imports the program's module before it knows its parent.
+    is_worker = multiprocessing.parent_process() or hasattr(multiprocessing.current_process(), "_inheriting")
+    if is_worker and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
         close_on_sigterm(publisher)
 
 

@@ -49,6 +49,10 @@ impl Subscriber {
     #[doc(hidden)]
     pub const PART: usize = 256;
 
+    /// For bindings: how long a batch may be read for.
+    #[doc(hidden)]
+    pub const LONGEST_BATCH: Duration = LONGEST_BATCH;
+
     /// Joins the bus.
     pub fn open(config: &Config) -> Result<Self> {
         Self::with_transport(config, transport::open_for_subscriber(config)?)

@@ -109,4 +109,9 @@ final class Handle {
             super("this publisher, subscriber, watcher or map is closed");
         }
     }
+
+    /** A poll that began at this {@link System#nanoTime} ends after a second, so that a slow screen is still drawn. */
+    static boolean mayGoOn(long pollBegan) {
+        return System.nanoTime() - pollBegan < 1_000_000_000 && !Thread.currentThread().isInterrupted();
+    }
 }

@@ -99,7 +99,7 @@ public final class Subscriber implements AutoCloseable {
     }
 
     /**
-     * Gives the events that wait to a handler, on this thread.
+     * Gives the events that wait to a handler, on this thread, for up to a second.
      *
      * <p>If the handler turns slow, {@link Event.Behind} is put in before the first message that is too old.
      * If it throws, that event counts as handled, and the next poll begins with the one after it.
@@ -176,9 +176,9 @@ public final class Subscriber implements AutoCloseable {
         try {
             awaitEvent(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
             int count = 0;
-            for (long more = waiting(); batch.hasNext() && handle.isOpen(); ) {
+            for (long more = waiting(), began = System.nanoTime(); batch.hasNext() && handle.isOpen(); ) {
                 handler.accept(batch.next(copies));
-                if (count++ < more && !Thread.currentThread().isInterrupted()) {
+                if (count++ < more && Handle.mayGoOn(began)) {
                     receive(0);
                 }
             }

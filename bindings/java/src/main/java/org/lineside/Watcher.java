@@ -17,8 +17,6 @@ import java.util.function.Consumer;
 public final class Watcher extends Watching {
     private final AtomicBoolean isPolling = new AtomicBoolean();
 
-    private static final long LONGEST_POLL_NANOS = 1_000_000_000;
-
     private Watcher(Config config) throws IOException {
         super(false, config);
     }
@@ -64,8 +62,7 @@ public final class Watcher extends Watching {
             int count = 0;
             for (long began = System.nanoTime(); update != null; count++) {
                 handler.accept(update);
-                boolean goesOn = System.nanoTime() - began < LONGEST_POLL_NANOS && !Thread.currentThread().isInterrupted();
-                update = goesOn ? next(-1) : null;
+                update = Handle.mayGoOn(began) ? next(-1) : null;
             }
             return count > 0 || handle.isOpen() ? count : -1;
         } finally {

@@ -60,6 +60,18 @@ class FreshnessTest extends OnPrivateBus {
     }
 
     @Test
+    void aSlowHandlersPollEndsAfterASecond() throws Exception {
+        for (int number = 0; number < 200; number++) {
+            signal.publish(new byte[0]);
+        }
+        for (int handled = 0; handled < 20; ) {
+            int count = subscriber.poll(LONG, event -> assertDoesNotThrow(() -> Thread.sleep(100)));
+            assertTrue(count <= 10, count + " events in one poll");
+            handled += count;
+        }
+    }
+
+    @Test
     void aHandlerThatTurnsSlowIsToldBeforeItsNextMessage() throws Exception {
         turnSlow(() -> {});
     }
