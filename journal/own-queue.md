@@ -14,7 +14,7 @@ If the socket has nothing unsent and reports are still missing, the host has dro
 | The queue's statistics, by netlink | It takes a lock that the whole machine shares, and a VLAN or bond has no queue of its own |
 | The interface's count of sent packets | It cannot tell ours from another publisher's, so each of four would send at the whole link's speed |
 
-A driver that makes no timestamps, or a queue that frees the socket early as netem does, is noticed. There only refusals hold the publisher back. Both are tested on the fake clock only.
+For a driver that makes no timestamps, the socket's unsent bytes [stand in](bugs/links-that-give-no-reports.md). Under netem, which frees the socket early, only refusals hold the publisher back.
 
 **Data goes in flights of 20 to 40 ms** (`transport/own_queue.rs`). When a flight has queued up, the publisher waits until a sixteenth is left, and sizes the next by the times of the departures. A flight at most doubles.
 
@@ -26,7 +26,7 @@ A driver that makes no timestamps, or a queue that frees the socket early as net
   and a flight may take eight times as long as it has waited. The price is that publishers which flood one deep queue together keep about 1.5 s in it.
   They then overflowed queues that drop from their head, in 2 seeds of 10. So the larger share ends for 30 s when a packet is passed over with no refusal.
 - *Wrong at first: that a packet's first report comes from the publisher's own link.* On a bridge it comes from a port, and the same outside test saw one slow desk make all 19 to 30 s late.
-  A bridge is therefore not gauged, and only refusals count there. A VLAN on top of a bridge is not recognised as one.
+  A bridge of several ports is therefore [not waited for](bugs/links-that-give-no-reports.md).
 - After a silent drop, a flight is what survived, for a second.
 
 **The engine holds back, and the transport does not block** (`publisher/hold.rs`). While there is no room it asks the protocol only for heartbeats, and goes on reading. Messages stay in the window, whose time has not begun for them.

@@ -59,6 +59,15 @@ tests:
           - { labels: '{alertname="PublisherRepairingHeavily"}', value: 1 }
           - { labels: '{alertname="ProcessesDisagree"}', value: 1 }
 
+  # A publisher whose host has a new address still sends heartbeats.
+  - interval: 30s
+    input_series:
+      - { series: lineside_publisher_displaced, values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="PublisherCannotSend"}', value: 1 }]
+
   # Packets that a desk's own buffer dropped are not blamed on the network.
   - interval: 30s
     input_series:

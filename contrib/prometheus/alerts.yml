@@ -167,8 +167,9 @@ groups:
         expr: >
           rate(lineside_publisher_socket_send_failures_total[1m])
           > 4 * rate(lineside_publisher_socket_datagrams_sent_total[1m])
+          or lineside_publisher_displaced > 0
         labels: { severity: page }
-        annotations: { summary: "the kernel refuses nearly all that {{ $labels.name }} sends" }
+        annotations: { summary: "{{ $labels.name }} has lost its address, or the kernel refuses nearly all that it sends" }
       - alert: PublisherRepairingHeavily
         expr: >
           (rate(lineside_publisher_repairs_sent_total[2m]) + rate(lineside_publisher_catch_up_sent_total[2m]))

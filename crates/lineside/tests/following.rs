@@ -346,6 +346,48 @@ fn a_publisher_that_started_on_the_wrong_network_fails_once_the_right_one_has_a_
 }
 
 #[test]
+fn publishers_that_started_on_the_wrong_network_fail_once_a_desk_of_their_own_host_is_on_the_right_one() {
+    let Pair { far: _far, near } = Pair::new();
+    near.shell(&format!("{}; ip route add default via 10.50.0.1", dead_end("office", "10.50.0.2/24"))).unwrap();
+    let [publisher, _other] = ["box", "other"].map(|name| near.run(|| Publisher::open(&config(&[]), name)).unwrap());
+    let topic = publisher.declare("signal").unwrap();
+    near.shell(&format!("{ADDRESS}; {DEFAULT_ROUTE}")).unwrap();
+    let _desk = desk_on(&near, &config(&[]));
+    until("`publish` failed", || matches!(publisher.publish(topic, b"late"), Err(Error::CannotSend { .. })));
+}
+
+#[test]
+fn the_topics_of_a_publisher_that_refuses_messages_for_its_new_address_are_behind() {
+    let Pair { far, near } = Pair::new();
+    near.shell(ADDRESS).unwrap();
+    let publisher = near.run(|| Publisher::open(&config(&[]), "box")).unwrap();
+    let topic = publisher.declare("signal").unwrap();
+    publisher.publish(topic, b"accepted").unwrap();
+    near.shell("ip address flush dev eth0; ip address add 10.201.0.77/16 dev eth0").unwrap();
+    until("`publish` failed", || publisher.publish(topic, b"late").is_err());
+    let mut desk = far.run(|| Subscriber::open(&config(&[]))).unwrap();
+    desk.subscribe_from("signal", PATIENCE).unwrap();
+    await_message(&far, &mut desk, "accepted");
+    until("the topic lagged by seconds", || {
+        desk.poll(Duration::ZERO).unwrap().for_each(drop);
+        desk.freshness("signal").is_some_and(|it| it.lag > Duration::from_secs(4))
+    });
+}
+
+/// It would be a twin of the standby that has taken over the address.
+#[test]
+fn a_publishers_sockets_do_not_leave_an_address_that_it_was_given() {
+    let Pair { far: _far, near } = Pair::new();
+    near.shell(&format!("{ADDRESS}; ip address add 10.201.0.99/16 dev eth0")).unwrap();
+    let mut sockets = near.run(|| Multicast::open_for_publisher(&config(&[("interface", "10.201.0.99")]))).unwrap();
+    near.shell("ip address del 10.201.0.99/16 dev eth0").unwrap();
+    near.run(|| {
+        sockets.tend();
+        assert!(sockets.move_to(sockets.new_address().unwrap()).is_err());
+    });
+}
+
+#[test]
 fn an_idle_publisher_still_serves_what_it_accepted_after_its_host_gets_another_address() {
     let Pair { far, near } = Pair::new();
     near.shell(ADDRESS).unwrap();

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::process::Stdio;
 
-use lineside_testnet::{Network, Process};
+use lineside_testnet::{Namespace, Network, Process};
 
 use crate::own_link::{bytes_sent, code_and_log};
 use crate::shell::{counter, eventually, feed, listening, parse_lines, run, start, start_with_log};
@@ -36,6 +36,14 @@ fn pull_cable(lan: &Network, card: &str) {
     lan.switches().shell("ip link set host0 down").unwrap();
     let state = || lan.host(0).shell(&format!("ip link show {card}")).unwrap();
     eventually("the kernel has noticed", || state().contains("NO-CARRIER").then_some(()));
+}
+
+fn await_judged_lans(publisher: &Process) {
+    eventually("the desk has reported", || (counter(publisher, "subscribers") > 0).then_some(()));
+    let beats = counter(publisher, "socket_datagrams_sent");
+    eventually("the LANs have been judged", || {
+        (counter(publisher, "socket_datagrams_sent") > beats + 20).then_some(())
+    });
 }
 
 #[track_caller]
@@ -189,11 +197,7 @@ fn pub_keeps_to_the_slower_of_two_lans_if_only_that_has_a_desk() {
     shape(&network, "eth0", "8mbit", "pfifo limit 20");
     let mut publisher = publishing(&network, BOTH);
     let _desk = listening(network.host(1), "news --interface eth0");
-    eventually("the desk has reported", || (counter(&publisher, "subscribers") > 0).then_some(()));
-    let beats = counter(&publisher, "socket_datagrams_sent");
-    eventually("the LANs have been judged", || {
-        (counter(&publisher, "socket_datagrams_sent") > beats + 20).then_some(())
-    });
+    await_judged_lans(&publisher);
     feed(&mut publisher, kilobytes(1500));
     assert_ends_well_after(1_500_000, &network, publisher);
 }
@@ -211,17 +215,71 @@ fn a_new_pub_keeps_to_the_slower_of_two_lans_until_desks_have_had_time_to_report
     assert!(sent > 150_000 || took.as_secs() >= 2, "{sent} bytes left in {took:?}");
 }
 
-#[test]
-fn pub_on_a_bridge_does_not_wait_for_a_desks_stuck_port() {
-    let host = lineside_testnet::Namespace::new().unwrap();
+/// The first of the bridge's two ports is stuck, and it is the one that reports departures.
+fn assert_pub_does_not_wait_for_a_stuck_port(setup: &str, interface: &str) {
+    let host = Namespace::new().unwrap();
     host.shell(
-        "ip link add hub up type bridge mcast_snooping 0 && ip address add 192.0.2.1/24 dev hub && \
+        "ip link add hub up type bridge mcast_snooping 0 && \
          ip link add port up master hub type veth peer name desk && ip link set desk up && \
+         ip link add port2 up master hub type veth peer name desk2 && ip link set desk2 up && \
          tc qdisc add dev port root tbf rate 8bit burst 100k limit 1500000",
     )
     .unwrap();
-    eventually("the bridge is up", || host.shell("ip link show hub").unwrap().contains("state UP").then_some(()));
-    let arguments = format!("pub news {} --count 120 --interface hub --set window=2s", "x".repeat(1000));
+    host.shell(&format!("{setup} && ip address add 192.0.2.1/24 dev {interface}")).unwrap();
+    await_up(&host, interface);
+    let arguments = format!("pub news {} --count 120 --interface {interface} --set window=2s", "x".repeat(1000));
     let (code, log) = code_and_log(start_with_log(&host, &arguments, Stdio::piped()));
     assert_eq!(code, Some(0), "{log}");
+}
+
+fn await_up(host: &Namespace, interface: &str) {
+    let state = || host.shell(&format!("ip link show {interface}")).unwrap();
+    eventually("the interface is up", || state().contains("state UP").then_some(()));
+}
+
+#[test]
+fn pub_on_a_bridge_does_not_wait_for_a_desks_stuck_port() {
+    assert_pub_does_not_wait_for_a_stuck_port("true", "hub");
+}
+
+#[test]
+fn pub_on_a_virtual_interface_over_a_bridge_does_not_wait_for_a_desks_stuck_port() {
+    assert_pub_does_not_wait_for_a_stuck_port("ip link add link hub name upper up type macvlan", "upper");
+}
+
+#[test]
+fn pub_sends_all_of_a_file_through_the_only_port_of_its_bridge() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "4mbit", "pfifo limit 150");
+    let bridge = "ip address flush dev eth0 && ip link add hub up type bridge mcast_snooping 0 && \
+                  ip link set eth0 master hub && ip address add 192.0.2.1/24 dev hub";
+    network.host(0).shell(bridge).unwrap();
+    await_up(network.host(0), "hub");
+    let mut publisher = publishing(&network, "--interface hub");
+    feed(&mut publisher, kilobytes(1000));
+    assert_ends_well_after(1_000_000, &network, publisher);
+}
+
+/// The driver of an `ifb` device makes no transmit timestamps.
+#[test]
+fn pub_sends_all_of_a_file_though_its_driver_reports_no_departures() {
+    let network = Network::with_hosts(1).unwrap();
+    let card = "ip link del eth0 && ip link add eth0 up multicast on type ifb && ip address add 192.0.2.1/24 dev eth0";
+    network.host(0).shell(card).unwrap();
+    shape(&network, "eth0", "4mbit", "pfifo_head_drop limit 150");
+    let mut publisher = publishing(&network, "--interface eth0");
+    feed(&mut publisher, kilobytes(1000));
+    assert_ends_well_after(1_000_000, &network, publisher);
+}
+
+#[test]
+fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
+    let network = Network::with_hosts(2).unwrap();
+    let _spare = network.second_lan().unwrap();
+    let mut publisher = publishing(&network, BOTH);
+    let _desk = listening(network.host(1), "news --interface eth0");
+    await_judged_lans(&publisher);
+    pull_cable(&network, "eth0");
+    feed(&mut publisher, "danger\n");
+    assert_fails_for("cable", publisher);
 }

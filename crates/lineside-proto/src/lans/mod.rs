@@ -79,8 +79,10 @@ pub enum Reach {
     Nobody,
     /// Each that is, is heard on the other too.
     Shared,
-    /// Some desk has no other way.
+    /// Some desk has no other way at present.
     Sole,
+    /// Some desk is on no other LAN.
+    Only,
 }
 
 /// One process's side of it. A process on one LAN has one too, to read the labels of those on two.
@@ -499,10 +501,19 @@ impl Lans {
         self.peers.values().filter(|it| it.paths[lan].needs_reminder).find_map(|it| Some(*it.heard_from[lan]?.ip()))
     }
 
-    /// What each LAN is to these peers.
-    pub fn reach(&self, peers: impl Iterator<Item = SocketAddrV4>) -> [Reach; 2] {
+    /// What each LAN is to these peers. One that is on a single LAN may have its requests routed by the other, so
+    /// `subnet_of` says which it is on, where its address shows that.
+    pub fn reach(
+        &self,
+        peers: impl Iterator<Item = SocketAddrV4>,
+        subnet_of: impl Fn(Ipv4Addr) -> Option<usize>,
+    ) -> [Reach; 2] {
         let mut reach = [Reach::Nobody; 2];
-        for peer in peers.filter_map(|name| self.peers.get(&name)) {
+        for (name, peer) in peers.filter_map(|name| self.peers.get_key_value(&name)) {
+            if let Some(lan) = peer.claims.is_none().then(|| subnet_of(*name.ip())).flatten() {
+                reach[lan] = Reach::Only;
+                continue;
+            }
             let is_on = |lan: usize| peer.heard_from[lan].is_some() && peer.fault(lan) != Some(PathFault::Inbound);
             for lan in (0..2).filter(|&lan| is_on(lan)) {
                 reach[lan] = reach[lan].max(if is_on(1 - lan) { Reach::Shared } else { Reach::Sole });

@@ -254,6 +254,14 @@ fn a_desk_tries_every_path_to_a_publisher_that_has_gone_quiet() {
 }
 
 #[test]
+fn a_desk_on_one_lan_depends_on_that_though_its_requests_are_routed_by_the_other() {
+    let (mut feed, desk) = (on_both(Role::Publisher, 1), address(0, 2));
+    take(&mut feed, Instant::default(), 1, desk, b"hello");
+    assert_eq!(feed.reach([desk].into_iter(), |_| Some(0)), [Reach::Only, Reach::Nobody]);
+    assert_eq!(feed.reach([desk].into_iter(), |_| None), [Reach::Nobody, Reach::Sole]);
+}
+
+#[test]
 #[should_panic(expected = "the stranger has the desk's answers")]
 fn a_label_that_is_forged_as_from_a_desk_takes_none_of_its_answers() {
     let (desk, stranger, now) = (address(0, 2), address(1, 9), Instant::default());

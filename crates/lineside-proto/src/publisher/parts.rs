@@ -154,6 +154,11 @@ impl Publisher {
         self.twin_heard_until.is_some()
     }
 
+    /// Whether its driver refuses every message, since the host has lost the publisher's address.
+    pub fn note_displaced(&mut self, is_displaced: bool) {
+        self.counters.displaced = is_displaced.into();
+    }
+
     /// Its driver has refused so many messages in all, for want of memory.
     pub fn note_memory_full(&mut self, messages: u64) {
         self.counters.memory_full = messages;

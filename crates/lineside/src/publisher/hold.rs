@@ -14,6 +14,13 @@ const LINK_LIMITS_FOR: Duration = Duration::from_secs(1);
 /// Between two looks for room.
 const LONGEST_PAUSE: Duration = Duration::from_millis(1);
 
+/// A link that is down is taken to have room for twice the feed that it last carried, and for so many bytes a second and
+/// so many at once besides.
+const SURE_ROOM: (f64, f64) = (125_000.0, 250_000.0);
+
+/// That feed is measured over this long, or up to twice as long.
+const RATE_OVER: Duration = Duration::from_secs(1);
+
 const STUCK: &str = "for a whole window no message could leave; the interface's queue is stuck or drops them";
 const DOWN: &str = "for a whole window the interface was down or had no carrier; check the interface and its cable";
 
@@ -23,13 +30,25 @@ pub(super) struct Hold {
     limits_until: Instant,
     /// Since when messages have waited for a link that carries nothing.
     outage_since: Option<Instant>,
+    /// The bytes published so far.
+    pub(super) published: u64,
+    /// The same at two earlier times, and when the link was last up.
+    carried: [(Instant, u64); 3],
     /// Why it has let messages go that could not leave.
     pub(super) failure: Option<&'static str>,
 }
 
 impl Hold {
     pub(super) fn new(window: Duration) -> Self {
-        Self { window, held_since: None, limits_until: Instant::default(), outage_since: None, failure: None }
+        Self {
+            window,
+            held_since: None,
+            limits_until: Instant::default(),
+            outage_since: None,
+            published: 0,
+            carried: Default::default(),
+            failure: None,
+        }
     }
 
     /// How many datagrams the next batch may multicast, besides heartbeats. `unsent_bytes` has none if no message waits.
@@ -39,6 +58,14 @@ impl Hold {
         room: Room,
         unsent_bytes: impl FnOnce() -> Option<usize>,
     ) -> usize {
+        if room != Room::Down {
+            let ([older, old, _], new) = (self.carried, (now, self.published));
+            self.carried = match now - old.0 {
+                time if time >= RATE_OVER * 2 => [new; 3],
+                time if time >= RATE_OVER => [old, new, new],
+                _ => [older, old, new],
+            };
+        }
         let outage = match room {
             Room::For(_) | Room::Full => None,
             Room::Stuck { holds_messages } => {
@@ -47,7 +74,8 @@ impl Hold {
             // A feed that fits its link can be fetched afterwards, and desks on this host need it meanwhile. But the
             // rest of a file would be dropped at the speed of memory, and the link could never repair so much in time.
             Room::Down => {
-                let is_bulk = |bytes| self.is_link_the_limit(now) || bytes >= MAX_UNSENT_BYTES / 2;
+                let is_bulk =
+                    |bytes| self.is_link_the_limit(now) || bytes >= MAX_UNSENT_BYTES / 2 || self.has_outgrown_link(now);
                 (self.outage_since.is_some() || unsent_bytes().is_some_and(is_bulk)).then_some(DOWN)
             }
         };
@@ -67,6 +95,12 @@ impl Hold {
             self.note_full_link(now);
         }
         allowance
+    }
+
+    fn has_outgrown_link(&self, now: Instant) -> bool {
+        let ([(from, before), _, (until, carried)], (sure_rate, sure_bytes)) = (self.carried, SURE_ROOM);
+        let rate = (carried - before) as f64 / (until - from).max(RATE_OVER).as_secs_f64();
+        (self.published - carried) as f64 > sure_bytes + rate + (sure_rate + 2.0 * rate) * (now - until).as_secs_f64()
     }
 
     pub(super) fn note_full_link(&mut self, now: Instant) {
@@ -108,6 +142,19 @@ mod tests {
         assert_eq!(hold.failure, None);
         assert_eq!([70, 71].map(|time| hold.allowance(at(time), stuck, || Some(1))), [BATCH; 2]);
         assert_eq!((hold.allowance(at(72), Room::For(8), || None), hold.failure), (8, Some(STUCK)));
+    }
+
+    #[test]
+    fn a_link_that_is_down_holds_back_a_slowly_read_file_but_not_a_feed_that_it_has_carried() {
+        for (bytes_before, allowance) in [(0, 0), (10_000, BATCH)] {
+            let mut hold = Hold::new(WINDOW);
+            let allowances = (0..600).map(|step| {
+                let (bytes, room) = if step < 300 { (bytes_before, Room::For(BATCH)) } else { (10_000, Room::Down) };
+                hold.published += bytes;
+                hold.allowance(at(5) + Duration::from_millis(10 * step), room, || Some(10_000))
+            });
+            assert_eq!(allowances.min(), Some(allowance));
+        }
     }
 
     #[test]

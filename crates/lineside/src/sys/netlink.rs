@@ -1,4 +1,4 @@
-//! Asking the kernel about this network namespace's addresses, routes and neighbours, by rtnetlink(7).
+//! Asking the kernel about this network namespace's interfaces, addresses, routes and neighbours, by rtnetlink(7).
 
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr};
@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
+use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkInfo, LinkMessage};
 use netlink_packet_route::neighbour_table::{NeighbourTableAttribute, NeighbourTableMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
@@ -51,6 +52,36 @@ pub(crate) fn addresses() -> io::Result<Vec<Address>> {
 
 pub(crate) fn device_name(index: u32) -> Option<String> {
     if_indextoname(index).ok()?.into_string().ok()
+}
+
+/// How many ports the software switch has that an interface is, or rests on as a VLAN does. Absent if there is none.
+/// This waits for a lock that the whole machine shares.
+pub(crate) fn switch_ports(index: u32) -> Option<usize> {
+    let mut request = LinkMessage::default();
+    request.header.index = index;
+    let Message::NewLink(link) = ask(Message::GetLink(request), 0).ok()?.pop()? else { return None };
+    let (mut kind, mut lower, mut is_lower_elsewhere) = (None, None, false);
+    for attribute in link.attributes {
+        match attribute {
+            LinkAttribute::LinkInfo(info) => {
+                kind = info.into_iter().find_map(|it| if let LinkInfo::Kind(kind) = it { Some(kind) } else { None });
+            }
+            LinkAttribute::Link(other) if other != index => lower = Some(other),
+            LinkAttribute::LinkNetNsId(_) => is_lower_elsewhere = true,
+            _ => {}
+        }
+    }
+    match kind? {
+        InfoKind::Bridge => {
+            let mut request = LinkMessage::default();
+            request.attributes.push(LinkAttribute::Controller(index));
+            Some(ask(Message::GetLink(request), NLM_F_DUMP).map_or(usize::MAX, |ports| ports.len()))
+        }
+        kind if kind.to_string() == "openvswitch" => Some(usize::MAX),
+        // Its link is its other end.
+        InfoKind::Veth => None,
+        _ => switch_ports(lower.filter(|_| !is_lower_elsewhere)?),
+    }
 }
 
 /// A socket on which the kernel tells of each IPv4 address that comes or goes.

@@ -21,17 +21,26 @@ pub(super) struct Arrears {
     last_at: Instant,
     /// The last refusal of any datagram, unless a fetch has been answered since, and before any message expired.
     unasked_since: Option<Instant>,
+    /// When a datagram was last refused or a fetch answered. Absent once desks have had time to ask for more, and have not.
+    busy_at: Option<Instant>,
     pub(super) has_missed_request: bool,
 }
 
 impl Arrears {
     pub(super) fn new(now: Instant, problem: String) -> Self {
-        Self { problem, first_at: now, last_at: now, unasked_since: None, has_missed_request: false }
+        Self {
+            problem,
+            first_at: now,
+            last_at: now,
+            unasked_since: None,
+            busy_at: Some(now),
+            has_missed_request: false,
+        }
     }
 
     /// More have been dropped, and the earlier ones have done no harm so far.
     pub(super) fn begin_again(&mut self, now: Instant) {
-        (self.first_at, self.last_at) = (now, now);
+        (self.first_at, self.last_at, self.busy_at) = (now, now, Some(now));
     }
 
     pub(super) fn are_too_new_to_repair(&self, now: Instant) -> bool {
@@ -39,14 +48,22 @@ impl Arrears {
     }
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>) {
-        self.unasked_since = Some(now);
-        if datagram.purpose == Purpose::Data {
-            self.last_at = now;
+        match (datagram.purpose, self.busy_at) {
+            (Purpose::Data, None) => self.begin_again(now),
+            (Purpose::Data, Some(_)) => self.last_at = now,
+            (_, None) => return,
+            (_, Some(_)) => {}
         }
+        (self.unasked_since, self.busy_at) = (Some(now), Some(now));
     }
 
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>], window: Duration) {
-        if now - self.first_at < window && sent.iter().any(|it| it.purpose == Purpose::CatchUp) {
+        if now - self.first_at >= window {
+            return;
+        }
+        if sent.iter().any(|it| it.purpose == Purpose::CatchUp) {
+            (self.unasked_since, self.busy_at) = (None, self.busy_at.and(Some(now)));
+        } else if self.busy_at.take_if(|at| now - *at >= TIME_TO_FETCH).is_some() {
             self.unasked_since = None;
         }
     }

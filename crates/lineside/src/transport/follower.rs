@@ -22,6 +22,9 @@ const WAIT_FOR_HOME: Duration = Duration::from_secs(5);
 /// More than a host is given new addresses between two reviews.
 const MOST_SENDERS: usize = 8;
 
+/// In reviews. A desk reports about once in each.
+const IN_USE_FOR: u8 = 3;
+
 pub(super) struct Follower {
     config: Config,
     host: Host,
@@ -32,9 +35,9 @@ pub(super) struct Follower {
     rival: Option<Address>,
     /// The interface that it is on because a route has led there.
     routed_to: Option<u32>,
-    /// Whether anything has come since the last review, if only from this host.
-    is_in_use: bool,
-    /// Whether any of that was from another address.
+    /// For how many more reviews the network counts as in use, if only by this host.
+    in_use_for: u8,
+    /// Whether anything has come from another address since the last review.
     hears_others: bool,
     /// The other host that it heard there.
     first_heard: Option<Ipv4Addr>,
@@ -64,7 +67,7 @@ impl Follower {
             home: None,
             rival: None,
             routed_to: is_routed.then_some(current.index),
-            is_in_use: false,
+            in_use_for: 0,
             hears_others: false,
             senders: Vec::new(),
             first_heard: None,
@@ -121,10 +124,15 @@ impl Follower {
         self.first_heard
     }
 
+    /// A desk has heard a publisher here, or a publisher has had a request. Its own multicast comes back wherever it is.
+    #[inline]
+    pub(super) fn note_use(&mut self) {
+        self.in_use_for = IN_USE_FOR;
+    }
+
     /// Processes of this host prove nothing, since they may have made the same mistake.
     #[inline]
     pub(super) fn hear(&mut self, from: Ipv4Addr) {
-        self.is_in_use = true;
         self.hears_others |= from != self.current.ip;
         let has_room = self.home.is_none() && self.senders.len() < MOST_SENDERS;
         if has_room && from != self.current.ip && !self.senders.contains(&from) && self.is_another_host(from) {
@@ -144,7 +152,7 @@ impl Follower {
     pub(super) fn hear_on_rival(&mut self, from: Ipv4Addr) {
         if !self.has(from) && self.home.is_none() {
             (self.home, self.first_heard) = (self.rival.take(), Some(from));
-        } else if !self.is_in_use {
+        } else if self.in_use_for == 0 {
             self.routed_to = None;
         }
     }
@@ -179,7 +187,8 @@ impl Follower {
             trouble = Some(format!("{device} has lost {ip}, so the bus is out of reach; waiting for its network"));
         }
         let is_open = |it: &Address| self.home.is_none() && place.as_ref().is_some_and(|place| place.index != it.index);
-        (self.rival, self.is_in_use) = (self.rival.as_ref().and_then(|it| self.successor(it)).filter(is_open), false);
+        self.rival = self.rival.as_ref().and_then(|it| self.successor(it)).filter(is_open);
+        self.in_use_for = self.in_use_for.saturating_sub(1);
         self.destination = place.filter(|it| Interface::of(it) != self.interface());
         if std::mem::replace(&mut self.trouble, trouble) != self.trouble {
             self.trouble.clone().into_iter().for_each(log::warn);

@@ -50,7 +50,7 @@ const REMEMBERED: usize = 1024;
 enum Reports {
     Awaited,
     Complete,
-    /// The driver makes none, so only refusals hold the sender back.
+    /// The driver makes none. It is no veth, so the socket's unsent bytes stand in for them.
     Absent,
     /// The queue frees the socket of packets that it still holds, as netem does. So none is known to be dropped.
     Late,
@@ -93,6 +93,8 @@ pub(super) struct OwnQueue {
     reports: Reports,
     /// The departures since the last review.
     recent: Flight,
+    /// The socket's unsent bytes at the last look, and how many packets were queued then.
+    unsent: (u32, usize),
     /// The socket's next number is at least this.
     next_id: u32,
     has_newest_left: bool,
@@ -146,6 +148,7 @@ impl OwnQueue {
             refused_through: None,
             reports: Reports::Awaited,
             recent: Flight::of(0, now),
+            unsent: (0, 0),
             next_id: 0,
             has_newest_left: true,
             written_off_before: None,
@@ -201,6 +204,20 @@ impl OwnQueue {
         if !is_before(after, self.next_id) {
             (self.next_id, self.has_newest_left) = (after, true);
         }
+        self.count_departure(now, at);
+    }
+
+    /// Where the driver makes no reports, packets are taken to have left in proportion as these bytes have fallen.
+    pub(super) fn note_unsent_bytes(&mut self, now: Instant, bytes: u32) {
+        let (bytes_before, queued_before) = self.unsent;
+        if self.reports == Reports::Absent && bytes <= bytes_before {
+            let left = (queued_before as u64 * u64::from(bytes)).div_ceil(bytes_before.max(1).into());
+            (left as usize..self.queued).for_each(|_| self.count_departure(now, now - Instant::default()));
+        }
+        self.unsent = (bytes, self.queued);
+    }
+
+    fn count_departure(&mut self, now: Instant, at: Duration) {
         (self.queued, self.moved_at) = (self.queued.saturating_sub(1), now);
         self.flight.iter_mut().chain([&mut self.recent]).for_each(|it| it.note(at));
     }
@@ -265,7 +282,7 @@ impl OwnQueue {
     /// A link that has shown itself wide can take a whole batch.
     pub(super) fn room(&self, now: Instant, is_wide: bool) -> Room {
         match self.flight {
-            _ if matches!(self.reports, Reports::Absent | Reports::Late) => Room::For(BATCH),
+            _ if self.reports == Reports::Late => Room::For(BATCH),
             _ if self.queued > 0 && now - self.moved_at >= STUCK_AFTER => {
                 Room::Stuck { holds_messages: self.holds_messages }
             }
@@ -289,7 +306,7 @@ impl OwnQueue {
 
     /// Whether it has been given far more than it had room for, as the slower of two LANs is.
     pub(super) fn is_overfull(&self) -> bool {
-        self.reports == Reports::Complete && self.queued >= 2 * self.limit + BATCH
+        matches!(self.reports, Reports::Complete | Reports::Absent) && self.queued >= 2 * self.limit + BATCH
     }
 }
 
@@ -454,13 +471,17 @@ mod tests {
     }
 
     #[test]
-    fn a_driver_that_reports_nothing_neither_drops_nor_holds_back() {
+    fn a_driver_that_reports_nothing_is_not_taken_to_drop_and_is_followed_by_the_sockets_unsent_bytes() {
         let mut queue = OwnQueue::new(at(0));
         queue.note_sent(at(0), &[DATA], 8);
         assert!(!queue.note_socket_empty(at(0), true));
-        queue.note_sent(at(0), &[DATA], 100);
-        queue.review(at(0));
-        assert_eq!(queue.room(at(0) + STUCK_AFTER, false), Room::For(BATCH));
+        queue.note_sent(at(0), &[DATA; 8], 8);
+        let rooms = [(0, 16_000), (10_000, 8000), (20_000, 0)].map(|(micros, bytes)| {
+            queue.note_unsent_bytes(at(micros), bytes);
+            queue.review(at(micros));
+            queue.room(at(micros), false)
+        });
+        assert_eq!(rooms, [Room::Full, Room::Full, Room::For(16)]);
     }
 
     #[test]

@@ -56,8 +56,15 @@ impl Refusals {
 
     pub(super) fn note_refused(&mut self, now: Instant, datagram: &Datagram<'_>, error: &io::Error, interface: &str) {
         let (is_multicast, code) = (is_multicast(datagram), error.raw_os_error());
-        if let (Destination::Peer(peer), Some(libc::EPERM | libc::EACCES)) = (datagram.to, code) {
-            self.shut_out.note_refused(now, peer);
+        if let Destination::Peer(peer) = datagram.to {
+            // Anyone can claim an address that has no route, but only one that has shown itself is sent more than answers.
+            let is_desk = datagram.purpose != Purpose::Control || self.shut_out.has(peer);
+            let has_no_route = matches!(code, Some(libc::ENETUNREACH | libc::EHOSTUNREACH | libc::EINVAL));
+            if (matches!(code, Some(libc::EPERM | libc::EACCES)) || (is_desk && has_no_route))
+                && let Some(problem) = self.shut_out.note_refused(now, peer, self.window)
+            {
+                self.expired = Some(format!("for longer than the window, {problem}"));
+            }
         }
         // Anything else is the trouble of one peer, or of an address that a stranger has claimed.
         if !is_multicast && !matches!(code, Some(libc::EPERM | libc::EMSGSIZE)) {
@@ -114,7 +121,7 @@ impl Refusals {
         let Some(first) = sent.first() else { return };
         let window = self.window;
         self.all_arrears().for_each(|it| it.note_sent(now, sent, window));
-        self.shut_out.note_sent(sent);
+        self.shut_out.note_sent(now, sent);
         let standing = &mut self.standing[usize::from(is_multicast(first))];
         if let Some(over) = standing.take_if(|it| sent.iter().any(|datagram| datagram.bytes.len() >= it.shortest))
             && over.first_message_at.is_some_and(|at| now - at >= self.window)
@@ -245,6 +252,37 @@ mod tests {
         let refusals = refused(on_lane(Purpose::Control, b"heartbeat"), libc::ENETUNREACH);
         assert_eq!(refusals.verdict(at(102), WINDOW), None);
         assert!(refusals.verdict(at(110), WINDOW).is_some());
+    }
+
+    #[test]
+    fn a_second_short_outage_does_not_fail_a_close_if_the_first_was_repaired() {
+        for purpose in [Purpose::Data, Purpose::Control] {
+            let mut refusals = refused(on_lane(Purpose::Data, b"first"), libc::ENETUNREACH);
+            refusals.note_sent(at(101), &[on_lane(Purpose::CatchUp, b"first")]);
+            refusals.note_sent(at(105), &[on_lane(Purpose::Control, b"")]);
+            refusals.note_refused(at(109), &on_lane(purpose, b"second"), &io::Error::other(NO_CARRIER), "eth0");
+            refusals.note_sent(at(110), &[on_lane(Purpose::CatchUp, b"second")]);
+            assert_eq!(refusals.verdict(at(130), WINDOW), None);
+        }
+    }
+
+    fn for_desk(purpose: Purpose) -> Datagram<'static> {
+        Datagram { to: Destination::Peer("192.0.2.1:1".parse().unwrap()), purpose, bytes: b"" }
+    }
+
+    #[test]
+    fn a_way_to_a_desk_that_is_mended_fails_a_close_only_if_messages_expired_first() {
+        for code in [libc::EPERM, libc::ENETUNREACH] {
+            for (published_at, fails) in [(101, true), (108, false)] {
+                let mut refusals = refused(for_desk(Purpose::Copy), code);
+                let error = io::Error::from_raw_os_error(code);
+                refusals.note_sent(at(published_at), &[on_lane(Purpose::Data, b"message")]);
+                (108..114)
+                    .for_each(|time| refusals.note_refused(at(time), &for_desk(Purpose::Control), &error, "eth0"));
+                refusals.note_sent(at(114), &[for_desk(Purpose::Control)]);
+                assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails, "{error}");
+            }
+        }
     }
 
     #[test]

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use lineside_proto::Instant;
 
-use super::{Datagram, Destination};
+use super::{Datagram, Destination, Purpose};
 
 /// A desk keeps asking. One stray hello must not fail a close.
 const LEAST_REFUSALS: u32 = 3;
@@ -20,21 +21,34 @@ struct Spell {
     first_at: Instant,
     last_at: Instant,
     refusals: u32,
+    /// When the first message that the peer has had no way to use was sent.
+    first_message_at: Option<Instant>,
 }
 
 impl ShutOut {
-    pub(super) fn note_refused(&mut self, now: Instant, peer: SocketAddrV4) {
-        if self.0.len() < MAX_PEERS || self.0.contains_key(&peer) {
-            let spell = self.0.entry(peer).or_insert(Spell { first_at: now, last_at: now, refusals: 0 });
-            (spell.last_at, spell.refusals) = (now, spell.refusals.saturating_add(1));
+    /// Returns the problem, if the peer has been shut out for the whole of some message's window.
+    pub(super) fn note_refused(&mut self, now: Instant, peer: SocketAddrV4, window: Duration) -> Option<String> {
+        if self.0.len() == MAX_PEERS && !self.has(peer) {
+            return None;
         }
+        let spell =
+            self.0.entry(peer).or_insert(Spell { first_at: now, last_at: now, refusals: 0, first_message_at: None });
+        (spell.last_at, spell.refusals) = (now, spell.refusals.saturating_add(1));
+        (spell.refusals >= LEAST_REFUSALS && now - spell.first_message_at? >= window).then(|| explain(peer))
     }
 
-    pub(super) fn note_sent(&mut self, sent: &[Datagram<'_>]) {
+    pub(super) fn has(&self, peer: SocketAddrV4) -> bool {
+        self.0.contains_key(&peer)
+    }
+
+    pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         for datagram in sent {
             if let Destination::Peer(peer) = datagram.to {
                 self.0.remove(&peer);
             }
+        }
+        if sent.iter().any(|it| it.purpose == Purpose::Data) {
+            self.0.values_mut().for_each(|spell| _ = spell.first_message_at.get_or_insert(now));
         }
     }
 
@@ -46,6 +60,10 @@ impl ShutOut {
     /// Names one that has been shut out since this time, or longer.
     pub(super) fn verdict(&self, since: Instant) -> Option<String> {
         let (peer, _) = self.0.iter().find(|(_, it)| it.refusals >= LEAST_REFUSALS && it.first_at <= since)?;
-        Some(format!("the kernel has refused every datagram for {peer}; check this host's firewall and routes"))
+        Some(explain(*peer))
     }
+}
+
+fn explain(peer: SocketAddrV4) -> String {
+    format!("the kernel has refused every datagram for {peer}; check this host's firewall and routes")
 }

@@ -23,6 +23,10 @@ impl Multicast {
         if !self.is_in_own_namespace() {
             return;
         }
+        // A switch of several ports is taken to stay one, which spares the kernel's lock.
+        if self.switch_ports.is_some() && self.has_own_link() {
+            self.switch_ports = sys::netlink::switch_ports(self.interface.index);
+        }
         self.second_choice.take_if(|_| self.follower.first_heard().is_some());
         if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
             self.follower.set_peer(peer);
@@ -75,7 +79,10 @@ impl Multicast {
     }
 
     pub(super) fn move_sockets_to(&mut self, address: Ipv4Addr) -> io::Result<()> {
-        let interface = self.follower.destination().filter(|it| it.address == address && self.is_in_own_namespace());
+        // An address that a publisher was given may have floated to a standby, whose twin it must not become.
+        let is_given = self.follower.config().interface.as_ref().is_some_and(|it| it.parse::<Ipv4Addr>().is_ok());
+        let may_move = self.is_in_own_namespace() && !(self.is_publishers && is_given);
+        let interface = self.follower.destination().filter(|it| it.address == address && may_move);
         self.reopen(interface.ok_or(io::ErrorKind::AddrNotAvailable)?, self.local_address.port())
     }
 
@@ -98,8 +105,7 @@ impl Multicast {
     fn arrive_at(&mut self, interface: Interface) {
         if interface.index != self.interface.index {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
-            self.is_on_bridge = self.is_publishers && sys::is_bridge(&self.peers, &interface.name);
-            self.gauge.take_if(|_| self.is_on_bridge);
+            self.switch_ports = self.is_publishers.then(|| sys::netlink::switch_ports(interface.index)).flatten();
             self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);

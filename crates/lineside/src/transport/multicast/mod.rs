@@ -87,8 +87,8 @@ pub struct Multicast {
     counters: SocketCounters,
     egress: Egress,
     gauge: Option<Gauge>,
-    /// A bridge has no gauge. A packet's first report comes from one of its ports, which may be a slow desk's.
-    is_on_bridge: bool,
+    /// Present if a publisher's interface is a software switch, or rests on one.
+    switch_ports: Option<usize>,
     refusals: Refusals,
     neighbours: NeighbourWatch,
     /// Without one, the kernel takes datagrams and drops them.
@@ -162,7 +162,7 @@ impl Multicast {
             marking: Marking::new(config),
             egress: Egress::default(),
             gauge: None,
-            is_on_bridge: ports.is_some() && sys::is_bridge(&peers, &interface.name),
+            switch_ports: ports.and_then(|_| sys::netlink::switch_ports(interface.index)),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),

@@ -41,6 +41,9 @@ impl Multicast {
                     }
                 }
             }
+            if count > before && (!self.is_publishers || std::ptr::eq(socket, &*self.peers)) {
+                self.follower.note_use();
+            }
             if count - before >= BATCH {
                 overflow.sample(socket);
                 peers_are_read &= !std::ptr::eq(socket, &*self.peers);

@@ -23,10 +23,17 @@ pub(super) struct Gauge {
 }
 
 impl Multicast {
+    /// On a switch of several ports, departures are reported by any one of them, which may be a slow desk's. So that
+    /// queue is not waited for, and only its drops count.
+    pub(super) fn has_own_link(&self) -> bool {
+        self.switch_ports.is_none_or(|ports| ports <= 1)
+    }
+
     /// Takes in what has left. Says whether the host has dropped messages without a word.
     pub(super) fn follow_queue(&mut self, now: Instant) -> bool {
         self.follow_carrier(now);
-        if self.gauge.is_none() && !self.is_on_bridge {
+        let has_own_link = self.has_own_link();
+        if self.gauge.is_none() {
             let start = |reader| Gauge { reader, queue: OwnQueue::new(now), has_all_reports: true };
             self.gauge = DepartureReader::start(&self.to_groups).ok().map(start);
         }
@@ -37,14 +44,16 @@ impl Multicast {
         let mut read = |queue: &mut OwnQueue| reader.read(&self.to_groups, |it| queue.note_departure(now, it));
         *has_all_reports &= read(queue);
         let mut has_dropped = false;
-        if !queue.is_empty() && sys::unsent_bytes(&self.to_groups) == 0 {
+        let unsent_bytes = if queue.is_empty() { 0 } else { sys::unsent_bytes(&self.to_groups) };
+        queue.note_unsent_bytes(now, unsent_bytes);
+        if !queue.is_empty() && unsent_bytes == 0 {
             // The last may have left since that reading.
             *has_all_reports &= read(queue);
             has_dropped = queue.note_socket_empty(now, *has_all_reports);
         }
         queue.review(now);
         *has_all_reports |= queue.is_empty();
-        if has_dropped || queue.room(now, false) == Room::Full {
+        if has_own_link && (has_dropped || queue.room(now, false) == Room::Full) {
             self.egress.note_full(now);
         }
         has_dropped
@@ -57,12 +66,16 @@ impl Multicast {
         } else if self.egress.refuses_all() {
             Room::Stuck { holds_messages: self.queue_is(OwnQueue::holds_messages) }
         } else {
-            self.gauge.as_ref().map_or(Room::For(BATCH), |it| it.queue.room(now, self.egress.is_wide()))
+            self.own_queue().map_or(Room::For(BATCH), |it| it.room(now, self.egress.is_wide()))
         }
     }
 
     pub(super) fn queue_is(&self, is_so: impl FnOnce(&OwnQueue) -> bool) -> bool {
-        self.gauge.as_ref().is_some_and(|it| is_so(&it.queue))
+        self.own_queue().is_some_and(is_so)
+    }
+
+    fn own_queue(&self) -> Option<&OwnQueue> {
+        self.gauge.as_ref().filter(|_| self.has_own_link()).map(|it| &it.queue)
     }
 
     /// How much the socket has unsent, if messages may be among that.

@@ -22,12 +22,18 @@ const CARRIER_STANDS_FOR: Duration = Duration::from_millis(1);
 pub(super) struct Progress {
     /// How many have been sent or refused.
     pub(super) done: usize,
-    /// A bit for each of the first 64 that has been sent.
+    /// A bit for each of the first 64 that has been sent, or is a beacon and has had its one try.
     pub(super) sent: u64,
     /// Why the last was refused.
     pub(super) error: Option<io::Error>,
     /// So many of the next have reached this host's own sockets. The kernel does that before its queue can refuse them.
     looped_back: usize,
+}
+
+impl Progress {
+    fn note_sent(&mut self, count: usize) {
+        self.sent |= (!u64::MAX.unbounded_shl(count as u32)).unbounded_shl(self.done as u32);
+    }
 }
 
 impl Multicast {
@@ -47,6 +53,7 @@ impl Multicast {
         for alike in batch[progress.done..].chunk_by(|a, b| kind(a) == kind(b)) {
             if is_beacon(&alike[0]) {
                 alike.iter().for_each(|it| self.send_beacon(it));
+                progress.note_sent(alike.len());
                 progress.done += alike.len();
             } else if let Some(pause) = self.send_alike(alike, progress) {
                 return Some(pause);
@@ -185,7 +192,7 @@ impl Multicast {
                 self.counters.datagrams_sent += count as u64;
                 self.egress.note_sent(now, done);
                 self.refusals.note_sent(now, done);
-                progress.sent |= (!u64::MAX.unbounded_shl(count as u32)).unbounded_shl(progress.done as u32);
+                progress.note_sent(count);
             }
             (rest, progress.done) = (later, progress.done + count);
         }

@@ -152,6 +152,10 @@ impl Transport for Metered {
         self.transport.room()
     }
 
+    fn subnet_of(&self, host: std::net::Ipv4Addr) -> Option<usize> {
+        self.transport.subnet_of(host)
+    }
+
     fn note_reach(&mut self, reach: [lineside::transport::Reach; 2]) {
         self.transport.note_reach(reach);
     }

@@ -169,8 +169,16 @@ impl Transport for Pair {
     fn note_reach(&mut self, reach: [Reach; 2]) {
         // Desks that have all gone quiet may only be paused.
         if reach != [Reach::Nobody; 2] {
-            self.reach = reach;
+            // Those of a LAN that this host has lost cannot report.
+            let is_cut_off =
+                |lan: usize| self.reach[lan] == Reach::Only && !self.sides[lan].iter().any(Multicast::is_taking);
+            self.reach = [0, 1].map(|lan| if is_cut_off(lan) { Reach::Only } else { reach[lan] });
         }
+    }
+
+    fn subnet_of(&self, host: Ipv4Addr) -> Option<usize> {
+        let is_near = self.sides.each_ref().map(|it| it.as_ref().is_some_and(|it| it.follower.is_near(host)));
+        (is_near[0] != is_near[1]).then_some(usize::from(is_near[1]))
     }
 
     fn drain(&mut self) {

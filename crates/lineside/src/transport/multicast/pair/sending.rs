@@ -12,7 +12,7 @@ use super::Pair;
 use crate::transport::multicast::sending::Progress;
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::refusals::is_multicast;
-use crate::transport::{BATCH, Datagram, Destination, Group, Multicast, Purpose, Reach, Room, Routes};
+use crate::transport::{BATCH, Datagram, Destination, Group, Multicast, Purpose, Reach, Room, Routes, Transport};
 use crate::{clock, sys};
 
 /// Between tries for room. It is short, since the other side's queue may run dry meanwhile.
@@ -31,7 +31,7 @@ impl Pair {
     fn follow_queues(&mut self, now: Instant) {
         let have_dropped = self.sides.each_mut().map(|it| it.as_mut().is_some_and(|it| it.follow_queue(now)));
         for lan in (0..2).filter(|&lan| have_dropped[lan]) {
-            if self.reach[lan] == Reach::Sole || !self.sides[1 - lan].as_ref().is_some_and(|it| it.is_sound(now)) {
+            if self.reach[lan] >= Reach::Sole || !self.sides[1 - lan].as_ref().is_some_and(|it| it.is_sound(now)) {
                 self.note_dropped(now, lan);
             }
         }
@@ -62,8 +62,7 @@ impl Pair {
         let ranks = [0, 1].map(|lan| {
             let side = self.sides[lan].as_ref()?;
             let is_moving = matches!(side.known_room(now), Room::For(_) | Room::Full);
-            let is_taking = side.has_carrier && !side.refusals.stand_for_groups();
-            Some((is_taking, self.reach[lan] != Reach::Nobody, is_moving, side.is_sound(now)))
+            Some((side.is_taking(), self.reach[lan] != Reach::Nobody, is_moving, side.is_sound(now)))
         });
         [ranks[0] >= ranks[1], ranks[1] >= ranks[0]]
     }
@@ -73,7 +72,7 @@ impl Pair {
         let sets_pace = self.pacemakers(clock::now());
         let has_sent_all =
             move |lan: usize| sets_pace[lan] && self.sides[lan].iter().all(|it| it.undrained_bytes().is_none());
-        let needed = (0..2).filter(move |&lan| self.reach[lan] == Reach::Sole || !has_sent_all(1 - lan));
+        let needed = (0..2).filter(move |&lan| self.reach[lan] >= Reach::Sole || !has_sent_all(1 - lan));
         needed.filter_map(|lan| self.sides[lan].as_ref())
     }
 
@@ -142,15 +141,17 @@ impl Pair {
         let refused = [0, 1].map(|lan| shares[lan].places_of(|index| index < shares[lan].progress.done) & !sent[lan]);
         for (place, datagram) in batch.iter().enumerate().filter(|it| it.1.to != Destination::Group(Group::BEACON)) {
             let has = |bits: u64| bits >> place & 1 == 1;
-            if has(sent[0] | sent[1]) {
+            let error_of = |lan: usize| shares[lan].progress.error.as_ref().filter(|_| has(refused[lan]));
+            let is_needed = |lan: &usize| self.reach[*lan] == Reach::Only && is_multicast(datagram);
+            if let Some(error) = (0..2).filter(is_needed).find_map(error_of) {
+                self.refusals.note_refused(now, datagram, error, &self.names);
+            } else if has(sent[0] | sent[1]) {
                 self.refusals.note_sent(now, &[*datagram]);
-                let lacking = (0..2).find(|&lan| !has(sent[lan]) && self.reach[lan] == Reach::Sole);
+                let lacking = (0..2).find(|&lan| !has(sent[lan]) && self.reach[lan] >= Reach::Sole);
                 if let Some(lan) = lacking.filter(|_| is_multicast(datagram) && datagram.purpose == Purpose::Data) {
                     self.note_dropped(now, lan);
                 }
-            } else if let Some(error) =
-                (0..2).filter(|&lan| has(refused[lan])).find_map(|lan| shares[lan].progress.error.as_ref())
-            {
+            } else if let Some(error) = (0..2).find_map(error_of) {
                 self.refusals.note_refused(now, datagram, error, &self.names);
             }
         }
@@ -160,10 +161,9 @@ impl Pair {
     fn without_strays(&self, mut routes: Routes) -> Routes {
         if let [Some(Destination::Peer(first)), Some(Destination::Peer(second))] = routes
             && first == second
+            && let Some(lan) = self.subnet_of(*first.ip())
         {
-            let is_near =
-                self.sides.each_ref().map(|it| it.as_ref().is_some_and(|it| it.follower.is_near(*first.ip())));
-            routes = [0, 1].map(|lan| routes[lan].filter(|_| is_near[lan] || !is_near[1 - lan]));
+            routes[1 - lan] = None;
         }
         routes
     }
@@ -201,6 +201,10 @@ impl Pair {
 }
 
 impl Multicast {
+    pub(super) fn is_taking(&self) -> bool {
+        self.has_carrier && !self.refusals.stand_for_groups()
+    }
+
     /// Whether all that it is given leaves, as far as is known.
     fn is_sound(&self, now: Instant) -> bool {
         matches!(self.known_room(now), Room::For(_) | Room::Full)
@@ -240,5 +244,32 @@ impl<'a> Share<'a> {
 
     fn waiting(&self) -> u64 {
         self.places_of(|index| index >= self.progress.done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_testnet::Namespace;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_batch_with_a_beacon_does_not_wait_out_a_stuck_lan() {
+        let host = Namespace::new().unwrap();
+        let configs = [0, 1].map(|lan| {
+            let card = format!("ip link add eth{lan} up type veth peer name to{lan}; ip link set to{lan} up");
+            let is_up =
+                format!("for _ in $(seq 600); do ip link show eth{lan} | grep -q 'state UP' && break; sleep 0.1; done");
+            host.shell(&format!("{card}; ip address add 10.{lan}.0.1/24 dev eth{lan}; {is_up}")).unwrap();
+            Config { interface: Some(format!("eth{lan}")), ..Config::default() }
+        });
+        host.shell("tc qdisc add dev eth1 root pfifo limit 0").unwrap();
+        let mut pair = host.run(|| Pair::open(configs.each_ref(), Multicast::open_for_publisher)).unwrap();
+        pair.note_reach([Reach::Shared; 2]);
+        pair.room();
+        let to = |group| Datagram { to: Destination::Group(group), purpose: Purpose::Control, bytes: b"heartbeat" };
+        pair.send(&[Group::CONTROL, Group::BEACON].map(to));
+        assert!(!pair.sides[1].as_ref().unwrap().egress.has_given_up(), "it tried for as long as it ever does");
     }
 }
