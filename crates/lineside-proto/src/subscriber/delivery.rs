@@ -56,7 +56,22 @@ impl Subscriber {
     /// [consumed](Self::consume_lent), and any call may come meanwhile. The last loan must have been [ended](Self::end_loan).
     pub fn lend(&mut self, now: Instant, most: usize, loan: &mut Loan) {
         self.drop_too_old(now, Some(loan));
+        self.promote(now);
+        self.promotion.note_loan(now, self.monitor.limit());
         loan.fill(most, &mut self.desk.inbox, Epochs { feeds: &self.feeds, departed: &self.departed });
+    }
+
+    /// How long the last loan should be read for at the most, if young messages can go first only between two.
+    pub fn longest_loan(&self) -> Option<Duration> {
+        self.promotion.longest_loan()
+    }
+
+    #[inline]
+    pub(super) fn promote(&mut self, now: Instant) {
+        if self.promotion.is_due(now) {
+            let (authors, limit) = (Epochs { feeds: &self.feeds, departed: &self.departed }, self.monitor.limit());
+            self.promotion.promote(now, (limit, self.window), &mut self.desk.inbox, &authors);
+        }
     }
 
     /// The application has read so many more of the events that it was lent.
@@ -107,6 +122,7 @@ impl Subscriber {
             loan.into_iter().for_each(Loan::let_go);
             let epochs = Epochs { feeds: &self.feeds, departed: &self.departed };
             self.too_old.look(now, is_lending, inbox, &epochs, counters);
+            self.promotion.note_moves();
         }
     }
 

@@ -39,10 +39,20 @@ impl Subscriber {
         {
             self.look(now, is_in_doubt);
         }
+        self.promote(now);
     }
 
     fn look(&mut self, now: Instant, wants_survey: bool) {
-        if self.monitor.needs_survey(now, wants_survey) { self.survey(now) } else { self.judge_inbox(now) }
+        if self.monitor.needs_survey(now, wants_survey) {
+            return self.survey(now);
+        }
+        self.judge_inbox(now);
+        if let Some(news) = self.monitor.begin_near_look(now, &mut self.desk.inbox.notices) {
+            self.desk.counters.behind_notices += news;
+            for (_, feed) in self.dormancy.active_mut(&mut self.feeds) {
+                feed.look_at_near(now, &mut self.monitor, &mut self.desk);
+            }
+        }
     }
 
     /// Its cost follows the events that have come or been read since the last time.
@@ -71,7 +81,7 @@ impl Subscriber {
 
     fn survey(&mut self, now: Instant) {
         self.has_moved_on = false;
-        self.monitor.begin();
+        self.monitor.begin(now);
         self.judge_inbox(now);
         self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));
         for (_, feed) in self.dormancy.active_mut(&mut self.feeds) {
@@ -86,7 +96,11 @@ impl Subscriber {
         if !self.desk.merger.is_empty() {
             self.judge_inbox(now);
         }
-        let is_inbox_behind = self.desk.inbox.worst_lag(now, &self.epochs()).is_some_and(|lag| self.monitor.weigh(lag));
+        let lag_of_inbox = self.desk.inbox.worst_lag(now, &self.epochs()).filter(|&lag| self.monitor.weigh(lag));
+        let is_inbox_behind = lag_of_inbox.is_some();
+        // Nothing may overtake a backlog that is about to expire.
+        let may_promote = lag_of_inbox.is_some_and(|lag| lag < self.window) && !self.desk.has_watcher;
+        self.promotion.review(may_promote, self.monitor.recoveries, self.desk.inbox.read());
         impostors::review_unfed(&mut self.desk.guard, &self.feeds);
         for (topic, lag) in self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit())) {
             let is_news = self.monitor.weigh(lag) && self.monitor.mark(topic, lag, &mut self.desk.inbox.notices);

@@ -42,7 +42,7 @@ pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor
             Loss::UNNAMED => monitor.is_near(lag),
             _ => !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some(),
         };
-        let is_news = counts && monitor.weigh(lag) && monitor.mark(topic, lag, &mut desk.inbox.notices);
+        let is_news = counts && monitor.forecast(topic, lag, &mut desk.inbox.notices);
         desk.counters.behind_notices += u64::from(is_news);
     }
 }

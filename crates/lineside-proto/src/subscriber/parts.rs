@@ -18,7 +18,7 @@ use super::mapping::{Groups, Standby};
 use super::names::{Departed, Epochs};
 use super::path::WidthMeter;
 use super::presence::{Blackouts, Dates, Hearsay, Hush, Ration, Reading, UnnamedState};
-use super::streams::{Forgotten, Hold, Inbox, Merger, Subscriptions, TooOld};
+use super::streams::{Forgotten, Hold, Inbox, Merger, Promotion, Subscriptions, TooOld};
 use crate::other_formats::OtherFormats;
 use crate::peers::Peers;
 use crate::roll_call::RollCall;
@@ -59,6 +59,7 @@ pub struct Subscriber {
     pub(super) reading: Reading,
     pub(super) listened: Duration,
     pub(super) monitor: Monitor,
+    pub(super) promotion: Promotion,
     pub(super) hearing: Hearing,
     pub(super) other_formats: OtherFormats,
     pub(super) roll_call: RollCall,
@@ -104,6 +105,7 @@ impl Subscriber {
             beat_heard_at: now,
             reading: Reading::new(now),
             listened: Duration::ZERO,
+            promotion: Promotion::default(),
             monitor: Monitor::new(now, settings.behind_after),
             hearing: Hearing::default(),
             other_formats: OtherFormats::new(&settings, settings.window),

@@ -7,10 +7,6 @@ use super::update::Pace;
 use super::view::Standing;
 use super::{IDLE_REVIEWS, Watches};
 
-/// While the application is late, a stream whose waiting change has only this part of `behind_after` left is stale too.
-/// Each look goes through every stream, and one for each that turned stale would keep the application late for good.
-const FORESIGHT_ONE_IN: u32 = 4;
-
 impl Watches {
     /// Puts any `Stale` or `Fresh` that is due before the updates that are waiting. Call it after giving it events, and
     /// every few milliseconds while the application works through updates, after consuming those that it has seen.
@@ -48,7 +44,8 @@ impl Watches {
             views.filter(|it| it.watch == watch).for_each(|view| view.take_back(was_stale));
         }
         let is_late = self.oldest_waiting.is_some_and(|at| now - at >= self.behind_after);
-        let soon = if is_late { now + self.behind_after / FORESIGHT_ONE_IN } else { now };
+        // Each look goes through every stream, and one for each that turned stale would keep a late application so for good.
+        let soon = if is_late { self.check_freshness_at } else { now };
         for (slot, stream) in &mut self.table.streams {
             let published_at = self.outbox.published_at(slot, self.outbox.position_after(0));
             let Some(at) = stale_from(now, subscriber, stream, published_at) else { continue };

@@ -1,6 +1,6 @@
 //! An application that is late by just about `behind_after`, where each of its streams turns stale at another moment.
 
-use lineside_state::Pace;
+use lineside_state::{Pace, Update};
 
 use crate::bus::{Bus, Desk};
 
@@ -29,4 +29,24 @@ fn a_late_reader_of_many_streams_can_read_for_a_while_between_two_looks_at_fresh
     bus.desk(desk).portion = usize::MAX;
     bus.run(100);
     assert!(topics.iter().all(|topic| !bus.pane(desk, watch, "box", topic).is_stale));
+}
+
+#[test]
+fn a_late_reader_is_not_told_stale_of_a_stream_that_has_over_25_ms_left() {
+    let mut bus = Bus::with_defaults(1);
+    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
+    ["train.old", "train.young"].iter().for_each(|topic| bus.put(feed, topic, "km", "0"));
+    bus.complete(feed);
+    bus.watch(desk, "train.>", &["box"]);
+    bus.run(2000);
+    bus.desk(desk).portion = 0;
+    for topic in ["train.old", "train.young"] {
+        bus.put(feed, topic, "km", "1");
+        bus.run(220);
+    }
+    let stale = bus.desk(desk).watches.updates().filter_map(|it| match it {
+        Update::Stale { origin } => Some(origin.topic),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(stale), ["train.old"]);
 }

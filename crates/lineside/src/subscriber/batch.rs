@@ -16,8 +16,8 @@ pub(crate) const LONGEST_BATCH: Duration = Duration::from_secs(1);
 /// was left unread.
 ///
 /// If the application is slow over it, `Behind` is put in before the first message that is too old. The batch ends
-/// once it has been read for a second, so that the application's loop goes round. It also ends if the rest has waited for
-/// longer than a window, and the next then has loss notices.
+/// once it has been read for a second, so that the application's loop goes round, or sooner while hundreds of quiet topics
+/// catch up. It also ends if the rest has waited for longer than a window, and the next then has loss notices.
 #[must_use = "events that are not read stay queued"]
 pub struct Batch<'a> {
     pub(super) lent: Lent<'a>,
@@ -40,7 +40,8 @@ pub(super) struct Progress {
     pub(super) passed: usize,
     /// No topic can fall behind before this.
     pub(super) holds_until: Instant,
-    /// It is set when the first event is taken.
+    /// How long it is read for. The end is set when the first event is taken.
+    pub(super) lasts: Duration,
     pub(super) ends_at: Option<Instant>,
     pub(super) behind_after: Duration,
 }
@@ -132,7 +133,7 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn room_at(&mut self, now: Instant) -> usize {
-        if now >= *self.progress.ends_at.get_or_insert(now + LONGEST_BATCH) {
+        if now >= *self.progress.ends_at.get_or_insert(now + self.progress.lasts) {
             self.progress.room = 0;
         }
         self.progress.room

@@ -131,6 +131,7 @@ impl Subscriber {
                 notices: engine.protocol.notices(),
                 own_notices: engine.protocol.notices(),
                 holds_until: engine.protocol.freshness_holds_until(),
+                lasts: engine.protocol.longest_loan().map_or(LONGEST_BATCH, |it| it.min(LONGEST_BATCH)),
                 behind_after: engine.protocol.behind_after(),
                 ..Progress::default()
             };

@@ -152,6 +152,12 @@ impl Feed {
         }
     }
 
+    /// The same between two surveys, for those that have fallen due.
+    pub fn look_at_near(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
+        desk.counters.behind_notices +=
+            self.survey.report_near(now, &mut self.streams, (monitor, &mut desk.inbox.notices));
+    }
+
     /// If it has closed while its application gave no sign of life, the lag of its topics.
     pub fn lapse_at_close(&self, now: Instant) -> Option<Duration> {
         let is_shown = self.standing == Standing::Closed && self.is_announced() && !self.survey.is_merged;

@@ -15,7 +15,7 @@ mod progress;
 
 pub(super) use self::clock::PublisherClock;
 pub(super) use self::hearing::{DEAF_AFTER, Hearing};
-pub(super) use self::monitor::{Monitor, Pin};
+pub(super) use self::monitor::{Monitor, Pin, Weight};
 pub(super) use self::notices::{Notice, NoticeIter, Notices};
 pub(super) use self::orphans::Orphans;
 pub(super) use self::progress::Progress;

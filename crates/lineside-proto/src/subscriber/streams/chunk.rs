@@ -59,7 +59,7 @@ impl QueuedEvent {
     }
 
     /// Copies a message's payload to the end of another buffer.
-    fn move_payload(&mut self, from: &[u8], to: &mut Vec<u8>) {
+    pub fn move_payload(&mut self, from: &[u8], to: &mut Vec<u8>) {
         let mut copy = |range: Range<usize>| {
             to.extend_from_slice(&from[range.clone()]);
             to.len() - range.len()..to.len()
@@ -96,7 +96,7 @@ impl Place {
 #[derive(Debug, Clone)]
 pub struct Entry {
     pub author: Author,
-    /// Events are numbered as they are added. This is its number, less its chunk's `first`.
+    /// Events are numbered as they are added. This is how many steps its number is from its chunk's `first`.
     pub offset: u32,
     pub event: QueuedEvent,
 }
@@ -112,10 +112,15 @@ pub struct Wait {
     pub limit: Option<Duration>,
 }
 
+/// The step between the numbers of events, which leaves room for promoted ones before each.
+pub const STEP: u64 = 1 << 12;
+
 #[derive(Debug, Clone, Default)]
 pub struct Chunk {
     /// The number of the first event that it had.
     pub first: u64,
+    /// Its events have been promoted, and are numbered in steps of one.
+    pub is_promoted: bool,
     pub entries: Vec<Entry>,
     pub payloads: Vec<u8>,
     /// How many of the entries are notices for rewinds.
@@ -132,20 +137,26 @@ impl Chunk {
 
     #[inline]
     pub fn number_of(&self, entry: &Entry) -> u64 {
-        self.first + u64::from(entry.offset)
+        self.first + u64::from(entry.offset) * self.step()
     }
 
-    /// The number after its last event's.
+    #[inline]
+    fn step(&self) -> u64 {
+        if self.is_promoted { 1 } else { STEP }
+    }
+
+    /// The number that would follow its last event's.
     #[inline]
     pub fn end(&self) -> u64 {
-        self.entries.last().map_or(self.first, |last| self.number_of(last) + 1)
+        self.entries.last().map_or(self.first, |last| self.number_of(last) + self.step())
     }
 
-    /// Moves the events of a later chunk to its end, with only the payloads that they need. A number that is out of
+    /// Moves the events of a later chunk of its kind to its end, with only the payloads that they need. A number that is out of
     /// reach is lowered, which makes its event seem to wait for longer.
     pub fn take_over(&mut self, later: &mut Self) {
+        let steps = (later.first - self.first) / self.step();
         for mut entry in later.entries.drain(..) {
-            entry.offset = (later.first - self.first + u64::from(entry.offset)).try_into().unwrap_or(u32::MAX);
+            entry.offset = (steps + u64::from(entry.offset)).try_into().unwrap_or(u32::MAX);
             entry.event.move_payload(&later.payloads, &mut self.payloads);
             self.entries.push(entry);
         }
@@ -154,7 +165,10 @@ impl Chunk {
 
     /// Gives up the payloads of messages that have gone. Returns its old buffers.
     pub fn compact(&mut self) -> Self {
-        let mut old = std::mem::replace(self, Self { first: self.first, wait: self.wait.clone(), ..Self::default() });
+        let mut old = std::mem::replace(
+            self,
+            Self { first: self.first, is_promoted: self.is_promoted, wait: self.wait.clone(), ..Self::default() },
+        );
         self.take_over(&mut old);
         self.shrink_to(0);
         old
@@ -172,7 +186,7 @@ impl Chunk {
     pub fn clear(&mut self) {
         self.entries.clear();
         self.payloads.clear();
-        (self.overtaken, self.wait) = Default::default();
+        (self.overtaken, self.wait, self.is_promoted) = Default::default();
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {

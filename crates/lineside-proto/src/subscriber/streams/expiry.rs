@@ -62,7 +62,7 @@ impl Expiry<'_> {
                 self.cause(entry, since).filter(|&cause| cause == Cause::TooOld || !quiet.contains(&sequence))
             });
         }
-        let is_done = |chunk: &Chunk| chunk.wait.get().is_some_and(|wait| wait.limit.is_none());
+        let is_done = |chunk: &Chunk| !chunk.is_promoted && chunk.wait.get().is_some_and(|wait| wait.limit.is_none());
         sieve.chunks.dedup_by(|later, earlier| {
             let fits =
                 is_done(earlier) && is_done(later) && earlier.payloads.len() + later.payloads.len() <= CHUNK_BYTES;

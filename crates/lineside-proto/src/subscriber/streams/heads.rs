@@ -5,20 +5,17 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::authors::{Author, Authors};
-use super::chunk::{QueuedEvent, Scope, UNDATED};
+use super::chunk::{Entry, QueuedEvent, Scope, UNDATED};
 use super::subscriptions::Subscriptions;
 use crate::subscriber::freshness::{Monitor, Notices, Pin};
 use crate::wire::Stamp;
-use crate::{Instant, MAX_TOPICS, StreamId, TopicId};
-
-/// As many as a desk has names. Only retired topics can add up to more.
-const MOST_PARKED: usize = 4 * MAX_TOPICS;
+use crate::{Instant, StreamId, TopicId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
@@ -56,11 +53,7 @@ pub struct Heads {
     have_young: BTreeSet<Author>,
     /// The lines that are too old or undated, by the number of the last event that is.
     old: BinaryHeap<Reverse<(u64, u64, Author, Subject)>>,
-    /// Lines that keep their pins though their old events have been read, since the monitor is swamped and their next events
-    /// will be late too. To pin them again for each would take more time than such a desk has.
-    parked: VecDeque<(Author, Subject, u64)>,
     tickets: u64,
-    noted_until: u64,
 }
 
 /// What a [review](Heads::review) needs of the desk.
@@ -74,12 +67,7 @@ pub struct Screen<'a> {
 
 /// In every call, the events before `position` have been read.
 impl Heads {
-    pub fn noted_until(&self) -> u64 {
-        self.noted_until
-    }
-
     pub fn note(&mut self, position: u64, number: u64, author: Author, event: &QueuedEvent) {
-        self.noted_until = number + 1;
         for (subject, date) in subjects(event) {
             let backlog = self.backlogs.entry(author).or_default();
             backlog.all.0.pop_back_if(|last| last.1 == date);
@@ -110,6 +98,22 @@ impl Heads {
             self.line_mut(author, subject).into_iter().for_each(|line| line.runs.merge(position..=number));
         }
         self.backlogs.get_mut(&author).into_iter().for_each(|backlog| backlog.all.merge(position..=number));
+    }
+
+    /// A message has been moved from the last of these numbers to the first.
+    pub fn promote(&mut self, entry: &Entry, numbers: RangeInclusive<u64>) {
+        for (subject, _) in subjects(&entry.event) {
+            let Some(line) = self.backlogs.get_mut(&entry.author).and_then(|it| it.lines.get_mut(&subject)) else {
+                return;
+            };
+            let moved = line.runs.ending_among(&numbers);
+            line.runs.0.range_mut(moved).for_each(|run| run.0 = *numbers.start());
+            if line.young_by.is_none() {
+                self.tickets += 1;
+                line.ticket = self.tickets;
+                self.old.push(Reverse((0, line.ticket, entry.author, subject)));
+            }
+        }
     }
 
     /// The date of the oldest event that waits on a subject.
@@ -146,21 +150,8 @@ impl Heads {
             && number < position
         {
             self.old.pop();
-            if screen.monitor.is_swamped() && self.line_mut(author, subject).is_some_and(|it| !it.pins.is_empty()) {
-                self.parked.push_back((author, subject, ticket));
-            } else {
-                self.place(position, (author, subject, ticket), screen, notices);
-            }
+            self.place(position, (author, subject, ticket), screen, notices);
         }
-        while let Some(&line @ (author, ..)) = self.parked.front()
-            && let age = self.oldest_of_all(position, author).map(|it| screen.authors.of(author).age(screen.now, it))
-            && (screen.monitor.wants_recoveries(age.is_some_and(|age| screen.monitor.is_too_much(age)))
-                || self.parked.len() > MOST_PARKED)
-        {
-            self.parked.pop_front();
-            self.place(position, line, screen, notices);
-        }
-        self.parked.shrink_to(spare_room(self.parked.len(), self.parked.capacity()));
         self.old.shrink_to(spare_room(self.old.len(), self.old.capacity()));
         let mut authors = std::mem::take(&mut self.have_young);
         let mut oldest = None;
@@ -266,8 +257,9 @@ impl Screen<'_> {
         let mut pins = Vec::with_capacity(topics.len());
         let shown = topics.into_iter().filter_map(|topic| names.shown_as(topic));
         for name in shown.filter(|name| self.subscriptions.join_point(name).is_some()) {
-            *self.behind_notices += u64::from(self.monitor.mark(name, names.age(self.now, date), notices));
-            pins.push(self.monitor.pin(name));
+            let (pin, is_news) = self.monitor.pin(name, names.age(self.now, date), notices);
+            *self.behind_notices += u64::from(is_news);
+            pins.push(pin);
         }
         pins
     }
@@ -291,9 +283,13 @@ impl Runs {
         Some(self.0.get(self.0.partition_point(|run| run.0 < position))?.1).filter(|&date| date != UNDATED)
     }
 
+    fn ending_among(&self, numbers: &RangeInclusive<u64>) -> Range<usize> {
+        self.0.partition_point(|run| run.0 < *numbers.start())..self.0.partition_point(|run| run.0 <= *numbers.end())
+    }
+
     /// Makes one run, with the last of these numbers, of those that end among them.
     fn merge(&mut self, numbers: RangeInclusive<u64>) {
-        let [first, end] = [*numbers.start(), numbers.end() + 1].map(|it| self.0.partition_point(|run| run.0 < it));
+        let Range { start: first, end } = self.ending_among(&numbers);
         if first < end {
             self.0[first].0 = *numbers.end();
             self.0.drain(first + 1..end);

@@ -2,6 +2,7 @@
 
 mod ages;
 mod lag;
+mod many_topics;
 mod tables;
 mod withdrawals;
 
