@@ -10,9 +10,10 @@ Status: fixed
 | A desk that was behind at `unsubscribe` got a name's messages only up to its next retirement | 1724, 2230, 8955 | A topic that is behind runs as far as the call. The next topic of its name was taken up only if it was 250 ms older than the call | It runs as far as the call too | `a_desk_that_is_behind_when_it_unsubscribes_gets_each_topic_of_a_name_as_far_as_the_call` |
 | Healthy desks fell behind at 5% loss, and lost that backlog in a crash | 6302 | Only 32 KiB of messages could wait for their topics' names. A feed of 2 MB/s that kept declaring topics was mostly fetched | Up to 4 MiB wait for each epoch, within half of `held_bytes` | `a_burst_that_comes_before_its_topics_name_needs_no_fetch` |
 
-**Two were the checker's mistakes.**
+**Three were the checker's mistakes.**
 
-- A name's last known topic had its `Retired`, and the publisher died before the next one's name came (5284, 5716, 13739). The notice for `>` names such messages, but the checker took it only for an epoch that the desk never met. It now takes it too for what follows a `Retired` that came in its right place, if the notice is on time. The messages still count as lost.
+- A name's last known topic had its `Retired`, and the publisher died before the next one's name came (5284, 5716, 13739). The notice for `>` names such messages, but the checker took it only for an epoch that the desk never met. It now takes it too for what follows a `Retired` that came in its right place, if the epoch had ended and the notice is on time. Without the first condition, runs ended early after a mere cut (121808). The messages still count as lost.
 - A topic's own warning ended and began again while `>` was behind (8735). The checker then dated both from the warning for `>`, and called the time before that current.
+- A paused publisher sent its overdue messages within 250 ms of a desk's `unsubscribe`, so they were not owed (109027, 128182). The checker excused that only if the desk never subscribed again.
 
 **Cost.** That memory, while names are lacking. The queue keeps 16 bytes for each waiting event, where it kept them for each topic and millisecond.

@@ -205,7 +205,9 @@ impl<'a> Audit<'a> {
                 continue;
             }
             let known = self.losses.len();
-            let lost = self.lose(debt, common(&debt.owed, &named), Some(hole.at));
+            // What a stream passes over between two subscriptions was given up as the first ended.
+            let given_up = if hole.noticed { hole.at } else { hole.at.min(debt.held.until) };
+            let lost = self.lose(debt, common(&debt.owed, &named), Some(given_up));
             self.losses[known..].iter_mut().for_each(|lost| lost.is_skipped = is_skip);
             // A topic's end divides the notice for one hole in two.
             let every = self.plan().workload.feeds[self.plan().publishers[debt.publisher].feed].retire_every as u64;
@@ -319,7 +321,7 @@ impl<'a> Audit<'a> {
         let (oldest, left) = (debt.timetable.time_of(tail.start), debt.held.until);
         let due = self.deadline(debt.publisher, oldest);
         let first = (debt.stream, debt.life.epoch, tail.start - debt.base + 1);
-        if let Some(at) = self.record.wildcard_notice_of(first).filter(|&at| at <= due) {
+        if let Some(at) = self.record.wildcard_notice_of(first).filter(|at| (debt.life.span.until..=due).contains(at)) {
             self.lose(debt, tail, Some(at.min(left)));
             return;
         }
