@@ -13,7 +13,7 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 | What grew | With | Now |
 |---|---|---|
 | Each survey sorted the first event of every topic | Topics | Two heaps. A topic is looked at when it is the oldest, or when its old events have been read |
-| A survey was due whenever any topic could pass the limit | Topics | The queue's times need no survey. One that weighs over 256 streams is followed by a pause, and looks that far ahead |
+| A survey was due whenever any topic could pass the limit | Topics | The queue's times need no survey. One that weighs over 256 streams is followed by a pause, in which [only those that fall due](young-messages-first.md) are looked at |
 | `Behind` and `Current` were searched for, and cancelled, by a pass over all notices | Topics | An index by topic |
 | `subscribe`, `unsubscribe` and `freshness` went through all names. The first two also took out every pin, and followed up every stream | Topics | An index by name. Pins stay, and calls are followed up together |
 | Each lookup of a name tried every wildcard subscription | Subscriptions | They are kept by what precedes the wildcard |
@@ -45,10 +45,12 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 
 The aim was at most 1.5, and three figures miss it. With ten times the topics nearly half of the events are notices, which cost more than messages. The longer queue is filled ten times as fast, and `unsubscribe` goes through 200 ms of traffic.
 
-Of 17,896 fresh worlds of `swarm --retiring --promises-only`, none panicked and 16 failed. The three that were looked at are in the simulator's `tests/retiring.rs`. Seeds 4000000000005284, 4000000000005716 and 4000000000013739 left owed messages unsettled, and in 4000000000006302 and 4000000000011807 healthy desks lost some. None of those was traced.
+Of 17,896 fresh worlds of `swarm --retiring --promises-only`, none panicked and 16 failed. [They are traced here](bugs/worlds-with-retirements-fail.md).
 
 ## Wrong guesses
 
 - **"Once no step grows with the topics, the desk catches up."** With 40,000 topics of one message a second, a real desk at about half load lost nothing, but stayed 1.24 s behind in both runs. It got some 630,000 `Behind` and 590,000 `Current`: two notices around every message. The profile was flat. So the monitor slows `Current` down while thousands of topics are behind and the queue is too.
 - **"It need only do that while topics keep falling behind."** That cured the real desk, but not one on the fake clock whose notices cost as much as messages. Nor did waiting until no event was too old. Either way 14,000 `Current` came at once, overtook the messages, and took half a second to read. So a survey gives 2,048 at most, and only to an application that has little else to read.
 - **"The notices are all of the cost."** On cores shared with other work the same desk stayed 0.6 to 1.2 s behind in three runs. Each message still took two heaps and a pin, some 6 µs of cache misses. So while `Current` is withheld, a topic simply keeps its pin.
+
+All three cures broke the promise for `Current`, and [have been replaced](young-messages-first.md).

@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** `a_late_reader_of_many_streams_can_read_for_a_while_between_two_looks_at_freshness`, which failed without the fix.
 
-**Cost.** An application that is late already can be told `Stale` up to 62 ms early, of a stream that it would just have reached in time.
+**Cost.** An application that is late already can be told `Stale` up to 62 ms early, of a stream that it would just have reached in time. That has since been [cut to 20 ms](current-is-late-with-many-topics.md).

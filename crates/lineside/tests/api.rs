@@ -491,3 +491,28 @@ fn a_publisher_that_comes_and_goes_between_two_polls_is_not_missed_without_a_wor
         });
     }
 }
+
+/// As a loop in Python or Java does.
+#[test]
+fn a_topic_that_is_subscribed_to_again_within_a_batch_is_behind_before_its_next_old_message() {
+    on_two_hosts(0.0, |publisher, mut subscriber| {
+        let subscription = subscriber.subscribe("a").unwrap();
+        let (topic, began) = (publisher.declare("a").unwrap(), Instant::now());
+        (0..1000).for_each(|_| _ = publisher.publish(topic, b"").unwrap());
+        while subscriber.waiting() < 1000 {
+            assert!(began.elapsed() < PATIENCE);
+            thread::sleep(Duration::from_millis(10));
+        }
+        thread::sleep(2 * config().behind_after);
+        drop(subscriber.poll(Duration::ZERO).unwrap());
+        subscriber.unsubscribe_after_batch(subscription).unwrap();
+        subscriber.rest().find(|event| matches!(event, Event::Message(_)));
+        subscriber.subscribe("a").unwrap();
+        let is_warned = subscriber.rest().find_map(|event| match event {
+            Event::Behind(it) if it.topic == "a" => Some(true),
+            Event::Message(_) => Some(false),
+            _ => None,
+        });
+        assert_ne!(is_warned, Some(false));
+    });
+}

@@ -249,6 +249,8 @@ impl Subscriber {
         let mut engine = self.standby.shared.lock()?;
         let now = clock::now();
         let outcome = change(now, &mut engine.protocol);
+        // A topic that it takes up may be behind already, by events in the rest of the batch.
+        self.progress.holds_until = now;
         engine.update_memberships(now);
         drop(engine);
         self.standby.shared.descriptor.wake_by(now);
