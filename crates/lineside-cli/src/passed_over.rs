@@ -174,6 +174,17 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_kept_of_a_topic_that_has_ended() {
+        for end in [r#""event":"out_of_date","cause":"retired""#, r#""event":"removed""#] {
+            let it = &mut PassedOver::default();
+            update(it, r#""event":"in_step","seq":3"#);
+            update(it, end);
+            update(it, r#""event":"delete","key":"N17""#);
+            assert!(it.in_step.is_empty());
+        }
+    }
+
+    #[test]
     fn a_feed_that_begins_again_with_the_same_changes_has_them_written_again() {
         let it = &mut PassedOver::default();
         for _ in 0..2 {

@@ -60,10 +60,14 @@ pub struct Arguments {
 
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
-    let unreadable = || format!("cannot open {}", arguments.file.display());
+    let metadata = arguments.file.metadata().with_context(|| format!("cannot open {}", arguments.file.display()))?;
+    ensure!(
+        metadata.is_file() || (arguments.from.is_none() && arguments.onto.is_none()),
+        "{} is not a regular file, and --from and --onto read a recording more than once; save it to a file first",
+        arguments.file.display()
+    );
     // It is read several times for `--onto`, and must be the same each time.
-    let length_bytes =
-        if arguments.onto.is_some() { arguments.file.metadata().with_context(unreadable)?.len() } else { u64::MAX };
+    let length_bytes = if arguments.onto.is_some() { metadata.len() } else { u64::MAX };
     let open = || Recording::open(&arguments.file, length_bytes);
     let recording = open()?;
     let mut output = match arguments.onto {

@@ -399,7 +399,7 @@ impl Casting {
                 self.script.before.entry(line).or_default().push((id, direction));
             }
         }
-        self.script
+        Script { patterns, ..self.script }
     }
 
     /// Writes down the beginnings and ends of the lives of one name.

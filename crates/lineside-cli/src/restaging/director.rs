@@ -8,7 +8,7 @@ use lineside::{Event, Loss};
 use lineside_proto::member::feed_of;
 
 use super::role::{Doubt, Role};
-use super::script::{Direction, Part, Script};
+use super::script::{Direction, Part, Script, unrecorded_topic};
 use super::step::{Ending, Kind, PartId, Step};
 use super::succession::Succession;
 use crate::picture::Picture;
@@ -17,6 +17,8 @@ use crate::state_output::{Cause, StateLine, Stream, Value};
 
 /// Some notices are of the recorder's own path, which no publisher can bring about. So all also travel as messages.
 const NOTICE_TOPIC: &str = "replay.notice";
+
+const UNNAMED_STREAM: &str = "replay.unnamed";
 
 /// Each is a publisher.
 const MOST_STAND_INS: usize = 16;
@@ -40,6 +42,7 @@ pub struct Director {
     stand_ins: HashMap<String, PartId>,
     /// The same for all further topics that have no known publisher.
     common_stand_in: Option<PartId>,
+    lost_unnamed_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +70,7 @@ impl Director {
             behind,
             stand_ins,
             common_stand_in,
+            lost_unnamed_at: None,
         };
         director.add_part(own_name);
         director.with(narrator, |role| role.declare(NOTICE_TOPIC, Kind::plain(NOTICE_TOPIC)));
@@ -120,7 +124,7 @@ impl Director {
                 let id = played.source().and_then(|it| self.script.part_of(it));
                 match played {
                     Recorded::Event(event) => {
-                        self.direct_event(id, event, is_feed);
+                        self.direct_event(cue, id, event, is_feed);
                         Ok(())
                     }
                     Recorded::State(line) => self.direct_state(cue, id, line),
@@ -180,7 +184,7 @@ impl Director {
         Ok(())
     }
 
-    fn direct_event(&mut self, id: Option<PartId>, event: Event<'_>, is_feed: bool) {
+    fn direct_event(&mut self, cue: Cue, id: Option<PartId>, event: Event<'_>, is_feed: bool) {
         match (event, id) {
             (Event::Message(it), Some(id)) => {
                 self.declare(id, it.topic, Kind::plain(it.stream));
@@ -191,16 +195,18 @@ impl Director {
                     role.steps.push(Step::Publish { topic: it.topic.into(), payload: it.payload.into() })
                 });
             }
+            (Event::Loss(Loss { stream: Loss::UNNAMED, .. }), _) => self.lose_unnamed(cue),
             // Its life is over, or was never met.
             (Event::Loss(Loss { stream, last: Some(_), .. }), Some(id))
-                if self.has_begun && stream != Loss::UNNAMED && !self.roles.contains_key(&id) =>
+                if self.has_begun && !self.roles.contains_key(&id) =>
             {
                 self.with(self.narrator, |role| role.declare(stream, Kind::plain(stream)));
-                self.direct_event(Some(self.narrator), event, false);
+                self.direct_event(cue, Some(self.narrator), event, false);
             }
             (Event::Loss(loss), Some(id)) => {
                 // An open notice is the mark of a crash. Where the publisher goes on, a plain stream loses one message.
-                let is_crash = loss.cause == lineside::Cause::PublisherGone && !is_feed;
+                let has_ended = self.script.parts[id].end.is_some_and(|end| end.at <= cue.at);
+                let is_crash = loss.cause == lineside::Cause::PublisherGone && has_ended && !is_feed;
                 self.with(id, |role| match loss.last {
                     Some(last) => role.lose(loss.stream, last.0.saturating_sub(loss.first.0) + 1),
                     None if is_crash || role.topics.kind_of(loss.stream) == Some(&Kind::State) => {}
@@ -218,6 +224,26 @@ impl Director {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// No publisher can bring about a notice for topics with no names. So a stand-in has a stream with every plain topic
+    /// that is known, and one for each pattern, and loses a message of it.
+    fn lose_unnamed(&mut self, cue: Cue) {
+        if !self.has_begun || self.lost_unnamed_at.replace(cue.at) == Some(cue.at) {
+            return;
+        }
+        let known = self.roles.range(..self.narrator).flat_map(|it| it.1.topics.iter());
+        let known = known.filter(|it| *it.1 != Kind::State).map(|it| it.0.clone());
+        let made_up =
+            self.script.patterns.iter().map(|it| unrecorded_topic(it, cue.line).unwrap_or_else(|| it.clone()));
+        for topics in Vec::from_iter(BTreeSet::from_iter(known.chain(made_up))).chunks(lineside::MAX_TOPICS) {
+            let id = self.add_stand_in();
+            self.with(id, |role| {
+                topics.iter().for_each(|topic| role.declare(topic, Kind::plain(UNNAMED_STREAM)));
+                role.lose(UNNAMED_STREAM, 1);
+            });
+            self.end(id, Ending::Close);
         }
     }
 

@@ -11,6 +11,7 @@ use crate::state_output::StateLine;
 
 #[derive(Default)]
 pub struct Script {
+    pub patterns: Vec<String>,
     pub feeds: RecordedFeeds,
     pub parts: Vec<Part>,
     pub ids: HashMap<String, HashMap<Epoch, PartId>>,

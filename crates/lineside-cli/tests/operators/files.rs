@@ -166,3 +166,14 @@ fn a_key_file_of_the_second_release_opens_whole() {
     let file = save(directory.path(), "keys", keys);
     assert_eq!(*lineside_seal::Keyring::read(file.as_ref()).unwrap().to_secret_text(), keys);
 }
+
+#[test]
+fn replay_says_that_from_and_onto_cannot_read_a_pipe() {
+    let host = Namespace::new().unwrap();
+    let header = r#"{"format":"lineside-recording-1","bus":"live","patterns":["a"],"started":""}"#;
+    for option in ["--from 1s", "--onto training"] {
+        let replay = format!("{} replay /dev/stdin --interface lo {option}", crate::shell::LINESIDE);
+        let said = host.shell(&format!("echo '{header}' | {replay} 2>&1 || echo gave $?")).unwrap();
+        assert!(said.contains("save it to a file first") && said.contains("gave 1"), "{said}");
+    }
+}

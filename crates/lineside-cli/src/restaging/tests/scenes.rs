@@ -74,7 +74,6 @@ fn a_feed_that_ended_while_loading_and_came_back_with_no_state_leaves_desks_comp
 }
 
 #[test]
-#[should_panic(expected = "no open notice")]
 fn desks_get_the_open_notice_of_a_publisher_that_was_given_up_and_came_back() {
     let message = |seq| json!({"event": "message", "seq": seq, "payload": ""});
     let notice = json!({"event": "loss", "first": 2, "last": null, "cause": "publisher_gone"});
@@ -87,4 +86,10 @@ fn a_name_that_loses_messages_before_and_after_its_retirement_has_both_notices()
     let loss = |seq| json!({"event": "loss", "first": seq, "last": seq, "cause": "expired"});
     let told = told([json!({"event": "new_epoch"}), loss(1), json!({"event": "retired"}), loss(2)]);
     assert_eq!(told.iter().filter(|it| it["event"] == "loss").count(), 2);
+}
+
+#[test]
+fn desks_get_a_notice_for_the_unnamed_topics_of_a_life_that_the_recorder_missed() {
+    let notice = json!({"event": "loss", "topic": ">", "first": 1, "last": null, "cause": "publisher_gone"});
+    assert!(last_of(&told([notice]), &["loss"]).is_some());
 }
