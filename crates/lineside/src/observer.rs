@@ -105,10 +105,10 @@ impl Observer {
         self.protocol.filtered_hosts(clock::now())
     }
 
-    /// Watches on, for up to 3 s, while a silent host among its `peers` has been named only once.
+    /// Watches on, for up to 3 s, while a silent host among its `peers` has been named only once, or a beacon is new.
     pub fn resolve_doubts(&mut self) -> Result<()> {
         for _ in 0..30 {
-            if self.protocol.doubts_a_peer(clock::now()) {
+            if self.protocol.doubts_a_peer(clock::now()) || self.protocol.doubts_a_beacon(clock::now()) {
                 self.watch(Duration::from_millis(100))?;
             }
         }

@@ -1,16 +1,16 @@
 //! `lineside watch`
 
-use std::collections::HashMap;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lineside::{Config, Epoch, LiveMap, Update, Watcher};
+use lineside::{Config, LiveMap, Update, Watcher};
 
+use crate::gaps::Gaps;
 use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
-use crate::state_output::{Cause, Patterns, StateLine};
+use crate::state_output::{Patterns, StateLine};
 
 #[derive(clap::Args)]
 #[command(
@@ -84,7 +84,7 @@ fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> 
 fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<StateLine>>) -> Result<ExitCode> {
     let (interrupt, started) = (Interrupt::watch()?, Instant::now());
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    let (mut keepers, mut gaps) = (Keepers::default(), Gaps::default());
+    let (mut keepers, mut gaps) = (Keepers::default(), Gaps::new(&arguments.patterns));
     while !interrupt.is_requested()
         && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
     {
@@ -98,32 +98,4 @@ fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<St
         }
     }
     Ok(if gaps.has_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
-}
-
-/// Whether any changes were missed, and given only as their sum.
-#[derive(Default)]
-struct Gaps {
-    /// Each publisher's last change on each topic.
-    reached: HashMap<String, HashMap<String, (Epoch, u64)>>,
-    has_any: bool,
-}
-
-impl Gaps {
-    fn note(&mut self, line: &StateLine) -> Result<()> {
-        let Some(stream) = line.stream() else { return Ok(()) };
-        match (line, self.reached.get_mut(&stream.publisher)) {
-            (&StateLine::InStep { seq, .. }, _) => {
-                let (topics, epoch) = (self.reached.entry(stream.publisher.clone()).or_default(), stream.epoch()?);
-                self.has_any |=
-                    topics.insert(stream.topic.clone(), (epoch, seq)).is_some_and(|it| it.0 == epoch && it.1 < seq);
-            }
-            (&StateLine::Put { seq: Some(seq), .. } | &StateLine::Delete { seq: Some(seq), .. }, Some(topics)) => {
-                topics.get_mut(&stream.topic).into_iter().for_each(|it| it.1 = seq);
-            }
-            (StateLine::OutOfDate { cause: Cause::Loss, .. }, _) => self.has_any = true,
-            (StateLine::Removed(_), Some(topics)) => _ = topics.remove(&stream.topic),
-            _ => {}
-        }
-        Ok(())
-    }
 }

@@ -64,10 +64,12 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
                 format!("no publisher of `{}` answers at `peers`", config.bus),
                 "if one is running, compare its version and the settings above with this host's, and let UDP through",
             )),
-            (0, _) => findings.push(check.warning(
+            // A firewall on another machine that drops everything looks just like an empty bus.
+            (0, _) => findings.push(check.failure(
                 format!("no publisher was heard on `{}`", config.bus),
                 format!(
-                    "if one is running, run this on its host too, and compare the settings; {}",
+                    "start one, or use --probe; if one is running, let UDP through every firewall, run this on its host \
+                     too, and compare the settings; {}",
                     paths::NO_MULTICAST
                 ),
             )),
@@ -97,7 +99,7 @@ fn heavy_loss(observer: &Observer) -> Option<Finding> {
 }
 
 /// A desk with `peers` needs no groups.
-fn dropped_groups(config: &Config, observer: &Observer) -> Option<Finding> {
+pub fn dropped_groups(config: &Config, observer: &Observer) -> Option<Finding> {
     let host = observer.filtered_hosts().next().filter(|_| config.peers.is_empty())?;
     Some(Check("multicast").failure(
         format!("the beacons of a publisher at {host} arrive, but nothing that it sends to the bus's groups"),

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::desk::Desk;
 use crate::doctor::lans::Lan;
-use crate::doctor::{Finding, Verdict, paths};
+use crate::doctor::{Finding, Verdict, neighbours, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
@@ -36,6 +36,7 @@ pub struct Surveyor {
     /// The last two looks. A status may be late, and then a rate needs the older.
     earlier: [Vec<Sighting>; 2],
     earlier_lans: [LanCounters; 2],
+    earlier_under_other_keys: u64,
 }
 
 impl Surveyor {
@@ -45,6 +46,7 @@ impl Surveyor {
             config: config.clone(),
             earlier: [vec![], vec![]],
             earlier_lans: Default::default(),
+            earlier_under_other_keys: 0,
         };
         surveyor.watch(ACQUAINTANCE)?;
         surveyor.survey();
@@ -57,8 +59,12 @@ impl Surveyor {
 
     /// Whether anything has come that is not under this host's key, or lack of one.
     pub fn hears_another_key(&self) -> bool {
+        self.under_other_keys() > 0
+    }
+
+    fn under_other_keys(&self) -> u64 {
         let sockets = self.observer.socket_counters();
-        sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key > 0
+        sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key
     }
 
     pub fn resolve_doubts(&mut self) -> Result<()> {
@@ -69,7 +75,7 @@ impl Surveyor {
     pub fn missing_hosts(&self) -> Vec<String> {
         let is_missing = |host: &_| self.observer.publishers().all(|it| it.address.ip() != host);
         let hosts = self.observer.unheard_hosts().filter(is_missing).chain(self.observer.unreached_peers());
-        BTreeSet::from_iter(hosts).iter().map(ToString::to_string).collect()
+        BTreeSet::from_iter(hosts.chain(self.observer.filtered_hosts())).iter().map(ToString::to_string).collect()
     }
 
     /// Watches on until it can list all the topics that live publishers have now. Returns those for whom it gave up.
@@ -110,7 +116,14 @@ impl Surveyor {
     pub fn survey(&mut self) -> Survey {
         let mut sightings: Vec<_> = self.observer.publishers().cloned().collect();
         sightings.sort_by(|a, b| (&a.name, is_live(a)).cmp(&(&b.name, is_live(b))));
-        let findings = paths::findings(&self.config, &self.observer);
+        let mut findings = paths::findings(&self.config, &self.observer);
+        findings.extend(neighbours::dropped_groups(&self.config, &self.observer));
+        let under_other_keys = self.under_other_keys();
+        if std::mem::replace(&mut self.earlier_under_other_keys, under_other_keys) < under_other_keys {
+            let detail = "publishers under another key are left out".to_owned();
+            let cure = Some("run `lineside doctor`, which says how the keys differ".to_owned());
+            findings.push(Finding { check: "key", verdict: Verdict::Failure, detail, cure });
+        }
         let mut survey = Survey { findings, ..Survey::of(&sightings, &self.earlier, self.config.addresses()) };
         survey.add_other_formats(self.observer.other_formats());
         let lans = self.observer.socket_counters().lans;

@@ -14,14 +14,15 @@ use crate::table::{Table, desk_label, short, span};
 const MOST_NAMED: usize = 3;
 
 pub fn headline(bus: &str, survey: &Survey) -> String {
+    let findings = survey.findings.iter().map(|finding| format!("\n{}", finding.to_string().trim_end()));
     if survey.publishers.is_empty() {
         return format!(
-            "{bus}: no publisher is heard; `lineside doctor` may say why\nIf one is running: {NO_MULTICAST}"
+            "{bus}: no publisher is heard; `lineside doctor` may say why\nIf one is running: {NO_MULTICAST}{}",
+            String::from_iter(findings)
         );
     }
     let total = |rate: fn(Rates) -> f64| short(survey.publishers.iter().filter_map(|it| it.per_second).map(rate).sum());
     let desks = |state| survey.desks.iter().filter(|desk| desk.state == state).count();
-    let findings = survey.findings.iter().map(|finding| format!("\n{}", finding.to_string().trim_end()));
     let lans = Vec::from_iter(survey.lans.iter().map(ToString::to_string)).join("; ");
     let findings = (!lans.is_empty()).then(|| format!("\nLANs: {lans}")).into_iter().chain(findings);
     let running = || survey.publishers.iter().filter(|it| !matches!(it.state, "closed" | "silent"));

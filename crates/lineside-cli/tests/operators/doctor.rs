@@ -110,14 +110,16 @@ fn rp_filter_hides_a_routed_publisher_and_then_a_missing_route_does() {
     add_office_network(desk);
     desk.shell("echo 1 > /proc/sys/net/ipv4/conf/eth0/rp_filter").unwrap();
     let findings = Findings::from(run(desk, "doctor --json --interface eth0 --wait 500ms"));
-    findings.expect("bus", "warning", "no publisher was heard");
+    findings.expect("bus", "failure", "no publisher was heard");
     desk.shell(findings.expect("rp_filter", "warning", "")).unwrap();
 
     desk.shell("ip route delete default").unwrap();
     let cure = eventually("the publisher is heard", || {
         let findings = Findings::from(run(desk, "doctor --json --interface eth0 --wait 500ms"));
         findings.expect("rp_filter", "ok", "");
-        let is_heard = findings.0.iter().all(|it| it["check"] != "bus" || it["verdict"] != "warning");
+        let is_unheard =
+            |it: &Value| it["verdict"] == "warning" || it["detail"].to_string().contains("no publisher was heard");
+        let is_heard = !findings.0.iter().any(|it| it["check"] == "bus" && is_unheard(it));
         is_heard.then(|| findings.expect("bus", "failure", "no route back").to_owned())
     });
     desk.shell(&cure.split_once(": ").unwrap().1.replace("GATEWAY", "10.202.1.1")).unwrap();
@@ -334,12 +336,15 @@ fn the_neighbour_tables_room_is_reported() {
 }
 
 #[test]
-fn a_firewall_that_drops_the_groups_fails_the_check_and_an_empty_bus_does_not() {
+fn a_firewall_that_drops_the_groups_is_named_and_none_is_blamed_for_an_empty_bus() {
     let network = Network::with_hosts(2).unwrap();
     let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
     network.host(1).shell(&format!("nft '{chain}; add rule ip t c ip daddr 239.0.0.0/8 drop'")).unwrap();
-    assert_eq!(run(network.host(0), "doctor").0, 0);
+    let alone = Findings::from(run(network.host(0), "doctor --json"));
+    alone.expect("bus", "failure", "no publisher was heard");
+    assert_eq!(alone.0.iter().filter(|it| it["verdict"] == "failure").count(), 1, "{:#?}", alone.0);
     let _publisher = start(network.host(0), "pub news");
+    eventually("the sound host passes", || (run(network.host(0), "doctor").0 == 0).then_some(()));
     let (code, out) = run(network.host(1), "doctor --wait 30s");
     assert!(code == 1 && out.contains("beacons") && out.contains("firewall"), "{code}: {out}");
 }
@@ -362,4 +367,13 @@ fn doctor_warns_of_a_path_that_loses_half_its_datagrams() {
     network.set_loss(Link::Host(1), Direction::Down, 0.5).unwrap();
     let _publisher = start(network.host(0), "pub news");
     eventually("it warns", || listen(network.host(1), "").0.iter().any(|it| it["check"] == "loss").then_some(()));
+}
+
+#[test]
+fn doctor_fails_behind_another_machines_firewall_that_drops_all_udp() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "meta l4proto udp").unwrap();
+    let _publisher = start(network.host(0), "pub news");
+    listen(network.host(0), "").expect("bus", "ok", "1 publisher");
+    assert!(examine(network.host(1), "").expect("bus", "failure", "no publisher was heard").contains("firewall"));
 }

@@ -231,3 +231,22 @@ fn an_idle_put_fails_once_its_host_has_had_another_address_for_a_window() {
         assert_eq!(eventually("it ends", || keeper.try_wait().unwrap()).code(), Some(1), "{follow}");
     }
 }
+
+#[test]
+fn ls_and_top_name_a_host_whose_beacons_come_and_whose_groups_do_not() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 239.0.0.0/8").unwrap();
+    let _publishers = [0, 1].map(|host| start(network.host(host), &format!("pub news --name box{host}")));
+    let ask = |command| run(network.host(1), command);
+    eventually("ls knows that it lacks one", || Some(ask("ls")).filter(|it| it.0 == 1 && it.1.contains("box1")));
+    eventually("top says so", || ask("top --count 2").1.contains("beacons of a publisher at 10.201.0.1").then_some(()));
+}
+
+#[test]
+fn top_says_that_it_leaves_out_publishers_under_another_key() {
+    let (network, directory) = (Network::with_hosts(1).unwrap(), tempfile::tempdir().unwrap());
+    let (host, key) = (network.host(0), directory.path().join("key"));
+    assert_eq!(run(host, &format!("keygen {}", key.display())).0, 0);
+    let _publisher = start(host, &format!("pub news --set key_file={}", key.display()));
+    eventually("top says so", || run(host, "top --count 1").1.contains("under another key").then_some(()));
+}

@@ -173,3 +173,24 @@ fn get_gives_only_the_value_of_an_expected_publisher_and_fails_if_two_disagree()
     let _watch = crate::shell::start_with_log(&host, "watch signal.north --interface lo", log.reopen().unwrap());
     eventually("watch says so", || fs::read_to_string(log.path()).ok().filter(|it| it.contains("DISAGREE")));
 }
+
+/// The desk is cut off meanwhile, so that it can get the successor's changes only as their sum.
+#[test]
+fn watch_gives_3_if_a_new_publishers_first_state_hides_a_change() {
+    let network = Network::with_hosts(2).unwrap();
+    let _other = start(network.host(1), "put signal.south S1=clear --name south");
+    let mut desk = start(network.host(1), "watch signal.> --json --timeout 60s");
+    let (updates, keys) = (&mut follow(&mut desk), &mut BTreeMap::new());
+    until("synced", updates, keys);
+    network.cut(Link::Host(1)).unwrap();
+    let mut signal_box = start(network.host(0), "put signal.north N17=danger --name box --follow");
+    feed(&mut signal_box, "N17=clear\nN17=caution\n");
+    let get = format!("get signal.north N17 {PATIENT}");
+    eventually("it has both", || (run(network.host(0), &get).1 == "caution\n").then_some(()));
+    network.heal(Link::Host(1)).unwrap();
+    while !keys.contains_key("N17") {
+        until("in_step", updates, keys);
+    }
+    desk.terminate().unwrap();
+    assert_eq!((&keys["N17"], desk.wait().unwrap().code()), (&json!("caution"), Some(3)));
+}

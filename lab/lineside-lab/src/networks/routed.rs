@@ -147,7 +147,7 @@ pub fn small_ttl(bench: &Bench) -> anyhow::Result<()> {
     let (_network, hosts) = build(bench, &scene)?;
     let (report, ()) = scene.play(hosts, |cue| {
         cue.wait_until(2.0);
-        cue.expect_to_say(bench, "doctor", &["WARN  bus", "raise `ttl`"])?;
+        cue.expect_to_say(bench, "doctor", &["FAIL  bus", "raise `ttl`"])?;
         cue.expect_to_say(bench, "top --count 1", &["no publisher", "raise `ttl`"])
     })?;
     bench.expect_nothing_lost(&report);
