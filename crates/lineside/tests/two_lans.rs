@@ -75,6 +75,8 @@ impl<'a> Bus<'a> {
     fn step(&mut self) {
         self.published = self.publisher.publish(self.topic, &[7; 900]).unwrap().0;
         std::thread::sleep(Duration::from_millis(1));
+        // This waits for a sending thread that has lost its core between the two LANs, which would make the second seem slow.
+        self.publisher.socket_counters();
         for event in self.desk.poll(Duration::ZERO).unwrap() {
             let lan = |interface| NAMES.iter().position(|&it| it == interface).unwrap();
             match event {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use lineside_testnet::{Direction, HostPlan, Link, Namespace, Network, PATIENCE, Plan, Rate};
+use lineside_testnet::{Direction, HostPlan, Link, Namespace, Network, PATIENCE, Plan, Rate, stay_on_one_cpu};
 
 const GROUP: Ipv4Addr = Ipv4Addr::new(239, 1, 2, 3);
 const PORT: u16 = 7000;
@@ -24,6 +24,13 @@ fn wait_for_multicast(from: &UdpSocket, to: &UdpSocket) {
     }
 }
 
+/// A busy kernel carries packets later, but each CPU's in turn. So what this one has sent has arrived after as many turns as
+/// it has hops.
+fn await_delivery() -> Result<()> {
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    (0..8).try_for_each(|_| socket.send_to(b"?", socket.local_addr()?).and_then(|_| socket.recv(&mut [0])).map(drop))
+}
+
 #[test]
 fn multicast_reaches_members_only() -> Result<()> {
     let hosts = [0, 1, 1, 2].map(|rack| HostPlan { rack, leaf: false }).to_vec();
@@ -36,11 +43,13 @@ fn multicast_reaches_members_only() -> Result<()> {
         member.join_multicast_v4(&Ipv4Addr::new(239, 9, 9, other), &Ipv4Addr::UNSPECIFIED)?;
         std::thread::sleep(Duration::from_millis(20));
     }
+    stay_on_one_cpu()?;
     for _ in 0..200 {
         sender.send_to(b"news", (GROUP, PORT))?;
     }
+    await_delivery()?;
     let traffic = network.traffic()?;
-    assert!(traffic[&Link::Host(1)].down.packets >= 200);
+    assert!(traffic[&Link::Host(1)].down.packets >= 200, "{traffic:?}");
     for bystander in [Link::Host(2), Link::Rack(2)] {
         assert!(traffic[&bystander].down.packets < 10, "{bystander:?} was flooded: {traffic:?}");
     }
@@ -51,11 +60,13 @@ fn multicast_reaches_members_only() -> Result<()> {
 fn loss_cuts_and_slow_ports_drop_what_they_should() -> Result<()> {
     let network = Network::with_hosts(2)?;
     let (sender, _receiver) = (socket(&network, 0)?, socket(&network, 1)?);
+    stay_on_one_cpu()?;
     let arriving = |count: u64| -> Result<u64> {
         let before = network.traffic()?[&Link::Host(1)].down.bytes;
         for _ in 0..count {
             sender.send_to(&[0; 958], (network.host(1).address(), PORT))?;
         }
+        await_delivery()?;
         Ok((network.traffic()?[&Link::Host(1)].down.bytes - before) / 1000)
     };
 

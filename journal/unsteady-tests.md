@@ -1,0 +1,11 @@
+# Hunting for tests that fail now and then
+
+A commit passed CI once and failed it the next time, in a test that [failed every other run](bugs/the-dissector-fails-on-every-other-start.md). One pass proves little.
+
+Every Rust test program with a real clock was then run 17 times, and those of the other languages 6 times, on cores with a load of 50 to 180. Three more failed.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `either_lan_may_lose_30_percent` | 3 of 57 | Probably the sending thread lost its core between the two LANs, for longer than a desk waits for the second | The desk is polled only between batches. Then 0 of 40 |
+| `multicast_reaches_members_only` | 2 of 17 | By reading: the switch's counters were read while packets waited in a busy CPU's backlog. Busy loops alone did not bring it back in 90 runs | It waits for that backlog |
+| `test_a_slow_loop_over_a_list_is_told_…` | 1 of 6 | The machine stalled for 0.7 s, and a true `Blackout` came before `Behind` | Only a message may not come there |
