@@ -369,7 +369,7 @@ local function dissect_labelled(tvb, pinfo, root)
         local whole = tvb(at, math.min(size, tvb:len() - at))
         local contents = whole:range(LABEL_BYTES):tvb()
         local dissect = choose(contents, pinfo)
-        local supervision = contents:len() == 15 and ({ Q = "Question", A = "Answer" })[contents(0, 1):string()]
+        local supervision = contents:len() == 15 and ({ Q = "Question", A = "Answer", C = "Challenge", Y = "Confirmation" })[contents(0, 1):string()]
         if not dissect and not supervision then return 0 end
         local tree = root:add(lineside, whole)
         tree:add(fields.label_flags, whole:range(1, 1), UInt64(whole:range(1, 1):uint()))

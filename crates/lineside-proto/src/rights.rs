@@ -1,6 +1,6 @@
 //! Who may publish what: patterns, each with the names and addresses of its publishers.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
 use compact_str::CompactString;
@@ -112,6 +112,8 @@ pub(crate) struct Pass {
     pub publisher: CompactString,
     /// Where it is heard from, on each of two LANs or twice on one.
     pub hosts: [Ipv4Addr; 2],
+    /// The address by which it was known when it was first judged.
+    pub met_as: SocketAddrV4,
 }
 
 impl Pass {

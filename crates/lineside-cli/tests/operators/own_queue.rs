@@ -156,6 +156,18 @@ fn pub_that_is_given_a_file_while_its_cable_is_out_sends_it_afterwards() {
 }
 
 #[test]
+fn pub_that_is_given_a_file_while_its_host_has_no_address_sends_it_afterwards() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "40mbit", "pfifo limit 100");
+    let mut publisher = publishing(&network, "");
+    network.host(0).shell("ip address flush dev eth0").unwrap();
+    feed(&mut publisher, kilobytes(3500));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    network.host(0).shell(&format!("ip address add {}/16 dev eth0", network.host(0).address())).unwrap();
+    assert_ends_well_after(2_000_000, &network, publisher);
+}
+
+#[test]
 fn pub_fails_if_its_firewall_shuts_out_one_desk_of_two() {
     let network = Network::with_hosts(3).unwrap();
     refuse(&network, &format!("ip daddr {}", network.host(1).address()));

@@ -19,11 +19,14 @@ mod peer;
 mod supervision;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -37,6 +40,7 @@ use self::order::LONGEST_WAIT;
 use self::peer::Peer;
 pub use self::supervision::Report;
 use self::supervision::{FRAME_BYTES, Frame};
+use self::trust::Trust;
 use crate::time::ms;
 use crate::{Destination, Instant, PathFault, Purpose, Transmit};
 
@@ -92,6 +96,10 @@ pub struct Lans {
     /// The last that it sent. It has none on one LAN.
     label: Option<Label>,
     seed: u64,
+    /// A publisher with no key does not take a label's word for a new address.
+    doubts_labels: bool,
+    /// Of its challenges. On one LAN it sends none, and knows such an address as another peer.
+    nonces: Option<ChaCha12Rng>,
     peers: FxHashMap<SocketAddrV4, Peer>,
     copies: Copies,
     distrusted_for: [u32; 2],
@@ -149,6 +157,8 @@ impl Lans {
             role,
             label: None,
             seed: 0,
+            doubts_labels: role == Role::Publisher,
+            nonces: None,
             peers: FxHashMap::default(),
             copies: Copies::default(),
             distrusted_for: [0; 2],
@@ -168,7 +178,17 @@ impl Lans {
     pub fn two(role: Role, identity: SocketAddrV4, addresses: [SocketAddrV4; 2], seed: [u8; 32]) -> Self {
         let label =
             Label { is_multicast: false, is_blind: false, number: xxh3_64(&seed[..16]) as u32, identity, addresses };
-        Self { label: Some(label), seed: xxh3_64(&seed[16..]), ..Self::one(role) }
+        Self {
+            label: Some(label),
+            seed: xxh3_64(&seed[16..]),
+            nonces: Some(ChaCha12Rng::from_seed(seed)),
+            ..Self::one(role)
+        }
+    }
+
+    /// For a driver that admits only labels which a key has authenticated.
+    pub fn believe_labels(&mut self) {
+        self.doubts_labels = false;
     }
 
     /// Whether it is on two LANs.
@@ -254,7 +274,7 @@ impl Lans {
         let label = Label::parse(datagram);
         let (label_bytes, contents) = datagram.split_at(if label.is_some() { LABEL_BYTES } else { 0 });
         // Otherwise it has come through NAT, or from a stranger. Either is known only by where it is seen.
-        let label = label.filter(|it| it.addresses.contains(&source));
+        let label = label.filter(|it| it.addresses.contains(&source) && !self.is_disowned(source, it.name()));
         let (from, mut hash) = (label.map_or(source, |it| self.name_of(source, &it)), 0);
         if let Some(label) = label.as_ref().filter(|_| self.are_two()) {
             hash = xxh3_64_with_seed(datagram, self.seed);
@@ -268,6 +288,12 @@ impl Lans {
         }
         let identity = label.map_or(source, |it| it.identity);
         Some(Arrival { from, identity, label_bytes, contents, lan, source, label, hash, arrived_at })
+    }
+
+    #[inline]
+    fn is_disowned(&self, source: SocketAddrV4, name: SocketAddrV4) -> bool {
+        let has_given_up = |peer: &Peer| peer.trust.as_ref().is_some_and(|it| it.has_given_up_on(source, peer.age));
+        self.doubts_labels && source != name && self.peers.get(&name).is_some_and(has_given_up)
     }
 
     #[inline]
@@ -295,6 +321,7 @@ impl Lans {
         for (index, path) in peer.paths.iter_mut().enumerate().filter(|_| first.is_measured) {
             path.pair(self.reviews.wrapping_sub(first.review), index == lan, index == slower && lag > LATE_AFTER);
         }
+        self.challenge(name);
     }
 
     /// Takes in an arrival that has proved authentic, with its contents in the clear. Says whether to pass them on now.
@@ -382,6 +409,9 @@ impl Lans {
         }
         let peer = self.peers.entry(from).or_default();
         peer.hear(lan, source, arrival.label.as_ref());
+        if self.doubts_labels {
+            peer.trust.get_or_insert_with(|| Trust::new(peer.claims.unwrap_or([source; 2])));
+        }
         let Some(label) = label else { return };
         peer.note_first_copy(lan, &label);
         peer.paths[lan].has_answered |= !is_measured;
@@ -394,7 +424,29 @@ impl Lans {
                 self.due.push((from, Frame::Answer(peer.in_other_order(reports))));
             }
             Some(Frame::Answer(reports)) if peer.reports.is_some() => peer.reports = Some(reports),
+            Some(Frame::Challenge(claim))
+                if self.label.is_some_and(|own| own.addresses.contains(&claim.address)) && self.due.len() < MAX_DUE =>
+            {
+                self.due.push((from, Frame::Confirmation(claim)));
+            }
+            Some(Frame::Confirmation(claim)) => {
+                // Its first copy may come from the address that is in doubt.
+                let trust = self.peers.get_mut(&label.name()).and_then(|it| it.trust.as_mut());
+                trust.into_iter().for_each(|it| it.confirm(label.name(), claim));
+            }
             _ => {}
+        }
+        self.challenge(from);
+    }
+
+    #[inline]
+    fn challenge(&mut self, name: SocketAddrV4) {
+        if self.doubts_labels
+            && let Some(Peer { trust: Some(trust), claims: Some(claims), age, .. }) = self.peers.get_mut(&name)
+            && let Some(claim) = self.nonces.as_mut().and_then(|rng| trust.hear(*claims, *age, rng))
+            && self.due.len() < MAX_DUE
+        {
+            self.due.push((name, Frame::Challenge(claim)));
         }
     }
 

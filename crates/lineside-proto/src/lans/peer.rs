@@ -6,6 +6,7 @@ use super::health::Health;
 use super::label::{ABSENT, Label, is_at_or_before};
 use super::order::{Order, Skew};
 use super::supervision::Report;
+use super::trust::Trust;
 use crate::PathFault;
 
 #[derive(Debug, Default)]
@@ -14,6 +15,8 @@ pub(super) struct Peer {
     pub heard_from: [Option<SocketAddrV4>; 2],
     /// Where its label says that it is, in the order of our LANs. A process on one LAN has none.
     pub claims: Option<[SocketAddrV4; 2]>,
+    /// Absent where every label is believed.
+    pub trust: Option<Trust>,
     /// The identity in that label.
     pub identity: Option<SocketAddrV4>,
     /// Whether it lists the LANs in the other order.
@@ -49,7 +52,7 @@ impl Peer {
     /// Whether it has said that this address is its own.
     #[inline]
     pub fn vouches_for(&self, address: SocketAddrV4) -> bool {
-        self.claims.is_some_and(|it| it.contains(&address))
+        self.claims.is_some_and(|it| it.contains(&address)) && self.trust.as_ref().is_none_or(|it| it.believes(address))
     }
 
     /// From the order of its LANs to that of ours, or back.

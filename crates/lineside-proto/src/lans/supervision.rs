@@ -5,8 +5,14 @@
 //! | 'Q' | 14 zeros |
 //! | 'A' | for each of the asker's LANs: fault: u8 | peers down: u16 | one of them: IPv4 |
 //! ```
+//!
+//! A publisher challenges a peer whose label names a new address, and the peer confirms that if it has it.
+//!
+//! ```text
+//! | 'C' or 'Y' | IPv4 | port: u16 | nonce: 8 bytes |
+//! ```
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use crate::PathFault;
 
@@ -27,6 +33,15 @@ pub struct Report {
 pub(super) enum Frame {
     Question,
     Answer([Report; 2]),
+    Challenge(Claim),
+    Confirmation(Claim),
+}
+
+/// An address that a label has named, and the nonce that would prove it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Claim {
+    pub address: SocketAddrV4,
+    pub nonce: [u8; 8],
 }
 
 const FAULTS: [Option<PathFault>; 3] = [None, Some(PathFault::Inbound), Some(PathFault::Lag)];
@@ -40,7 +55,11 @@ impl Frame {
             peers_down: u16::from_be_bytes([it[1], it[2]]),
             example: Some(Ipv4Addr::new(it[3], it[4], it[5], it[6])).filter(|host| !host.is_unspecified()),
         };
+        let [_, a, b, c, d, high, low, nonce @ ..] = *bytes;
+        let claim = Claim { address: SocketAddrV4::new([a, b, c, d].into(), u16::from_be_bytes([high, low])), nonce };
         match bytes[0] {
+            b'C' => Some(Self::Challenge(claim)),
+            b'Y' => Some(Self::Confirmation(claim)),
             b'Q' => Some(Self::Question),
             b'A' => Some(Self::Answer([report(&bytes[1..]), report(&bytes[8..])])),
             _ => None,
@@ -51,6 +70,8 @@ impl Frame {
         let (kind, reports) = match self {
             Self::Question => (b'Q', Default::default()),
             Self::Answer(reports) => (b'A', reports),
+            Self::Challenge(claim) => return claim.to_bytes(b'C'),
+            Self::Confirmation(claim) => return claim.to_bytes(b'Y'),
         };
         let mut bytes = [kind; FRAME_BYTES];
         for (place, report) in bytes[1..].chunks_mut(7).zip(reports) {
@@ -58,6 +79,16 @@ impl Frame {
             place[1..3].copy_from_slice(&report.peers_down.to_be_bytes());
             place[3..].copy_from_slice(&report.example.unwrap_or(Ipv4Addr::UNSPECIFIED).octets());
         }
+        bytes
+    }
+}
+
+impl Claim {
+    fn to_bytes(self, kind: u8) -> [u8; FRAME_BYTES] {
+        let mut bytes = [kind; FRAME_BYTES];
+        bytes[1..5].copy_from_slice(&self.address.ip().octets());
+        bytes[5..7].copy_from_slice(&self.address.port().to_be_bytes());
+        bytes[7..].copy_from_slice(&self.nonce);
         bytes
     }
 }

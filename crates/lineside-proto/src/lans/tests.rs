@@ -262,7 +262,6 @@ fn a_desk_on_one_lan_depends_on_that_though_its_requests_are_routed_by_the_other
 }
 
 #[test]
-#[should_panic(expected = "the stranger has the desk's answers")]
 fn a_label_that_is_forged_as_from_a_desk_takes_none_of_its_answers() {
     let (desk, stranger, now) = (address(0, 2), address(1, 9), Instant::default());
     let (mut feed, mut forger) =
@@ -273,4 +272,64 @@ fn a_label_that_is_forged_as_from_a_desk_takes_none_of_its_answers() {
     take(&mut feed, now, 1, stranger, &claim);
     let routes = feed.routes(Destination::Peer(desk));
     assert!(!routes.contains(&Some(Destination::Peer(stranger))), "the stranger has the desk's answers");
+}
+
+/// A publisher and a desk that it has met with only its first address. The desk has just gained its second.
+fn with_a_late_interface() -> (Lans, Lans) {
+    let mut feed = on_both(Role::Publisher, 1);
+    let mut desk = Lans::two(Role::Subscriber, address(0, 2), [address(0, 2), ABSENT], [2; 32]);
+    from_desk(&mut feed, &mut desk, &[0], b"hello");
+    desk.move_to([0, 1].map(|lan| address(lan, 2)));
+    (feed, desk)
+}
+
+/// Returns whom each copy that is passed on is from.
+fn from_desk(feed: &mut Lans, desk: &mut Lans, lans: &[usize], contents: &[u8]) -> Vec<SocketAddrV4> {
+    let datagram = labelled(desk, Destination::Peer(address(0, 1)), contents);
+    lans.iter().filter_map(|&lan| take(feed, Instant::default(), lan, address(lan, 2), &datagram)).collect()
+}
+
+/// Brings the desk what the publisher has for it, by the first LAN, and returns its answer.
+fn answer_to_challenge(feed: &mut Lans, desk: &mut Lans) -> Option<[u8; FRAME_BYTES]> {
+    let mut frame = [0; FRAME_BYTES];
+    while let Some(sent) = feed.poll_transmit(&mut frame) {
+        if sent.to == Destination::Peer(address(0, 2)) {
+            from_feed(desk, 0, &labelled(feed, sent.to, &frame));
+        }
+    }
+    desk.poll_transmit(&mut frame).map(|_| frame)
+}
+
+#[test]
+fn a_desks_new_address_gets_its_answers_once_the_desk_has_confirmed_it() {
+    for lans in [[0, 1], [1, 0]] {
+        let ((mut feed, mut desk), to) = (with_a_late_interface(), Destination::Peer(address(0, 2)));
+        from_desk(&mut feed, &mut desk, &lans, b"hello");
+        assert_eq!(feed.routes(to), [Some(to), None]);
+        let confirmation = answer_to_challenge(&mut feed, &mut desk).unwrap();
+        from_desk(&mut feed, &mut desk, &lans, &confirmation);
+        assert_eq!(from_desk(&mut feed, &mut desk, &lans, b"hello"), [address(0, 2)]);
+        assert_eq!(feed.routes(to), [Some(to), Some(Destination::Peer(address(1, 2)))]);
+    }
+}
+
+#[test]
+fn a_desk_confirms_no_address_that_it_lacks_and_a_guessed_nonce_confirms_nothing() {
+    let ((mut feed, mut forger), (_, mut desk)) = (with_a_late_interface(), with_a_late_interface());
+    desk.move_to([address(0, 2), ABSENT]);
+    from_desk(&mut feed, &mut forger, &[0, 1], b"hello");
+    assert_eq!(answer_to_challenge(&mut feed, &mut desk), None);
+    let guess = Frame::Confirmation(supervision::Claim { address: address(1, 2), nonce: [0; 8] });
+    from_desk(&mut feed, &mut forger, &[0, 1], &guess.to_bytes());
+    assert_eq!(feed.routes(Destination::Peer(address(0, 2)))[1], None);
+}
+
+#[test]
+fn a_desk_that_no_challenge_reaches_is_answered_at_its_new_address_as_another_peer() {
+    let (mut feed, mut desk) = with_a_late_interface();
+    for review in 0..5 {
+        from_desk(&mut feed, &mut desk, &[0, 1], b"hello");
+        feed.review(Instant::default() + REVIEW_EVERY * review);
+    }
+    assert_eq!(from_desk(&mut feed, &mut desk, &[0, 1], b"hello"), [0, 1].map(|lan| address(lan, 2)));
 }

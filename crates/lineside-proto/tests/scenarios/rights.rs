@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, NOW, Node, ms};
+use crate::harness::{Bus, Datagram, NOW, Node, ms};
 
 /// Each rule is a pattern, and the name of its one publisher.
 pub fn set_list(bus: &mut Bus, desk: Node, rules: &[(&str, &str)]) {
@@ -120,6 +120,27 @@ fn a_namesake_on_a_refused_host_does_not_replace_a_dead_publisher_but_one_on_a_l
     assert!(!bus.screen(desk).is_behind("a"));
     assert_eq!(bus.story_of(desk, second), [NewEpoch(second), Got(second, bus.published(second, "a"))]);
     assert_eq!(bus.story_of(desk, impostor), []);
+}
+
+#[test]
+fn a_life_that_began_on_a_listed_host_is_not_refused_when_that_gets_another_address() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2]))]);
+    let feed = start_on(&mut bus, 2);
+    bus.net.host = 3;
+    let moved = bus.start_subscriber("none");
+    bus.crash(moved);
+    let tape = bus.net.record(move |it| (it.from, it.to) == (feed, desk) || (it.from, it.to) == (desk, moved));
+    bus.net.lose(|_| true);
+    for _ in 0..3000 {
+        for it in tape.take() {
+            let (from, to) = if it.from == feed { (moved, desk) } else { (desk, feed) };
+            bus.net.inject(bus.now(), Datagram { from, to, ..it });
+        }
+        bus.run(ms(1));
+    }
+    assert!(matches!(bus.story(desk)[..], [NewEpoch(_), Got(..)]), "{:?}", bus.story(desk));
 }
 
 #[test]

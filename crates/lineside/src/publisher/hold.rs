@@ -22,7 +22,8 @@ const SURE_ROOM: (f64, f64) = (125_000.0, 250_000.0);
 const RATE_OVER: Duration = Duration::from_secs(1);
 
 const STUCK: &str = "for a whole window no message could leave; the interface's queue is stuck or drops them";
-const DOWN: &str = "for a whole window the interface was down or had no carrier; check the interface and its cable";
+const DOWN: &str =
+    "for a whole window the interface was down or refused everything; check it, its cable and the firewall";
 
 pub(super) struct Hold {
     window: Duration,

@@ -39,6 +39,8 @@ struct Refusal {
     /// Shorter datagrams pass, and prove nothing.
     shortest: usize,
     problem: String,
+    /// The host has lost the address or the interface.
+    is_total: bool,
 }
 
 impl Refusals {
@@ -76,6 +78,7 @@ impl Refusals {
             since: now,
             first_message_at: None,
             shortest: length,
+            is_total: matches!(code, Some(libc::ENETUNREACH | libc::EADDRNOTAVAIL | libc::ENODEV)),
             problem: explain(is_multicast, error, interface),
         });
         refusal.shortest = refusal.shortest.min(length);
@@ -110,6 +113,13 @@ impl Refusals {
     /// Whether datagrams for groups are being refused.
     pub(super) fn stand_for_groups(&self) -> bool {
         self.standing[1].is_some()
+    }
+
+    /// Whether that is as bad as a pulled cable. A firewall that refuses only multicast may be meant to, unless it has
+    /// stopped a full link.
+    pub(super) fn cut_off_groups(&self, was_link_full_at: impl FnOnce(Instant) -> bool) -> bool {
+        let [for_peers, for_groups] = self.standing.each_ref().map(|it| it.as_ref().filter(|it| it.shortest == 0));
+        for_groups.is_some_and(|it| it.is_total || for_peers.is_some() || was_link_full_at(it.since))
     }
 
     fn all_arrears(&mut self) -> impl Iterator<Item = &mut Arrears> {

@@ -12,7 +12,8 @@ use crate::{Instant, TopicId};
 impl Feed {
     /// It has answered, perhaps from another host than before.
     pub fn judge_if_moved(&mut self, now: Instant, desk: &mut Desk) {
-        if self.streams.refusals.pass.as_ref().map(|it| it.hosts) != self.contact.answered_from.map(|it| self.hosts(it))
+        if self.streams.refusals.pass.as_ref().map(|it| it.hosts)
+            != self.contact.answered_from.map(|it| self.proven_hosts(it))
         {
             self.judge(now, desk);
         }
@@ -21,6 +22,16 @@ impl Feed {
     /// A label can claim any address, so only those that it is heard from count.
     fn hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
         self.contact.heard_from(name).map(|it| *it.ip())
+    }
+
+    /// A life on one LAN whose host is renumbered keeps the rights of the address at which it was met.
+    fn proven_hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
+        match (self.hosts(name), &self.streams.refusals.pass) {
+            ([first, second], Some(pass)) if first == second && name != pass.met_as => {
+                [first, pass.hosts[usize::from(pass.hosts[1] != first)]]
+            }
+            (hosts, _) => hosts,
+        }
     }
 
     /// Works out, for one that has yet to answer, whether an answer could bring anything.
@@ -44,7 +55,9 @@ impl Feed {
         self.forecast = None;
         self.forecast_verdict(desk);
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
-        self.streams.refusals.pass = Some(Pass { rights, publisher: self.name.clone(), hosts: self.hosts(address) });
+        let met_as = self.streams.refusals.pass.as_ref().map_or(address, |it| it.met_as);
+        self.streams.refusals.pass =
+            Some(Pass { rights, publisher: self.name.clone(), hosts: self.proven_hosts(address), met_as });
         desk.guard.verdicts += 1;
         if self.standing == Standing::Current && self.gains_a_topic(desk) {
             self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);

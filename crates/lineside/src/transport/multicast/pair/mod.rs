@@ -45,6 +45,8 @@ pub(in crate::transport) struct Pair {
     /// For how much longer each side is waited for, since it began late and need be no slower.
     grace: [Duration; 2],
     reach: [Reach; 2],
+    /// When each side last failed to send messages that the other sent, while every desk seemed to have both.
+    skipped_at: [Option<Instant>; 2],
     opened_at: Instant,
     /// For each side, in how many reads the other has brought datagrams since it last did.
     quiet_reads: [u8; 2],
@@ -78,6 +80,7 @@ impl Pair {
             names: names.join(" and "),
             grace: Default::default(),
             reach: Default::default(),
+            skipped_at: [None; 2],
             opened_at: clock::now(),
             quiet_reads: [0; 2],
             sides,
@@ -189,6 +192,7 @@ impl Transport for Pair {
     }
 
     fn note_missed_request(&mut self) {
+        self.blame_skipped_sides(clock::now());
         self.refusals.note_missed_request();
     }
 

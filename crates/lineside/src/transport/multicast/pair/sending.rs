@@ -76,6 +76,15 @@ impl Pair {
         needed.filter_map(|lan| self.sides[lan].as_ref())
     }
 
+    /// A desk has missed messages. Those that left by one LAN alone may have died in its switches.
+    pub(super) fn blame_skipped_sides(&mut self, now: Instant) {
+        for lan in 0..2 {
+            if self.skipped_at[lan].is_some_and(|at| now - at < self.refusals.window * 2) {
+                self.note_dropped(now, lan);
+            }
+        }
+    }
+
     fn note_dropped(&mut self, now: Instant, lan: usize) {
         if let Some(side) = &self.sides[lan] {
             self.refusals.note_dropped(now, &side.interface.name);
@@ -147,9 +156,15 @@ impl Pair {
                 self.refusals.note_refused(now, datagram, error, &self.names);
             } else if has(sent[0] | sent[1]) {
                 self.refusals.note_sent(now, &[*datagram]);
-                let lacking = (0..2).find(|&lan| !has(sent[lan]) && self.reach[lan] >= Reach::Sole);
+                let lacking = (0..2).find(|&lan| !has(sent[lan]));
                 if let Some(lan) = lacking.filter(|_| is_multicast(datagram) && datagram.purpose == Purpose::Data) {
-                    self.note_dropped(now, lan);
+                    match self.reach[lan] {
+                        Reach::Sole | Reach::Only => self.note_dropped(now, lan),
+                        Reach::Shared if self.sides[lan].iter().any(Multicast::is_taking) => {
+                            self.skipped_at[lan] = Some(now)
+                        }
+                        Reach::Shared | Reach::Nobody => {}
+                    }
                 }
             } else if let Some(error) = (0..2).find_map(error_of) {
                 self.refusals.note_refused(now, datagram, error, &self.names);
@@ -254,8 +269,8 @@ mod tests {
     use super::*;
     use crate::Config;
 
-    #[test]
-    fn a_batch_with_a_beacon_does_not_wait_out_a_stuck_lan() {
+    /// Every desk is on both LANs, and the queue of the second refuses everything.
+    fn with_one_stuck() -> (Namespace, Pair) {
         let host = Namespace::new().unwrap();
         let configs = [0, 1].map(|lan| {
             let card = format!("ip link add eth{lan} up type veth peer name to{lan}; ip link set to{lan} up");
@@ -268,6 +283,23 @@ mod tests {
         let mut pair = host.run(|| Pair::open(configs.each_ref(), Multicast::open_for_publisher)).unwrap();
         pair.note_reach([Reach::Shared; 2]);
         pair.room();
+        (host, pair)
+    }
+
+    #[test]
+    fn messages_that_left_by_one_lan_alone_fail_a_close_only_if_a_desk_then_missed_some() {
+        let (_host, mut pair) = with_one_stuck();
+        pair.refusals.window = Duration::from_secs(3600);
+        pair.send(&[Datagram { to: Destination::Group(Group(1)), purpose: Purpose::Data, bytes: b"message" }]);
+        pair.drain();
+        assert_eq!(pair.why_unsent(Duration::ZERO), None);
+        pair.note_missed_request();
+        assert!(pair.why_unsent(Duration::ZERO).is_some_and(|it| it.contains("eth1 has dropped")));
+    }
+
+    #[test]
+    fn a_batch_with_a_beacon_does_not_wait_out_a_stuck_lan() {
+        let (_host, mut pair) = with_one_stuck();
         let to = |group| Datagram { to: Destination::Group(group), purpose: Purpose::Control, bytes: b"heartbeat" };
         pair.send(&[Group::CONTROL, Group::BEACON].map(to));
         assert!(!pair.sides[1].as_ref().unwrap().egress.has_given_up(), "it tried for as long as it ever does");
