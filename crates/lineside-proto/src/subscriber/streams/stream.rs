@@ -741,6 +741,10 @@ impl Stream {
             && let Some(run) = self.held.take_due(until)
         {
             run.for_each(|record| {
+                // A piece of a message that has been given up still shows how young the next are.
+                if record.position.seq < self.next.seq {
+                    self.progress.note_expiry(record.stamp.uptime());
+                }
                 if record.position.seq < self.stop && !self.deliver(&record, outlet) && record.position > self.next {
                     self.hold(&record, outlet);
                 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lineside_proto::wire::Body;
 use lineside_proto::{Cause, Grant, Loan, Rights, SubscriptionId};
 
 use super::Reader;
@@ -165,4 +166,33 @@ fn an_application_at_half_the_feeds_speed_gets_messages_between_its_too_old_noti
         assert!(reader.got.iter().all(|it| it.age <= MAX_AGE));
         names.iter().step_by(50).for_each(|topic| reader.assert_told_of_all(&bus, feed, topic));
     }
+}
+
+#[test]
+fn a_young_hole_is_not_given_up_because_an_incomplete_message_before_it_was() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    // Beside a patient subscription, a hole would wait for a heartbeat.
+    bus.unsubscribe(reader.desk, SubscriptionId(1));
+    within(&mut bus, reader.desk, "a");
+    bus.keep_publishing(feed, "a", 100, ms(10));
+    bus.run(ms(2005));
+    bus.stop_publishing();
+    reader.poll_all(&mut bus);
+    reader.lost.clear();
+    // Only the last piece of each large message comes.
+    bus.net.lose(|it| match it.body() {
+        Body::Data(mut data) => {
+            !data.records.any(|record| record.pieces > 1 && record.position.piece + 1 == record.pieces)
+        }
+        _ => true,
+    });
+    bus.run(ms(450));
+    let [first, _] = [(); 2].map(|()| {
+        let seq = bus.try_publish(feed, "a", 100).unwrap();
+        bus.try_publish(feed, "a", 5000).unwrap();
+        bus.run(ms(200));
+        seq
+    });
+    reader.poll_all(&mut bus);
+    assert_eq!(Vec::from_iter(reader.lost.iter().map(|it| (it.first, it.last))), [(first, Some(first + 1))]);
 }
