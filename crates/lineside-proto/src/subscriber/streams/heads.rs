@@ -100,6 +100,13 @@ impl Heads {
         self.backlogs.get_mut(&author).into_iter().for_each(|backlog| backlog.all.merge(position..=number));
     }
 
+    /// The messages that end so many of a topic's last runs have been withdrawn. A run may still stand for an earlier notice.
+    pub fn undate_last(&mut self, author: Author, topic: TopicId, count: usize) {
+        if let Some(line) = self.line_mut(author, Subject::Topic(topic)) {
+            line.runs.0.iter_mut().rev().take(count).for_each(|run| run.1 = UNDATED);
+        }
+    }
+
     /// A message has been moved from the last of these numbers to the first.
     pub fn promote(&mut self, entry: &Entry, numbers: RangeInclusive<u64>) {
         for (subject, _) in subjects(&entry.event) {
@@ -131,16 +138,10 @@ impl Heads {
         Some(self.backlogs.get(&author)?.all.0.back()?.0 + 1)
     }
 
-    /// The numbers of some of a topic's events, ascending. They include those of the messages that come last.
-    pub fn numbers(&self, author: Author, topic: TopicId) -> impl DoubleEndedIterator<Item = u64> {
+    /// A topic's runs. Each of the messages that come last ends one.
+    pub fn runs(&self, author: Author, topic: TopicId) -> impl DoubleEndedIterator<Item = (u64, Stamp)> {
         let line = self.backlogs.get(&author).and_then(|it| it.lines.get(&Subject::Topic(topic)));
-        line.into_iter().flat_map(|line| &line.runs.0).map(|run| run.0)
-    }
-
-    /// The number and the date of the last event that waits and mentions a topic.
-    pub fn last(&self, position: u64, author: Author, topic: TopicId) -> Option<(u64, Stamp)> {
-        let line = self.backlogs.get(&author)?.lines.get(&Subject::Topic(topic))?;
-        line.runs.0.back().copied().filter(|run| run.0 >= position)
+        line.into_iter().flat_map(|line| &line.runs.0).copied()
     }
 
     /// Pins the topics whose events are too old, and takes out the pins of those that have been read. Returns the

@@ -48,7 +48,7 @@ impl Turnover {
         loop {
             let &Reverse((_, topic)) = self.mentioned.peek().filter(|first| first.0.0 <= inbox.position())?;
             self.mentioned.pop();
-            let Some((number, _)) = inbox.last_mention(slot, topic) else { return Some(topic) };
+            let Some(number) = inbox.last_mention(slot, topic) else { return Some(topic) };
             self.mentioned.push(Reverse((number + 1, topic)));
         }
     }

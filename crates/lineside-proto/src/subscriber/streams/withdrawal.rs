@@ -1,6 +1,6 @@
 //! Takes the young messages of dropped topics back out of the inbox. Its cost follows those messages alone.
 
-use super::{GRACE, Inbox, QueuedEvent, Streams};
+use super::{GRACE, Inbox, Streams};
 use crate::Instant;
 use crate::subscriber::freshness::PublisherClock;
 
@@ -11,11 +11,7 @@ impl Streams {
         for topic in directory.names_matching(pattern) {
             let is_kept = directory.is_wanted(topic) || directory.is_retired(topic) || self.refusals.contain(topic);
             let Some(stream) = directory.stream_of(topic).filter(|_| !is_kept) else { continue };
-            for (spot, event) in inbox.last_messages(self.slot, topic) {
-                let &QueuedEvent::Message { seq, stamp, .. } = event else { break };
-                if clock.age(now, stamp.uptime()) > GRACE {
-                    break;
-                }
+            for (spot, seq) in inbox.choose_last(self.slot, topic, |stamp| clock.age(now, stamp.uptime()) <= GRACE) {
                 withdrawn.push((stream, directory.base_of(topic) + seq));
                 spots.push(spot);
             }

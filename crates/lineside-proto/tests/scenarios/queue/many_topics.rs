@@ -21,6 +21,8 @@ struct Scene {
     unread: Vec<(VecDeque<Duration>, u64)>,
     /// By topic, while it is behind: since when it has had no message waiting that is 200 ms old.
     behind: Vec<Option<Duration>>,
+    /// What was told of other publishers.
+    others: Vec<String>,
     latest_current: Duration,
     least_lag_at_behind: Duration,
 }
@@ -34,7 +36,7 @@ impl Scene {
         bus.run(ms(2000));
         bus.set_away(desk, true);
         let (unread, behind) = (vec![Default::default(); TOPICS], vec![None; TOPICS]);
-        let (loan, published, latest_current) = Default::default();
+        let (loan, others, published, latest_current) = Default::default();
         Self {
             bus,
             feed,
@@ -44,6 +46,7 @@ impl Scene {
             messages_per_milli: TOPICS / 1000,
             unread,
             behind,
+            others,
             latest_current,
             least_lag_at_behind: Duration::MAX,
         }
@@ -73,6 +76,11 @@ impl Scene {
         let count = lent.left();
         for _ in 0..most.min(count + subscriber.notices()) {
             match subscriber.take_notice(&mut lent).or_else(|| lent.next_at(now)).unwrap() {
+                Event::Message(it) if it.source.publisher != "feed" => {
+                    self.others.push(format!("{} {}", it.stream, u64::from_be_bytes(it.payload.try_into().unwrap())))
+                }
+                Event::Retired(it) => self.others.push(format!("{} ends", it.topic)),
+                Event::NewEpoch(it) => self.others.push(format!("{} begins", it.publisher)),
                 Event::Message(it) => {
                     let (unread, read) = &mut self.unread[it.topic_id.0 as usize];
                     *read += 1;
@@ -155,4 +163,38 @@ fn very_many_quiet_topics_are_all_current_as_soon_as_a_cut_has_ended() {
     scene.bus.run(ms(25));
     scene.read(usize::MAX);
     assert_eq!(scene.topics_behind(), 0);
+}
+
+#[test]
+fn messages_that_go_ahead_of_a_backlog_keep_the_order_of_their_streams_names_and_epochs() {
+    let mut scene = Scene::new();
+    scene.bus.subscribe(scene.desk, "other.>", Duration::ZERO);
+    let mut others = ["first", "second"].map(|name| scene.bus.start_publisher(name));
+    scene.run(1000, 0);
+    for round in 0..100u64 {
+        if round == 50 {
+            scene.bus.close(others[0]);
+            others[0] = scene.bus.start_publisher("first");
+        }
+        let (publisher, now) = scene.bus.publisher(others[0]);
+        let name = format!("other.{round}");
+        let topic = publisher.declare_stream(now, "shared", &[&name]).unwrap()[0];
+        publisher.publish(now, topic, &round.to_be_bytes()).unwrap();
+        let (publisher, now) = scene.bus.publisher(others[1]);
+        let topic = publisher.declare(now, "other.reused").unwrap();
+        publisher.publish(now, topic, &round.to_be_bytes()).unwrap();
+        publisher.retire(now, topic).unwrap();
+        let (publisher, now) = scene.bus.publisher(others[0]);
+        let topic = publisher.declare(now, &format!("other.own.{round}")).unwrap();
+        publisher.publish(now, topic, &round.to_be_bytes()).unwrap();
+        scene.run(30, 2 * TOPICS / 1000);
+    }
+    scene.run(500, usize::MAX);
+    let place = |line: String| scene.others.iter().position(|it| *it == line).unwrap();
+    assert!((0..100).map(|round| place(format!("shared {round}"))).is_sorted());
+    let reused = scene.others.iter().filter(|it| it.starts_with("other.reused")).cloned();
+    assert!(reused.eq((0..100).flat_map(|round| [format!("other.reused {round}"), "other.reused ends".to_owned()])));
+    let restart = scene.others.iter().rposition(|it| it == "first begins").unwrap();
+    assert!((0..100).all(|round| (place(format!("other.own.{round} {round}")) < restart) == (round < 50)));
+    assert!(place("other.own.45 45".to_owned()) < place("shared 40".to_owned()), "none went ahead");
 }

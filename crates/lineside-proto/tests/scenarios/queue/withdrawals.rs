@@ -41,3 +41,20 @@ fn a_silence_that_has_ended_before_a_slow_application_reaches_it_is_told_only_wi
         assert_eq!(Vec::from_iter(told), expected);
     }
 }
+
+#[test]
+fn a_withdrawn_message_does_not_put_its_topic_behind_once_that_is_subscribed_to_again() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
+    let (subscription, mut reader) = (bus.subscribe(desk, "a", NOW), Reader::of(&mut bus, desk));
+    bus.declare(feed, "a", &["a"]);
+    bus.publish(feed, "b", 1);
+    bus.run(ms(1000));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(100));
+    bus.unsubscribe(desk, subscription);
+    bus.subscribe(desk, "a", NOW);
+    bus.run(ms(1000));
+    reader.poll_all(&mut bus);
+    assert_eq!((reader.got.len(), Vec::from_iter(reader.behind)), (1, vec!["b".to_owned()]));
+}
