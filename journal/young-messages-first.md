@@ -15,7 +15,7 @@
 
 ## The design
 
-`promotion.rs` begins once 256 topics have been called current while the queue was behind, with at most 16 events read for each. Until the queue has caught up, a bout every 10 ms moves each young message to the front, unless an event of its topic or stream, or news of its epoch, waits before it. It stops if the backlog is a window old, so it makes nothing expire. Nothing moves during a loan, so a batch then lasts a quarter of `behind_after`, or eight times the application's pause between two.
+`promotion.rs` begins once 256 topics have been called current while the queue was behind, with at most 16 events read for each. Until the queue has caught up, a bout every 10 ms moves each young message to the front, unless an event of its topic or stream, or news of its epoch, waits before it. It stops if the backlog is a window old, so it makes nothing expire. Nothing moves during a loan, so a batch then lasts an eighth of `behind_after`, or four times the application's pause between two.
 
 Streams need no early `Behind` either. A survey lists those that will fall due in the pause after it, and only they are looked at then.
 
@@ -29,6 +29,7 @@ Streams need no early `Behind` either. A survey lists those that will fall due i
 ## Wrong guesses
 
 - **"Only messages within the limit need to move."** The queue settles exactly where a topic's next message is at the limit as its last is read. Few were caught in those 2 ms, and 9,000 of 14,000 topics were still behind after 5 s. With one and a half times the limit, all were current.
+- **"The pause between two batches is what they last beyond their limit."** A batch also runs over while notices come. That made the next one longer, which brought more notices, and a real `sub --json` into a slow pipe never caught up. The pause counts from when the batch was really cut off.
 
 ## What remains
 

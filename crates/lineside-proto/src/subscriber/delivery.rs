@@ -57,13 +57,12 @@ impl Subscriber {
     pub fn lend(&mut self, now: Instant, most: usize, loan: &mut Loan) {
         self.drop_too_old(now, Some(loan));
         self.promote(now);
-        self.promotion.note_loan(now, self.monitor.limit());
         loan.fill(most, &mut self.desk.inbox, Epochs { feeds: &self.feeds, departed: &self.departed });
     }
 
-    /// How long the last loan should be read for at the most, if young messages can go first only between two.
-    pub fn longest_loan(&self) -> Option<Duration> {
-        self.promotion.longest_loan()
+    /// Whether young messages are being put ahead of a backlog, which can be done only between two loans.
+    pub fn needs_short_loans(&self) -> bool {
+        self.promotion.is_under_way()
     }
 
     #[inline]

@@ -12,6 +12,12 @@ use crate::clock;
 /// A watcher also asks for snapshots only between batches.
 pub(crate) const LONGEST_BATCH: Duration = Duration::from_secs(1);
 
+/// How long a batch lasts while the protocol needs short ones. The application has spent `pause` since the last was cut off,
+/// and such pauses must not take much of its time.
+pub(super) fn short_batch(behind_after: Duration, pause: Duration) -> Duration {
+    (behind_after / 8).max(pause * 4).min(LONGEST_BATCH)
+}
+
 /// The events of one [`Subscriber::poll`](crate::Subscriber::poll), borrowed until the next call. That call has whatever
 /// was left unread.
 ///
@@ -43,6 +49,8 @@ pub(super) struct Progress {
     /// How long it is read for. The end is set when the first event is taken.
     pub(super) lasts: Duration,
     pub(super) ends_at: Option<Instant>,
+    /// When it was found to have lasted that long.
+    pub(super) cut_at: Option<Instant>,
     pub(super) behind_after: Duration,
 }
 
@@ -134,7 +142,7 @@ impl<'a> Batch<'a> {
     #[inline]
     fn room_at(&mut self, now: Instant) -> usize {
         if now >= *self.progress.ends_at.get_or_insert(now + self.progress.lasts) {
-            self.progress.room = 0;
+            (self.progress.room, self.progress.cut_at) = (0, Some(now));
         }
         self.progress.room
     }

@@ -18,7 +18,7 @@ use lineside_proto::{self as proto, Freshness, Instant, Loan, SubscriberCounters
 pub(crate) use self::allowance::Allowance;
 pub use self::batch::Batch;
 pub(crate) use self::batch::LONGEST_BATCH;
-use self::batch::Progress;
+use self::batch::{Progress, short_batch};
 pub use self::descriptor::Readiness;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
@@ -119,6 +119,7 @@ impl Subscriber {
         let Self { standby, loan, progress, counters, .. } = self;
         standby.attend(|engine, attendance| {
             let now = clock::now();
+            let pause = progress.cut_at.map_or(Duration::ZERO, |at| now - at);
             attendance.taken().store(0, Relaxed);
             engine.end_loan(now, loan, std::mem::take(progress).unread_notices);
             let now = engine.work(now, timeout, attendance)?;
@@ -131,7 +132,10 @@ impl Subscriber {
                 notices: engine.protocol.notices(),
                 own_notices: engine.protocol.notices(),
                 holds_until: engine.protocol.freshness_holds_until(),
-                lasts: engine.protocol.longest_loan().map_or(LONGEST_BATCH, |it| it.min(LONGEST_BATCH)),
+                lasts: match engine.protocol.needs_short_loans() {
+                    true => short_batch(engine.protocol.behind_after(), pause),
+                    false => LONGEST_BATCH,
+                },
                 behind_after: engine.protocol.behind_after(),
                 ..Progress::default()
             };

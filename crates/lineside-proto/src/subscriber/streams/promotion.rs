@@ -23,9 +23,6 @@ const FEW_EVENTS_EACH: u64 = 16;
 const LEAST_REST: Duration = ms(10);
 const REST_PER_EVENT: Duration = Duration::from_nanos(500);
 
-/// An application may spend time between two loans. Shorter loans must take no more than this part of its time.
-const LOANS_PER_PAUSE: u32 = 8;
-
 #[derive(Debug, Default)]
 pub struct Promotion {
     /// How many recoveries there had been, and how many events had been read, when it last began to count.
@@ -40,8 +37,6 @@ struct Spell {
     /// The events before this number stay where they are. By key, the number of the last of them that has it.
     fixed_until: u64,
     fixed: FxHashMap<u64, u64>,
-    /// When the last loan began, and how long it should last.
-    loan: Option<(Instant, Duration)>,
 }
 
 impl Promotion {
@@ -106,16 +101,8 @@ impl Promotion {
         self.spell.iter_mut().for_each(|spell| spell.fixed_until = 0);
     }
 
-    #[inline]
-    pub fn note_loan(&mut self, now: Instant, limit: Duration) {
-        if let Some(spell) = &mut self.spell {
-            let pause = spell.loan.map_or(Duration::ZERO, |(began_at, length)| now - (began_at + length));
-            spell.loan = Some((now, (limit / 4).max(pause * LOANS_PER_PAUSE)));
-        }
-    }
-
-    pub fn longest_loan(&self) -> Option<Duration> {
-        Some(self.spell.as_ref()?.loan?.1)
+    pub fn is_under_way(&self) -> bool {
+        self.spell.is_some()
     }
 }
 
