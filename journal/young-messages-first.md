@@ -25,6 +25,7 @@ Streams need no early `Behind` either. A survey lists those that will fall due i
 |---|---|
 | 6,000 topics, half load, a stall of 1 s, notices as dear as messages (fake clock) | `Current` at most 25 ms late, where it was 1,168 ms. The desk catches up |
 | 40,000 topics and a cut of 1 s, or 10,000 and a stall (real, C, one run each) | The desk catches up, and loses nothing |
+| The first case on real processes, with `sub` and two kinds of Python loop (`notices-keep-a-desk-of-quiet-topics-behind.py`) | All are current about 3 s after the stall. With paced `Current`, the Python loops stayed 0.4 to 0.7 s late (one run) |
 
 ## Wrong guesses
 
@@ -33,4 +34,4 @@ Streams need no early `Behind` either. A survey lists those that will fall due i
 
 ## What remains
 
-Topics of one `declare_stream` must keep their order, and a Python list or a watcher's updates are not reordered. With thousands of quiet topics, such an application can stay late by about a topic's period if its notices cost as much as its messages. Its notices are true.
+Topics of one `declare_stream` must keep their order, and a watcher's updates are not reordered. With thousands of quiet topics, such an application can stay late by about a topic's period if its notices cost as much as its messages. Its notices are true. Each case has an expected failure. For one stream no cure can keep both promises, and the desk catches up only if it is under a third busy.

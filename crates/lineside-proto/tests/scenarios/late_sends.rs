@@ -99,3 +99,12 @@ fn a_cut_loses_no_message_of_a_successor_that_waits_for_longer_than_its_window()
         [feed, successor].into_iter().for_each(|life| bus.assert_got_all(desk, life, "a"));
     }
 }
+
+/// To go first, they would have to mix with the earlier epoch's messages, or give those up.
+#[test]
+#[should_panic(expected = "the successor still waits")]
+fn a_successors_messages_do_not_wait_for_a_closed_publishers_unsent_backlog() {
+    let (mut bus, feed, desk) = after_a_burst();
+    let successor = restart(&mut bus, feed);
+    assert!(!bus.story_of(desk, successor).is_empty(), "the successor still waits");
+}

@@ -50,3 +50,24 @@ fn a_late_reader_is_not_told_stale_of_a_stream_that_has_over_25_ms_left() {
     });
     assert_eq!(Vec::from_iter(stale), ["train.old"]);
 }
+
+/// Each change comes with a `Stale` and a `Fresh`, since the next change of its topic waits in the same late queue.
+#[test]
+#[should_panic(expected = "updates still wait")]
+fn a_watcher_with_twice_the_feeds_speed_catches_up_on_many_quiet_topics() {
+    let mut bus = Bus::with_defaults(1);
+    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
+    let topics = Vec::from_iter((0..1000).map(|n| format!("train.{n}")));
+    topics.iter().for_each(|topic| bus.put(feed, topic, "km", "0"));
+    bus.complete(feed);
+    bus.watch(desk, "train.>", &["box"]);
+    bus.run(2000);
+    bus.desk(desk).update_us = 500;
+    for (millis, topic) in (0..7000).zip(topics.iter().cycle()) {
+        bus.desk(desk).portion = if millis < 1000 { 0 } else { 2 };
+        bus.put(feed, topic, "km", &millis.to_string());
+        bus.run(1);
+    }
+    let waiting = bus.desk(desk).watches.updates().len();
+    assert!(waiting < 100, "{waiting} updates still wait");
+}

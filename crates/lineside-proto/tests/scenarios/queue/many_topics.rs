@@ -29,10 +29,16 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::in_stream(None)
+    }
+
+    fn in_stream(stream: Option<&str>) -> Self {
         let mut bus = Bus::new();
         let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("t.>"));
         let (publisher, now) = bus.publisher(feed);
-        (0..TOPICS).for_each(|n| _ = publisher.declare(now, &format!("t.{n}")).unwrap());
+        for name in (0..TOPICS).map(|n| format!("t.{n}")) {
+            publisher.declare_stream(now, stream.unwrap_or(&name), &[&name]).unwrap();
+        }
         bus.run(ms(2000));
         bus.set_away(desk, true);
         let (unread, behind) = (vec![Default::default(); TOPICS], vec![None; TOPICS]);
@@ -84,7 +90,8 @@ impl Scene {
                 Event::Message(it) => {
                     let (unread, read) = &mut self.unread[it.topic_id.0 as usize];
                     *read += 1;
-                    assert_eq!(it.seq.0, *read);
+                    let in_turn = (*read - 1) * TOPICS as u64 + u64::from(it.topic_id.0) + 1;
+                    assert_eq!(it.seq.0, if it.stream == it.topic { *read } else { in_turn });
                     assert!(lag(unread) <= ms(250) || self.behind[it.topic_id.0 as usize].is_some());
                     unread.pop_front();
                 }
@@ -197,4 +204,23 @@ fn messages_that_go_ahead_of_a_backlog_keep_the_order_of_their_streams_names_and
     let restart = scene.others.iter().rposition(|it| it == "first begins").unwrap();
     assert!((0..100).all(|round| (place(format!("other.own.{round} {round}")) < restart) == (round < 50)));
     assert!(place("other.own.45 45".to_owned()) < place("shared 40".to_owned()), "none went ahead");
+}
+
+/// No message can go ahead of another, so each comes with a `Behind` and a `Current`.
+#[test]
+#[should_panic(expected = "topics are still behind")]
+fn an_application_with_twice_the_feeds_speed_catches_up_on_very_many_topics_of_one_stream() {
+    let mut scene = Scene::in_stream(Some("all"));
+    scene.run(1000, 0);
+    scene.run(6000, 2 * TOPICS / 1000);
+    assert_eq!(scene.topics_behind(), 0, "topics are still behind");
+}
+
+#[test]
+fn an_application_with_time_for_the_notices_too_catches_up_on_very_many_topics_of_one_stream() {
+    let mut scene = Scene::in_stream(Some("all"));
+    scene.run(1000, 0);
+    scene.run(6000, 4 * TOPICS / 1000);
+    assert!(scene.latest_current <= ms(26), "Current was {:?} late", scene.latest_current);
+    assert_eq!(scene.topics_behind(), 0);
 }
