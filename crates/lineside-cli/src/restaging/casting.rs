@@ -294,6 +294,8 @@ impl Casting {
         }
         holders.insert(topic.clone(), id);
         self.loaders.remove(publisher);
+        // It lives on, so it was no successor that removed its topics.
+        self.unnamed.retain(|_, guess| self.lives[*guess].guessed_from != Some(id));
         let last = self.followed.insert(publisher.clone(), id);
         let was_another = last.is_some_and(|last| last != id && !self.lives[last].first_pictures.is_empty());
         let life = &mut self.lives[id];
@@ -421,8 +423,8 @@ impl Casting {
             let end = life.time.end(beginnings.get(at + 1).copied());
             (part.rank, (part.end, part.outlasts_rank)) = (life.time.rank().unwrap_or_default(), end.unzip());
             self.script.before.entry(beginnings[at].line).or_default().push((id, Direction::Begin));
-            let ending =
-                if life.time.has_closed || life.guessed_from.is_some() { Ending::Close } else { Ending::Crash };
+            part.closes = life.time.has_closed || life.guessed_from.is_some();
+            let ending = if part.closes { Ending::Close } else { Ending::Crash };
             let complete = life.loading.complete_at().map(|line| (line, Direction::Complete));
             for (line, direction) in complete.into_iter().chain(part.end.map(|it| (it.line, Direction::End(ending)))) {
                 self.script.after.entry(line).or_default().push((id, direction));

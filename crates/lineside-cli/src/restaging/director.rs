@@ -185,6 +185,10 @@ impl Director {
     }
 
     fn direct_event(&mut self, cue: Cue, id: Option<PartId>, event: Event<'_>, is_feed: bool) {
+        // Desks get the open notices of a crash from that itself.
+        let part = id.map(|id| &self.script.parts[id]).filter(|it| !it.closes && !is_feed);
+        let is_crash = matches!(event, Event::Loss(it) if it.cause == lineside::Cause::PublisherGone)
+            && part.and_then(|it| it.end).is_some_and(|end| end.at <= cue.at);
         match (event, id) {
             (Event::Message(it), Some(id)) => {
                 self.declare(id, it.topic, Kind::plain(it.stream));
@@ -195,7 +199,7 @@ impl Director {
                     role.steps.push(Step::Publish { topic: it.topic.into(), payload: it.payload.into() })
                 });
             }
-            (Event::Loss(Loss { stream: Loss::UNNAMED, .. }), _) => self.lose_unnamed(cue),
+            (Event::Loss(Loss { stream: Loss::UNNAMED, .. }), _) if !is_crash => self.lose_unnamed(cue),
             // Its life is over, or was never met.
             (Event::Loss(Loss { stream, last: Some(_), .. }), Some(id))
                 if self.has_begun && !self.roles.contains_key(&id) =>
@@ -204,9 +208,7 @@ impl Director {
                 self.direct_event(cue, Some(self.narrator), event, false);
             }
             (Event::Loss(loss), Some(id)) => {
-                // An open notice is the mark of a crash. Where the publisher goes on, a plain stream loses one message.
-                let has_ended = self.script.parts[id].end.is_some_and(|end| end.at <= cue.at);
-                let is_crash = loss.cause == lineside::Cause::PublisherGone && has_ended && !is_feed;
+                // For any other open notice, a plain stream loses one message.
                 self.with(id, |role| match loss.last {
                     Some(last) => role.lose(loss.stream, last.0.saturating_sub(loss.first.0) + 1),
                     None if is_crash || role.topics.kind_of(loss.stream) == Some(&Kind::State) => {}

@@ -30,6 +30,7 @@ pub struct Part {
     /// Lives of its name with a higher rank than this began only when it had ended.
     pub outlasts_rank: Option<u64>,
     pub end: Option<Cue>,
+    pub closes: bool,
     /// For each topic of state, how many changes the recorder's first picture was the sum of.
     pub first_sums: HashMap<String, u64>,
 }

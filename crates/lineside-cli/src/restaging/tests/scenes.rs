@@ -8,6 +8,10 @@ use super::network::PATTERN;
 
 /// The lines of a desk, when these are played as fast as can be. Fields that they lack are those of one life and topic.
 fn told(lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    told_until(Duration::MAX, lines)
+}
+
+fn told_until(until: Duration, lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
     let mut file =
         format!("{}\n", json!({"format": crate::recording::FORMAT, "bus": "", "patterns": [PATTERN], "started": ""}));
     for line in lines {
@@ -16,7 +20,7 @@ fn told(lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
         whole["stream"] = whole["topic"].clone();
         file += &format!("{whole}\n");
     }
-    let told = super::replay(0, &file, &(Duration::ZERO..=Duration::MAX), f64::INFINITY).unwrap();
+    let told = super::replay(0, &file, &(Duration::ZERO..=until), f64::INFINITY).unwrap();
     told.lines().skip(1).map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
@@ -92,4 +96,34 @@ fn a_name_that_loses_messages_before_and_after_its_retirement_has_both_notices()
 fn desks_get_a_notice_for_the_unnamed_topics_of_a_life_that_the_recorder_missed() {
     let notice = json!({"event": "loss", "topic": ">", "first": 1, "last": null, "cause": "publisher_gone"});
     assert!(last_of(&told([notice]), &["loss"]).is_some());
+}
+
+#[test]
+fn a_crash_brings_its_own_notice_for_unnamed_topics_and_no_second_one() {
+    let notice = json!({"event": "loss", "topic": ">", "first": 1, "last": null, "cause": "publisher_gone"});
+    let told = told([json!({"event": "message", "seq": 1, "payload": ""}), notice]);
+    let streams = Vec::from_iter(told.iter().filter(|it| it["event"] == "loss").map(|it| it["stream"].clone()));
+    assert_eq!(streams, ["rail.a", ">"]);
+}
+
+#[test]
+fn a_life_that_retires_its_only_topic_after_a_loss_is_not_replaced_before_its_successor_begins() {
+    let retirement = [json!({"event": "out_of_date", "cause": "loss"}), json!({"event": "removed"})];
+    let upgrade = [
+        json!({"event": "synced", "publishers": ["box"]}),
+        json!({"event": "closed", "at_us": 500_000}),
+        json!({"event": "new_epoch", "epoch": "02", "at_us": 500_000}),
+    ];
+    let life = [json!({"event": "new_epoch"})].into_iter().chain(first_picture());
+    let told = told_until(Duration::from_millis(300), life.chain(retirement).chain(first_picture()).chain(upgrade));
+    assert_eq!(last_of(&told, &["in_step", "closed", "removed"]), Some("in_step"));
+}
+
+/// A watcher's lines are the same for a close and for a crash.
+#[test]
+#[should_panic(expected = "a crash was played")]
+fn a_life_that_only_the_recorders_watcher_met_ends_with_no_notice() {
+    let lines =
+        [json!({"event": "synced", "publishers": ["box"]}), json!({"event": "out_of_date", "cause": "epoch_ended"})];
+    assert!(last_of(&told(first_picture().into_iter().chain(lines)), &["loss"]).is_none(), "a crash was played");
 }
