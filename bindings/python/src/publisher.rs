@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lineside::{Role, Seq, TopicId};
+use lineside::{Role, TopicId};
 use pyo3::buffer::PyBuffer;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -50,7 +50,7 @@ impl Publisher {
     /// It keeps the interpreter lock, since getting that back would cost more than the copy. So it never waits.
     fn publish(&self, py: Python<'_>, topic: &str, payload: &Bound<'_, PyAny>, number: Option<u64>) -> PyResult<u64> {
         let payload = bytes_of(payload)?;
-        self.0.with(py, |open| open.publish(topic, &payload, number))?.map_err(exception)
+        self.0.with(py, |open| open.send(topic, number, None, Some(&payload)))?.map_err(exception)
     }
 
     fn declare_state(&self, py: Python<'_>, topic: &str) -> PyResult<()> {
@@ -74,23 +74,11 @@ impl Publisher {
         number: Option<u64>,
     ) -> PyResult<u64> {
         let value = bytes_of(value)?;
-        let change = |open: &mut Open| {
-            open.topic(topic, number, Some(key), Some(&value)).and_then(|id| match number {
-                Some(it) => open.publisher.numbered(it).try_put(id, key, &value).map(|()| Seq(it)),
-                None => open.publisher.try_put(id, key, &value),
-            })
-        };
-        Ok(self.0.with(py, change)?.map_err(exception)?.0)
+        self.0.with(py, |open| open.send(topic, number, Some(key), Some(&value)))?.map_err(exception)
     }
 
     fn delete(&self, py: Python<'_>, topic: &str, key: &str, number: Option<u64>) -> PyResult<u64> {
-        let change = |open: &mut Open| {
-            open.topic(topic, number, Some(key), None).and_then(|id| match number {
-                Some(it) => open.publisher.numbered(it).try_delete(id, key).map(|()| Seq(it)),
-                None => open.publisher.try_delete(id, key),
-            })
-        };
-        Ok(self.0.with(py, change)?.map_err(exception)?.0)
+        self.0.with(py, |open| open.send(topic, number, Some(key), None))?.map_err(exception)
     }
 
     fn alive(&self, py: Python<'_>) -> PyResult<()> {
@@ -148,28 +136,28 @@ fn bytes_of<'a>(buffer: &'a Bound<'_, PyAny>) -> PyResult<Cow<'a, [u8]>> {
 }
 
 impl Open {
-    /// A new topic is declared only if this use of it is sound. With a key, it keeps state.
-    fn topic(
+    /// Sends a message, or with a key a change, and returns its number. A new topic is declared only if that succeeds.
+    #[inline]
+    fn send(
         &mut self,
-        name: &str,
+        topic: &str,
         number: Option<u64>,
         key: Option<&str>,
         bytes: Option<&[u8]>,
-    ) -> lineside::Result<TopicId> {
-        if let Some(&id) = self.topics.get(name) {
-            return Ok(id);
-        }
-        self.publisher.check_first_use(number, key, bytes)?;
-        let id = if key.is_some() { self.publisher.declare_state(name) } else { self.publisher.declare(name) }?;
-        self.topics.insert(name.to_owned(), id);
-        Ok(id)
-    }
-
-    fn publish(&mut self, topic: &str, payload: &[u8], number: Option<u64>) -> lineside::Result<u64> {
-        let id = self.topic(topic, number, None, Some(payload))?;
-        match number {
-            Some(it) => self.publisher.numbered(it).try_publish(id, payload).map(|()| it),
-            None => Ok(self.publisher.try_publish(id, payload)?.0),
+    ) -> lineside::Result<u64> {
+        let Self { publisher, topics } = self;
+        let Some(&id) = topics.get(topic) else {
+            let (id, seq) = publisher.try_first_use(topic, number, key, bytes)?;
+            topics.insert(topic.to_owned(), id);
+            return Ok(number.unwrap_or(seq.0));
+        };
+        match (number, key, bytes) {
+            (None, None, _) => Ok(publisher.try_publish(id, bytes.unwrap_or_default())?.0),
+            (None, Some(key), Some(value)) => Ok(publisher.try_put(id, key, value)?.0),
+            (None, Some(key), None) => Ok(publisher.try_delete(id, key)?.0),
+            (Some(it), None, _) => publisher.numbered(it).try_publish(id, bytes.unwrap_or_default()).map(|()| it),
+            (Some(it), Some(key), Some(value)) => publisher.numbered(it).try_put(id, key, value).map(|()| it),
+            (Some(it), Some(key), None) => publisher.numbered(it).try_delete(id, key).map(|()| it),
         }
     }
 }

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from lineside import Publisher
+from lineside import Publisher, WindowFullError
 
 MESSAGE = bytes(100_000)
 
@@ -29,6 +29,23 @@ def test_publish_waits_for_max_rate_and_a_refused_call_uses_no_number() -> None:
         assert [publisher.publish("bulk.file", MESSAGE) for _ in range(60)] == [*range(last + 1, last + 61)]
         assert time.monotonic() - started > 0.4
         assert [publisher.put("bulk.state", "k", MESSAGE), publisher.delete("bulk.state", "k")] == [1, 2]
+
+
+def test_a_first_put_that_is_refused_as_busy_does_not_declare_its_topic() -> None:
+    with Publisher("bulk", max_rate="4MB") as publisher:
+        with pytest.raises(BlockingIOError):
+            for index in range(1000):
+                fill(publisher)
+                publisher.put(f"bulk.state{index}", "k", b"v", wait=False)
+        assert not publisher.retire(f"bulk.state{index}")
+
+
+def test_a_first_put_that_finds_the_window_full_does_not_declare_its_topic() -> None:
+    with Publisher("bulk", window="60s", window_bytes="4MiB", close_linger="100ms") as publisher:
+        with pytest.raises(WindowFullError):
+            for index in range(100):
+                publisher.put(f"bulk.state{index}", "k", MESSAGE)
+        assert not publisher.retire(f"bulk.state{index}")
 
 
 def test_other_tasks_run_while_a_coroutine_waits_to_publish_and_to_close() -> None:

@@ -53,6 +53,15 @@ impl Publisher {
         Ok(Seq(seq - base))
     }
 
+    /// Refuses a message of this length, unless the window has room for it as it is.
+    pub fn check_room(&mut self, len: usize) -> Result<(), Error> {
+        if !self.window.fits(len) {
+            self.counters.window_full += 1;
+            return Err(Error::WindowFull { limit_bytes: self.settings.window_bytes });
+        }
+        Ok(())
+    }
+
     /// For a replay: makes subscribers lose so many messages of a topic's stream, and any earlier ones that they still
     /// lack. Returns the last number lost, or `None`, with nothing done, while messages are waiting to be sent.
     pub fn skip(&mut self, now: Instant, topic: TopicId, count: u32) -> Result<Option<Seq>, Error> {
