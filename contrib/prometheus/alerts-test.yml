@@ -19,6 +19,9 @@ tests:
       - { series: 'lineside_subscriber_silent_lanes{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_times_forgotten_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_other_groups{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_unreachable_publishers{instance="desk7",name="panel"}', values: 0x20 1x20 }
+      - { series: 'lineside_subscriber_key_file_errors_total{instance="desk7",name="panel"}', values: 0x20 30+30x20 }
+      - { series: 'lineside_publisher_key_file_errors_total{bus="lineside",name="south"}', values: 1x20 30+30x20 }
       - { series: 'lineside_subscriber_offenders_total{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_bad_publishers_file{instance="desk7",name="panel"}', values: 0x20 1x20 }
       - { series: 'lineside_subscriber_lan_a_paths_down{instance="desk7",name="panel"}', values: 0x20 40x20 }
@@ -51,6 +54,8 @@ tests:
           - { labels: '{alertname="GroupsDiffer"}', value: 1 }
           - { labels: '{alertname="StrayPublisher"}', value: 1 }
           - { labels: '{alertname="BadPublishersFile"}', value: 1 }
+          - { labels: '{alertname="BadKeyFile"}', value: 2 }
+          - { labels: '{alertname="DeskCannotReachAPublisher"}', value: 1 }
           - { labels: '{alertname="LanDown"}', value: 1 }
           - { labels: '{alertname="LanLoss"}', value: 1 }
           - { labels: '{alertname="PublisherGone"}', value: 1 }

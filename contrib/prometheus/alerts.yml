@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not get the multicast of a publisher that others hear"
           cure: "run lineside doctor there to name it; raise its ttl, or check multicast routing"
+      - alert: DeskCannotReachAPublisher
+        expr: lineside_subscriber_unreachable_publishers > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} hears a publisher that does not answer it, so it can get no repairs"
+          cure: "run lineside doctor there to name it; let unicast through every firewall, both ways"
       - alert: DeskOverBudget
         expr: lineside_subscriber_over_budget > 0
         for: 30s
@@ -180,6 +187,14 @@ groups:
 
   - name: lineside-settings
     rules:
+      - alert: BadKeyFile
+        expr: >
+          rate(lineside_subscriber_key_file_errors_total[2m]) > 0 or rate(lineside_publisher_key_file_errors_total[2m]) > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} cannot use its key_file, and would not start again"
+          cure: "its log says what is wrong with the file"
       - alert: ProcessesDisagree
         expr: >
           label_replace({__name__=~"lineside_.*_dropped_(key_missing|not_sealed|unknown_key|forged|version|oversize)_total"},

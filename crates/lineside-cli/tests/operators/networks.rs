@@ -250,3 +250,14 @@ fn top_says_that_it_leaves_out_publishers_under_another_key() {
     let _publisher = start(host, &format!("pub news --set key_file={}", key.display()));
     eventually("top says so", || run(host, "top --count 1").1.contains("under another key").then_some(()));
 }
+
+#[test]
+fn a_running_desk_counts_a_publisher_that_its_unicast_has_stopped_reaching() {
+    let network = Network::with_hosts(2).unwrap();
+    let [_publisher, desk] = bus(&network, "");
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
+    network.host(0).shell(&format!("nft '{chain}; add rule ip t c ip daddr 10.201.0.1 drop'")).unwrap();
+    eventually("the gauge is set", || (counter(&desk, "unreachable_publishers") == 1).then_some(()));
+    network.host(0).shell("nft delete table ip t").unwrap();
+    eventually("the gauge is cleared", || (counter(&desk, "unreachable_publishers") == 0).then_some(()));
+}

@@ -23,6 +23,9 @@ const LONGEST_REST: Duration = ms(70);
 const IDLE_AFTER: Duration = ms(2000);
 const HEARTBEATS_IN_A_BATCH: u32 = 20;
 
+/// About two seconds of them.
+const UNREACHABLE_AFTER_HELLOS: u32 = 20;
+
 impl Subscriber {
     /// Runs timers, which may add events, and writes a request, if any is due, into a buffer of `max_datagram` bytes.
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
@@ -140,6 +143,8 @@ impl Subscriber {
         counters.groups = self.desk.groups.count() as u64;
         counters.silent_lanes = live().map(|feed| feed.silent_lane_count() as u64).sum();
         counters.unheard_hosts = self.roll_call.unheard(now).count() as u64;
+        counters.unreachable_publishers =
+            live().filter(|feed| feed.contact.unanswered_hellos() > UNREACHABLE_AFTER_HELLOS).count() as u64;
         counters.other_groups = live().filter(|feed| feed.has_other_groups).count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
         self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
