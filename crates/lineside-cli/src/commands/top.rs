@@ -20,8 +20,9 @@ const KEYBOARD_INTERVAL: Duration = Duration::from_millis(30);
 #[command(
     after_help = "It asks the publishers, each of which names the desks that are worst off, so it costs a desk nothing.
 
-A desk is STARVED if it loses half its packets, BEHIND if its application has been told so, LOSSY if it loses far more \
-packets than the others, SILENT if it has stopped reporting (it hangs, is cut off, or has crashed), and DETOURED if \
+A desk is STARVED if it loses half its packets, BEHIND if its application has been told so, or for 5 s has had an \
+incomplete watch or left its live map unread, LOSSY if it loses far more packets than the others, \
+SILENT if it has stopped reporting (it hangs, is cut off, or has crashed), and DETOURED if \
 multicast fails it and it lives on unicast. PARITY, REPAIR and CATCH-UP are \
 packets, as a share of those with live data.
 

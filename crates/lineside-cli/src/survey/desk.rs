@@ -17,7 +17,7 @@ pub struct Desk {
     /// Its setting of `desk_name`.
     pub name: Option<String>,
     pub state: DeskState,
-    /// The worst lag that its application has been told of.
+    /// The worst lag that its application has been told of, or how long it has lacked state.
     pub behind_s: Option<f64>,
     pub backlog_messages: u64,
     /// The median of what it tells each publisher.
@@ -34,7 +34,7 @@ pub struct Desk {
 pub enum DeskState {
     /// It loses most of its packets. Heartbeats are among them, so it cannot even tell how far behind it is.
     Starved,
-    /// Its application has been told that what it shows may be stale.
+    /// Its application has been told that what it shows may be stale, has an incomplete watch, or does not read its live map.
     Behind,
     /// It loses far more packets than the others.
     Lossy,

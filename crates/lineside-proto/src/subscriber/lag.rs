@@ -10,6 +10,9 @@ use super::streams::Screen;
 use super::{impostors, members, succession};
 use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
 
+/// Every watch is incomplete for a moment, at its start and at each publisher's.
+const LACK_WORTH_REPORTING: Duration = Duration::from_secs(5);
+
 impl Subscriber {
     /// Since when it has missed a publisher that others hear, and that may have any topic.
     pub fn missing_since(&self) -> Option<Instant> {
@@ -79,6 +82,14 @@ impl Subscriber {
         self.monitor.due_at()
     }
 
+    /// For how long a watch has been incomplete, or a live map's changes have waited unread.
+    fn review_lack_of_state(&mut self, now: Instant) -> Option<Duration> {
+        let Desk { counters, incomplete_since, .. } = &mut self.desk;
+        *incomplete_since = (counters.incomplete_watches > 0).then(|| incomplete_since.unwrap_or(now));
+        let lack = (now - incomplete_since.unwrap_or(now)).max(Duration::from_millis(counters.unread_ms));
+        (lack >= LACK_WORTH_REPORTING).then_some(lack)
+    }
+
     fn survey(&mut self, now: Instant) {
         self.has_moved_on = false;
         self.monitor.begin(now);
@@ -118,7 +129,10 @@ impl Subscriber {
         self.desk.counters.topics_behind = self.monitor.topics_behind() as u64;
         // Lack of multicast is reported as such. Its doubt grows without end, and would hide the desks that are late.
         let unheard = unheard.filter(|_| self.desk.counters.without_multicast == 0);
-        self.desk.behind_by = Some(self.monitor.worst_lag()).filter(|&lag| self.monitor.is_too_much(lag)).max(unheard);
+        self.desk.behind_by = Some(self.monitor.worst_lag())
+            .filter(|&lag| self.monitor.is_too_much(lag))
+            .max(unheard)
+            .max(self.review_lack_of_state(now));
         self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
     }
 

@@ -130,6 +130,7 @@ impl Subscriber {
                 guard: Guard::default(),
                 has_watcher: false,
                 behind_by: None,
+                incomplete_since: None,
                 unnamed_state: UnnamedState::default(),
                 inbox: Inbox::default(),
                 merger: Merger::default(),
