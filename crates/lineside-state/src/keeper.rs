@@ -23,6 +23,9 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 /// None is begun unless it would fit in twice that.
 const SNAPSHOTS_KEPT: usize = 4;
 
+/// That rest does not grow with a longer window, since idle snapshots are withdrawn by then.
+const LONGEST_COUNTED_LIFE: Duration = Duration::from_secs(10);
+
 /// A slice holds up the live packets for some microseconds, and writing takes a small part of a core.
 const SLICE_BYTES: usize = 32 << 10;
 const SLICE_INTERVAL: Duration = Duration::from_micros(200);
@@ -113,7 +116,7 @@ impl Keeper {
     /// `window` is the publisher's.
     pub fn new(cap_bytes: usize, window: Duration) -> Self {
         let (admit_at, write_at) = Default::default();
-        let snapshot_life = window.max(SHORTEST_SNAPSHOT_LIFE);
+        let snapshot_life = window.clamp(SHORTEST_SNAPSHOT_LIFE, LONGEST_COUNTED_LIFE);
         Self {
             tables: FxHashMap::default(),
             bytes: 0,
@@ -264,7 +267,7 @@ impl Keeper {
                 (table.written_from, table.written_at) = (Some(table.puts.len()), Some(now));
                 table.unwritten_bytes = table.bytes;
                 self.unwritten_bytes += table.bytes;
-                publisher.begin_snapshot(now, topic);
+                publisher.begin_snapshot(topic);
                 table.write_deletes(now, publisher, topic);
                 self.writing.push_back(topic);
             }

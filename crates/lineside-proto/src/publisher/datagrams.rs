@@ -85,7 +85,7 @@ impl Publisher {
             let naming = Heartbeat { neighbour: Some(host), neighbour_uptime: Some(uptime), ..self.heartbeat(now) };
             let mut buffer = [0; wire::BASE_DATAGRAM];
             let len = Body::Greeting(naming).start(self.epoch, &mut buffer).finish();
-            self.replies.push(observer, Reply::Written(buffer[..len].to_vec()));
+            self.replies.push(now, observer, Reply::Written(buffer[..len].to_vec()));
         }
     }
 
@@ -112,14 +112,14 @@ impl Publisher {
                 }
                 let (uptime, service) = (now - self.born_at, self.roster.service(from, hello.needs));
                 let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service };
-                self.replies.push(from, Reply::Welcome(welcome))
+                self.replies.push(now, from, Reply::Welcome(welcome))
             }
             Body::Knock(knock) if knock.bus.0 != self.settings.bus_tag() => return self.counters.dropped_foreign += 1,
             Body::Knock(knock) if knock.padding.0.len() >= Knock::PADDING.len() => {
-                self.replies.push(from, self.greeting(now))
+                self.replies.push(now, from, self.greeting(now))
             }
             Body::SizeProbe(probe) if probe.token == token => {
-                [true, false].into_iter().all(|is_full| self.replies.push(from, Reply::Filler { is_full }))
+                [true, false].into_iter().all(|is_full| self.replies.push(now, from, Reply::Filler { is_full }))
             }
             Body::Lookup(lookup) if lookup.token == token => {
                 // A desk that has only lost a page of new names has heard their streams listed, or will say so.
@@ -127,25 +127,27 @@ impl Publisher {
                 if !(1..=SHORT_LIST).contains(&lacked) {
                     self.heartbeat_timer.list_all();
                 }
-                self.replies.push_names(from, lookup.first_topic)
+                self.replies.push_names(now, from, lookup.first_topic)
             }
-            Body::Recall(recall) if recall.token == token => self
-                .replies
-                .push(from, self.witness.recall(&recall, self.settings.max_datagram.min(wire::BASE_DATAGRAM))),
+            Body::Recall(recall) if recall.token == token => self.replies.push(
+                now,
+                from,
+                self.witness.recall(&recall, self.settings.max_datagram.min(wire::BASE_DATAGRAM)),
+            ),
             Body::Locate(locate) if locate.token == token => {
-                self.replies.push(from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
+                self.replies.push(now, from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
             }
-            // Its source may be forged, so it buys few searches, and an answer no longer than itself.
+            // Its source may be forged, so it buys few searches, and an answer that is no longer than itself and replaces none.
             Body::Locate(locate)
                 if locate.token == Tag::default() && locate.streams.clone().nth(EARLY_TOPICS as usize).is_none() =>
             {
                 self.announcer.repeat_names(now, &self.catalog);
                 let reply = Reply::located(now, self.born_at, &locate, &self.catalog, &self.window);
-                self.replies.push(from, reply.within(locate.streams.as_bytes().len()))
+                self.replies.append(now, from, reply.within(locate.streams.as_bytes().len()))
             }
             Body::SnapshotRequest(request) if request.token == token => {
                 let snapshots = self.snapshots.offer((now, now - self.born_at), &request);
-                snapshots.is_empty() || self.replies.push(from, Reply::Snapshots(snapshots))
+                snapshots.is_empty() || self.replies.push(now, from, Reply::Snapshots(snapshots))
             }
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
@@ -157,9 +159,9 @@ impl Publisher {
             }
             Body::Fetch(fetch) if fetch.token == token => {
                 self.counters.fetches_received += 1;
-                let withdrawals = self.snapshots.note_fetch(now, fetch.wants.clone());
+                let withdrawals = self.snapshots.note_fetch(now, fetch.wants.clone(), &self.window);
                 if !withdrawals.is_empty() {
-                    self.replies.push(from, Reply::Snapshots(withdrawals));
+                    self.replies.push(now, from, Reply::Snapshots(withdrawals));
                 }
                 let (mut fetch, most) = self.roster.restrict(now, from, fetch);
                 fetch.can_share &= self.quiet_start.is_none();
@@ -178,7 +180,7 @@ impl Publisher {
                     self.name_a_neighbour(now, from);
                 }
                 let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
-                status.is_some_and(|status| self.replies.push(from, status))
+                status.is_some_and(|status| self.replies.push(now, from, status))
             }
             Body::Lookup(_)
             | Body::Recall(_)
@@ -218,7 +220,7 @@ impl Publisher {
             self.roll_call.hear(now, *from.ip(), beat);
             // It has missed our first heartbeat, and would take itself to be alone until the next.
             if self.meet_peer(now, epoch, beat) && beat.uptime < NEWCOMER {
-                self.replies.push(from, self.greeting(now));
+                self.replies.push(now, from, self.greeting(now));
             }
             if beat.groups != self.settings.groups {
                 self.disagrees_until = now + DISAGREEMENT_LASTS;

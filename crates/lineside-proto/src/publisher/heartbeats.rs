@@ -63,7 +63,7 @@ impl Publisher {
         self.window.expire(now);
         let remembered_from = self.window.edge(now) - self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);
         self.catalog.forget_before(remembered_from, |stream| self.window.newest(stream));
-        self.window.free_snapshots_before(self.snapshots.needed_from(now - window::GRACE));
+        self.snapshots.expire(now - window::GRACE, &mut self.window);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
         self.roster.begin_beat(now - self.born_at, &self.window);
@@ -85,7 +85,7 @@ impl Publisher {
         }
         self.other_formats.review(HEARTBEAT_INTERVAL);
         if let Some(neighbour) = self.witness.review(now) {
-            self.replies.push(neighbour, self.greeting(now));
+            self.replies.push(now, neighbour, self.greeting(now));
         }
         self.counters.other_groups = u64::from(now < self.disagrees_until);
         let is_open = self.life == Life::Open;

@@ -151,7 +151,7 @@ impl Publisher {
     pub(super) fn review_roster(&mut self, now: Instant) {
         if now >= self.roster.deadline() {
             for desk in self.roster.review(now, &mut self.counters) {
-                self.replies.push(desk, self.greeting(now));
+                self.replies.push(now, desk, self.greeting(now));
             }
         }
     }

@@ -3,7 +3,6 @@
 //! The publisher does not know what a snapshot's messages mean. Whoever keeps the state writes them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use super::window::Window;
@@ -19,27 +18,27 @@ struct Shelf {
     topic: TopicId,
     /// With the uptime until which it is offered. After that an asker would have too little time to fetch it.
     latest: Option<(Snapshot, Duration)>,
-    /// With the time at which it was begun. `until`, `through` and `expires_at` are not known yet.
-    unfinished: Option<(Snapshot, Instant)>,
-    /// The snapshots before this message were withdrawn before they had expired.
+    /// Its `until`, `through` and `expires_at` are not known yet.
+    unfinished: Option<Snapshot>,
+    /// No snapshot from this message on has been withdrawn.
     withdrawn_until: u64,
 }
 
 #[derive(Debug)]
 struct Life {
-    /// Its messages. The end is known once it is finished.
-    messages: Range<u64>,
+    /// The message after its last.
+    until: u64,
     expires_at: Instant,
+    /// When it was last offered or fetched from.
+    used_at: Instant,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Snapshots {
     shelves: BTreeMap<StreamId, Shelf>,
     wanted: BTreeSet<TopicId>,
-    /// By when each was begun.
-    lives: BTreeMap<(Instant, StreamId), Life>,
-    /// By its first message and when it was begun, when each was last offered or fetched from.
-    used_at: BTreeMap<(StreamId, u64, Instant), Instant>,
+    /// Of those that are finished and have any message, by their first.
+    lives: BTreeMap<(StreamId, u64), Life>,
     complete_topics: Option<u32>,
     completed_at: Option<Instant>,
 }
@@ -51,10 +50,10 @@ impl Snapshots {
     }
 
     /// Its topic is retired. The snapshots that are finished live on, for those who are fetching them.
-    pub fn remove(&mut self, stream: StreamId) {
+    pub fn remove(&mut self, stream: StreamId, window: &mut Window) {
         let shelf = self.shelves.remove(&stream).expect("it is a stream of snapshots");
         self.wanted.remove(&shelf.topic);
-        shelf.unfinished.into_iter().for_each(|(_, begun_at)| _ = self.lives.remove(&(begun_at, stream)));
+        shelf.unfinished.into_iter().for_each(|it| window.snapshots.free((stream, it.first)));
     }
 
     pub fn count(&self) -> u32 {
@@ -81,7 +80,7 @@ impl Snapshots {
             let shelf = self.shelves.get(&need.stream)?;
             let will_do = |snapshot: &Snapshot| snapshot.since >= need.since;
             let ready = shelf.latest.filter(|(it, offered_until)| will_do(it) && uptime < *offered_until);
-            if ready.is_none() && !shelf.unfinished.is_some_and(|(it, _)| will_do(&it)) {
+            if ready.is_none() && !shelf.unfinished.is_some_and(|it| will_do(&it)) {
                 self.wanted.insert(shelf.topic);
             }
             ready.map(|(snapshot, _)| snapshot)
@@ -92,13 +91,13 @@ impl Snapshots {
     }
 
     /// Returns an expired offer for each hole in a snapshot that has been withdrawn, so that its desk asks for another.
-    pub fn note_fetch(&mut self, now: Instant, wants: impl Iterator<Item = Want>) -> Vec<Snapshot> {
+    pub fn note_fetch(&mut self, now: Instant, wants: impl Iterator<Item = Want>, window: &Window) -> Vec<Snapshot> {
         let mut withdrawals = Vec::new();
         for Want { stream, from, .. } in wants {
-            match self.shelves.get(&stream).map(|shelf| shelf.withdrawn_until) {
-                Some(until) if from.seq < until => withdrawals.push(Snapshot::withdrawal(stream, until)),
-                Some(_) => self.note_use(now, stream, from.seq),
-                None => {}
+            let Some(shelf) = self.shelves.get(&stream) else { continue };
+            match window.snapshots.gap_around(stream, from.seq, shelf.withdrawn_until) {
+                Some(gap) => withdrawals.push(Snapshot::withdrawal(stream, gap)),
+                None => self.note_use(now, stream, from.seq),
             }
         }
         withdrawals.dedup();
@@ -106,24 +105,18 @@ impl Snapshots {
     }
 
     fn note_use(&mut self, now: Instant, stream: StreamId, seq: u64) {
-        let mut begun = self.used_at.range_mut((stream, 0, Instant::default())..=(stream, seq, Instant::NEVER));
-        begun.next_back().into_iter().for_each(|(_, used_at)| *used_at = now);
+        let last_begun = self.lives.range_mut((stream, 0)..=(stream, seq)).next_back();
+        last_begun.into_iter().filter(|(_, life)| seq < life.until).for_each(|(_, life)| life.used_at = now);
     }
 
-    /// Withdraws the oldest snapshots, up to the first that a desk may still be fetching.
-    pub fn withdraw_idle(&mut self, now: Instant) {
-        while let Some(oldest) = self.lives.first_entry() {
-            let (&(begun_at, stream), life) = (oldest.key(), oldest.get());
-            let place = (stream, life.messages.start, begun_at);
-            if life.expires_at == Instant::NEVER || now - self.used_at[&place] < SHORTEST_SNAPSHOT_LIFE {
-                return;
-            }
-            let until = oldest.remove().messages.end;
+    /// Withdraws the snapshots that no desk is fetching.
+    pub fn withdraw_idle(&mut self, now: Instant, window: &mut Window) {
+        for ((stream, first), life) in self.lives.extract_if(.., |_, it| now - it.used_at >= SHORTEST_SNAPSHOT_LIFE) {
+            window.snapshots.free((stream, first));
             if let Some(shelf) = self.shelves.get_mut(&stream) {
-                shelf.withdrawn_until = until;
-                shelf.latest.take_if(|(latest, _)| latest.until <= until);
+                shelf.withdrawn_until = shelf.withdrawn_until.max(life.until);
+                shelf.latest.take_if(|(latest, _)| latest.first == first);
             }
-            self.used_at.remove(&place);
         }
     }
 
@@ -131,7 +124,7 @@ impl Snapshots {
         self.wanted.iter().copied()
     }
 
-    pub fn begin(&mut self, now: Instant, stream: StreamId, window: &Window) {
+    pub fn begin(&mut self, stream: StreamId, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
         let (first, since) = (window.newest(stream) + 1, window.newest(stream.changes()));
         let snapshot = Snapshot {
@@ -143,30 +136,30 @@ impl Snapshots {
             through: since,
             expires_at: Duration::ZERO,
         };
-        shelf.unfinished = Some((snapshot, now));
-        self.lives.insert((now, stream), Life { messages: first..first, expires_at: Instant::NEVER });
+        shelf.unfinished = Some(snapshot);
         self.wanted.remove(&shelf.topic);
+    }
+
+    /// The first message of the snapshot that is being written.
+    pub fn first_of_unfinished(&self, stream: StreamId) -> u64 {
+        self.shelves[&stream].unfinished.expect("a snapshot is begun before it is added to").first
     }
 
     /// Its life begins only now, however long it took to write.
     pub fn finish(&mut self, (now, uptime): (Instant, Duration), stream: StreamId, life: Duration, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
-        let (begun, begun_at) = shelf.unfinished.take().expect("a snapshot is begun before it is finished");
+        let begun = shelf.unfinished.take().expect("a snapshot is begun before it is finished");
         let (until, through) = (window.newest(stream) + 1, window.newest(stream.changes()));
         shelf.latest = Some((Snapshot { until, through, expires_at: uptime + life, ..begun }, uptime + life / 2));
-        self.lives.insert((begun_at, stream), Life { messages: begun.first..until, expires_at: now + life });
-        self.used_at.insert((stream, begun.first, begun_at), now);
+        if until > begun.first {
+            self.lives.insert((stream, begun.first), Life { until, expires_at: now + life, used_at: now });
+        }
     }
 
-    /// When the oldest snapshot was begun that had not expired by `time`, or else `time`.
-    pub fn needed_from(&mut self, time: Instant) -> Instant {
-        while let Some(oldest) = self.lives.first_entry() {
-            if oldest.get().expires_at >= time {
-                return oldest.key().0;
-            }
-            let ((begun_at, stream), life) = oldest.remove_entry();
-            self.used_at.remove(&(stream, life.messages.start, begun_at));
-        }
-        time
+    /// Frees the snapshots that had expired by this time.
+    pub fn expire(&mut self, time: Instant, window: &mut Window) {
+        self.lives
+            .extract_if(.., |_, it| it.expires_at < time)
+            .for_each(|(snapshot, _)| window.snapshots.free(snapshot));
     }
 }

@@ -2,7 +2,6 @@
 
 use super::parts::{Life, Publisher};
 use super::snapshots::SHORTEST_SNAPSHOT_LIFE;
-use super::window;
 use crate::{Error, Instant, Seq, StreamId, TopicId, TopicKind};
 
 impl Publisher {
@@ -57,7 +56,7 @@ impl Publisher {
         }
         let live = self.catalog.open(topic)?;
         if live.kind == TopicKind::State {
-            self.snapshots.remove(live.stream.snapshots());
+            self.snapshots.remove(live.stream.snapshots(), &mut self.window);
         }
         self.catalog.retire(now, topic, self.window.newest(live.stream));
         self.open_until = now;
@@ -77,9 +76,8 @@ impl Publisher {
     }
 
     /// Begins a snapshot of a topic that keeps state. Changes may go on until it is finished.
-    pub fn begin_snapshot(&mut self, now: Instant, topic: TopicId) {
-        self.window.begin_snapshot(self.snapshot_stream(topic));
-        self.snapshots.begin(now, self.snapshot_stream(topic), &self.window);
+    pub fn begin_snapshot(&mut self, topic: TopicId) {
+        self.snapshots.begin(self.snapshot_stream(topic), &self.window);
     }
 
     /// Adds a message to the snapshot that has been begun. It is sent only to those who fetch it.
@@ -87,7 +85,13 @@ impl Publisher {
     /// A key that does not change must never be further from the end than in an earlier snapshot, since a subscriber that
     /// lacks the last few messages of one takes only as many of the next.
     pub fn add_to_snapshot(&mut self, now: Instant, topic: TopicId, payload: &[u8]) {
-        self.window.append_snapshot(now, self.snapshot_stream(topic), topic.snapshots(), payload);
+        let stream = self.snapshot_stream(topic);
+        self.window.append_snapshot(
+            now,
+            (stream, self.snapshots.first_of_unfinished(stream)),
+            topic.snapshots(),
+            payload,
+        );
         self.counters.snapshot_messages += 1;
     }
 
@@ -97,10 +101,9 @@ impl Publisher {
         self.snapshots.finish((now, now - self.born_at), self.snapshot_stream(topic), life, &self.window);
     }
 
-    /// Frees the oldest snapshots before they expire, as far as nobody is fetching them.
+    /// Frees the snapshots that nobody is fetching, though they have not expired.
     pub fn withdraw_idle_snapshots(&mut self, now: Instant) {
-        self.snapshots.withdraw_idle(now);
-        self.window.free_snapshots_before(self.snapshots.needed_from(now - window::GRACE));
+        self.snapshots.withdraw_idle(now, &mut self.window);
     }
 
     /// The memory that snapshots occupy, which does not count against `window_bytes`.

@@ -72,7 +72,7 @@ impl Subscriber {
         }
     }
 
-    fn is_besieged(&self) -> bool {
+    pub(super) fn is_besieged(&self) -> bool {
         let mut unproven = self.active_feeds().filter(|feed| feed.contact.token().is_none());
         self.slots.len() > NEARLY_FULL && unproven.nth(MANY_UNPROVEN).is_some()
     }

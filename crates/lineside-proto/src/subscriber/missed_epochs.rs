@@ -86,6 +86,9 @@ impl Subscriber {
         }
         for end in ends.lives.clone().filter(|end| topic::check_name(end.name).is_ok()) {
             let epoch = Epoch(end.epoch.0);
+            if self.unanswered_uptime(epoch).is_some_and(|uptime| uptime > end.lived) {
+                continue;
+            }
             self.hearsay.note_end(epoch);
             let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);
             let was_owed = |since| witness.is_some_and(|it| it.was_owed(&end, since, subscriptions));
@@ -109,7 +112,8 @@ impl Subscriber {
         let gone = self.dormancy.active_mut(&mut self.feeds).map(|it| it.1).filter(|feed| feed.is_past_asking(now));
         lapsed.extend(gone.filter_map(|feed| feed.ends_read.take_unread()));
         for Rumour { epoch, name, state_topics, heard_of_at, missed_at } in lapsed {
-            if !self.desk.subscriptions.spans().any(|(_, ended_at)| ended_at.unwrap_or(now) >= missed_at) {
+            let was_wanted = self.desk.subscriptions.spans().any(|(_, ended_at)| ended_at.unwrap_or(now) >= missed_at);
+            if !was_wanted || self.unanswered_uptime(epoch).is_some() {
                 continue;
             }
             if self.has_unheard_state(epoch, state_topics) {
@@ -138,6 +142,12 @@ impl Subscriber {
                 self.desk.inbox.notices.push_back(Notice::Blackout(until - from));
             }
         }
+    }
+
+    /// The uptime of a life that is heard and has yet to answer. Its own feed will give the notice if it falls silent.
+    fn unanswered_uptime(&self, epoch: Epoch) -> Option<Duration> {
+        let feed = self.feeds[*self.slots.get(&epoch)?].as_ref().filter(|_| !self.is_besieged())?;
+        (feed.contact.token().is_none() && !feed.liveness.is_silent()).then(|| feed.contact.uptime())
     }
 
     /// Whether it is news to a watcher that a life ended with so many topics of state.

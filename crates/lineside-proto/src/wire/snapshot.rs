@@ -1,5 +1,6 @@
 //! Packets by which a subscriber learns which messages in the window make up a topic's state. It then fetches them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::codec::layout;
@@ -68,9 +69,17 @@ layout! {
 }
 
 impl Snapshot {
-    /// Says that the stream's snapshots before this message are gone, whenever they were to expire.
-    pub fn withdrawal(stream: StreamId, until: u64) -> Self {
-        Self { stream, topic: 0, first: until, until, since: 0, through: 0, expires_at: Duration::ZERO }
+    /// Says that the stream's snapshots among these messages are gone, whenever they were to expire.
+    pub fn withdrawal(stream: StreamId, messages: Range<u64>) -> Self {
+        Self {
+            stream,
+            topic: 0,
+            first: messages.start,
+            until: messages.end,
+            since: 0,
+            through: 0,
+            expires_at: Duration::ZERO,
+        }
     }
 
     /// Whether it says only that.

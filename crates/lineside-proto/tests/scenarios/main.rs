@@ -27,6 +27,7 @@ mod max_age;
 mod memory;
 mod names;
 mod narrow;
+mod overload;
 mod own_link;
 mod partings;
 mod queue;

@@ -496,9 +496,7 @@ fn snapshots_keep_within_the_spare_memory_and_every_desk_still_gets_one() {
     }
 }
 
-/// Snapshots are freed only from the oldest on, so the slow desk's keeps all later ones.
 #[test]
-#[should_panic(expected = "waited for its state")]
 fn a_desk_that_fetches_a_snapshot_slowly_keeps_no_other_waiting() {
     let mut bus = Bus::with_defaults(1);
     (bus.settings.window, bus.state_bytes) = (Duration::from_secs(600), 1 << 20);

@@ -16,6 +16,8 @@ use crate::{Epoch, Group, Instant, Purpose, Transmit};
 
 /// Enough for several thousand subscribers that all find a restarted publisher at once.
 const MAX_WAITING: usize = 4096;
+/// By then its desk has asked again, and would soon refuse a welcome as stale. A longer queue would hold only such repeats.
+const LONGEST_WAIT: Duration = ms(500);
 const REPLIES_PER_SECOND: u32 = 100_000;
 const PAGES_PER_LOOKUP: u8 = 16;
 
@@ -62,6 +64,18 @@ impl Reply {
         Self::Located { nonce: locate.nonce, uptime: now - born_at, starts: starts.collect() }
     }
 
+    fn supersedes(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            (Self::Welcome(new), Self::Welcome(old)) => new.nonce == old.nonce,
+            (Self::Catalog { next_topic: new, .. }, Self::Catalog { next_topic: old, .. }) => new == old,
+            (Self::Located { starts: new, .. }, Self::Located { starts: old, .. }) => {
+                new.iter().map(|it| it.stream).eq(old.iter().map(|it| it.stream))
+            }
+            (Self::Snapshots(new), Self::Snapshots(old)) => new == old,
+            _ => false,
+        }
+    }
+
     /// Leaves out the starts that do not fit in so many bytes.
     pub fn within(mut self, bytes: usize) -> Self {
         if let Self::Located { starts, .. } = &mut self {
@@ -75,7 +89,7 @@ impl Reply {
 
 #[derive(Debug)]
 pub struct Replies {
-    waiting: VecDeque<(SocketAddrV4, Reply)>,
+    waiting: VecDeque<(Instant, SocketAddrV4, Reply)>,
     budget: Budget,
     /// Since the last heartbeat: up to a crowd of those that have asked for names, and the first name that any lacked.
     askers: Vec<SocketAddrV4>,
@@ -99,21 +113,30 @@ impl Replies {
         }
     }
 
+    /// Answers a repeated request only once, in the turn of the first. Says whether there was room.
+    pub fn push(&mut self, now: Instant, peer: SocketAddrV4, reply: Reply) -> bool {
+        let earlier = self.waiting.iter_mut().find(|(_, to, it)| *to == peer && reply.supersedes(it));
+        let Some(earlier) = earlier else { return self.append(now, peer, reply) };
+        *earlier = (now, peer, reply);
+        true
+    }
+
     /// Says whether there was room. If not, the subscriber asks again.
-    pub fn push(&mut self, peer: SocketAddrV4, reply: Reply) -> bool {
+    pub fn append(&mut self, now: Instant, peer: SocketAddrV4, reply: Reply) -> bool {
+        while self.waiting.pop_front_if(|(since, ..)| now - *since > LONGEST_WAIT).is_some() {}
         let has_room = self.waiting.len() < MAX_WAITING;
         if has_room {
-            self.waiting.push_back((peer, reply));
+            self.waiting.push_back((now, peer, reply));
         }
         has_room
     }
 
-    pub fn push_names(&mut self, peer: SocketAddrV4, first_topic: u32) -> bool {
+    pub fn push_names(&mut self, now: Instant, peer: SocketAddrV4, first_topic: u32) -> bool {
         if self.askers.len() < CROWD && !self.askers.contains(&peer) {
             self.askers.push(peer);
         }
         self.first_lacked = self.first_lacked.min(first_topic);
-        self.push(peer, Reply::Catalog { next_topic: first_topic, pages_sent: 0 })
+        self.push(now, peer, Reply::Catalog { next_topic: first_topic, pages_sent: 0 })
     }
 
     pub fn note_heartbeat(&mut self, now: Instant, topics: u32) {
@@ -144,7 +167,7 @@ impl Replies {
         }
         // Between heartbeats that are hurried, a pause would leave no time to answer.
         self.is_hushed = self.askers.len() == CROWD && now >= (next_beat_at - HUSH).max(self.beat_at + HUSH);
-        let (peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
+        let (_, peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
             Reply::Written(datagram) => {
@@ -178,7 +201,7 @@ impl Replies {
                 let more = pages_sent + 1 < PAGES_PER_LOOKUP;
                 let len = catalog.write_page(epoch, &mut next_topic, more, buffer);
                 if more && next_topic < catalog.topic_count() {
-                    self.waiting.push_back((peer, Reply::Catalog { next_topic, pages_sent: pages_sent + 1 }));
+                    self.waiting.push_back((now, peer, Reply::Catalog { next_topic, pages_sent: pages_sent + 1 }));
                 }
                 len
             }

@@ -29,6 +29,8 @@ const MAX_ENDS: usize = 4096;
 
 /// A life that has been unheard for so long is asked, which is all that shows one whose multicast does not come.
 const ASK_AFTER: Duration = ms(150);
+/// It must also have missed so many of our own beats, which are rare if cores are short.
+const ASK_AFTER_BEATS: u8 = 3;
 const ASK_EVERY: Duration = ms(90);
 const MOST_UNANSWERED: u8 = 8;
 
@@ -71,6 +73,8 @@ struct Life {
     unanswered: u8,
     /// It was met as a newborn, and has yet to be named.
     is_news: bool,
+    /// How many of our own have gone since we last read a sign of life, however old that seemed.
+    missed_beats: u8,
 }
 
 #[derive(Debug)]
@@ -159,7 +163,8 @@ impl Witness {
     /// Once for each beat. Returns a neighbour that should be sent a greeting.
     pub fn review(&mut self, now: Instant) -> Option<SocketAddrV4> {
         self.lives.retain(|&epoch, life| {
-            if now - life.alive_at < ASK_AFTER {
+            life.missed_beats = life.missed_beats.saturating_add(1);
+            if now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
                     self.hellos_due.push_back(life.ask(now, epoch));
@@ -290,6 +295,7 @@ impl Witness {
                 asked_at: None,
                 unanswered: 0,
                 is_news: beat.uptime < NEWBORN_FOR && now - self.born_at >= NEWBORN_FOR,
+                missed_beats: 0,
             };
             self.lives.insert(epoch, life);
         }
@@ -301,7 +307,7 @@ impl Life {
     /// A heartbeat may have lain in our socket for any time, so it counts for when it was sent.
     fn hear(&mut self, now: Instant, uptime: Duration) {
         let sent_at = self.proof.map_or(now, |(at, proven)| at + uptime.saturating_sub(proven));
-        (self.uptime, self.alive_at) = (uptime, sent_at.min(now));
+        (self.uptime, self.alive_at, self.missed_beats) = (uptime, sent_at.min(now), 0);
     }
 
     fn is_worth_naming(&self, now: Instant) -> bool {

@@ -57,9 +57,15 @@ pub(super) struct Log {
     spare: Vec<Vec<u8>>,
     allocated_bytes: usize,
     appended_bytes: usize,
+    is_tight: bool,
 }
 
 impl Log {
+    /// For one of thousands, which may never hold much. It grows by no more than half, or one message.
+    pub fn tight() -> Self {
+        Self { is_tight: true, ..Self::default() }
+    }
+
     /// The memory that chunks in use occupy.
     pub fn bytes(&self) -> usize {
         self.allocated_bytes
@@ -70,6 +76,7 @@ impl Log {
         let needed = ENTRY_HEADER_BYTES + len;
         let is_small = self.allocated_bytes < SMALL_LOG_BYTES && self.spare.is_empty();
         let usual = if is_small { SMALL_CHUNK_BYTES } else { CHUNK_BYTES };
+        let usual = if self.is_tight { usual.min(self.allocated_bytes / 2) } else { usual };
         match self.chunks.back() {
             Some(last) if last.bytes.capacity() - last.bytes.len() >= needed => 0,
             // Large messages get a chunk of their own size, or they would leave up to half of each chunk empty.
@@ -109,7 +116,7 @@ impl Log {
         address
     }
 
-    /// The message at an address that `append` returned and that is not before `start`.
+    /// The message at an address that `append` returned and that has not been freed.
     pub fn get(&self, address: Address) -> Entry<'_> {
         let bytes = &self.chunks[(address.chunk() - self.first_chunk) as usize].bytes[address.offset()..];
         let (header, rest) = bytes.split_first_chunk().expect("an address points at a header");
@@ -127,9 +134,10 @@ impl Log {
         self.appended_bytes.wrapping_sub(chunk.offset) - address.offset()
     }
 
-    /// The oldest address still stored.
-    pub fn start(&self) -> Address {
-        Address::new(self.first_chunk, 0)
+    /// The oldest address that `free_before` would leave.
+    pub fn start_at(&self, edge: Instant) -> Address {
+        let freed = self.chunks.iter().take_while(|chunk| chunk.newest_at < edge).count();
+        Address::new(self.first_chunk + freed as u64, 0)
     }
 
     /// Frees the chunks that hold only messages published before `edge`. Returns the time of the newest one freed.

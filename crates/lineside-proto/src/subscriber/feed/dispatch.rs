@@ -19,7 +19,7 @@ impl Feed {
         }
         if self.liveness.is_silent() {
             (self.has_stirred, self.wake_at) = (true, now);
-            if Liveness::could_be_recorded(now, &body, &self.contact) {
+            if Liveness::could_be_recorded(desk.came_at, &body, &self.contact) {
                 return desk.counters.dropped_stale += 1;
             }
         }

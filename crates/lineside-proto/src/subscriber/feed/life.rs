@@ -6,7 +6,7 @@ use super::parts::{CLOCK_HELLOS, Feed};
 use crate::Instant;
 use crate::subscriber::catch_up::CatchUp;
 use crate::subscriber::desk::Desk;
-use crate::subscriber::presence::{END_COUNTED_WITHIN, SILENT_AFTER, Standing, Voice};
+use crate::subscriber::presence::{END_COUNTED_WITHIN, Standing, Voice};
 use crate::subscriber::streams::{GRACE, Remains, Subscriptions};
 use crate::time::ms;
 
@@ -31,11 +31,9 @@ impl Feed {
         self.contact.token().is_some() && self.standing != Standing::Superseded && !self.liveness.has_left(now)
     }
 
-    /// For one that has not answered: whether a pause would explain that. It does not if its heartbeats went on meanwhile.
+    /// For one that has not answered: whether a pause would explain that.
     pub fn may_have_paused_unasked(&self) -> bool {
-        self.liveness.beat_came_at - self.found_at < SILENT_AFTER
-            && self.liveness.unheard < LONGEST_FIRST_PAUSE.min(self.liveness.window())
-            && !self.liveness.has_closed()
+        self.liveness.unheard < LONGEST_FIRST_PAUSE.min(self.liveness.window()) && !self.liveness.has_closed()
     }
 
     /// Whether it can tell of no more ends. If it has left or been replaced, the other witnesses get a moment to.

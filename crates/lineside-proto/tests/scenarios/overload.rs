@@ -1,0 +1,133 @@
+//! Processes that are short of cores. That may cost time, but it must neither end a living epoch nor feed itself.
+
+use lineside_proto::wire::Body;
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms, unnamed};
+
+fn is_hello(datagram: &Datagram) -> bool {
+    matches!(datagram.body(), Body::Hello(_))
+}
+
+fn hold_up(bus: &mut Bus, node: Node, millis: u64) {
+    bus.pause(node);
+    bus.run(ms(millis));
+    bus.resume(node);
+}
+
+/// Its one answer was so late that every heartbeat seems old by it.
+#[test]
+fn a_witness_counts_no_end_of_a_life_that_it_hears_and_that_is_too_busy_to_answer() {
+    let mut bus = Bus::new();
+    let mut hellos = 0..2;
+    bus.net.filter(move |it, _| match is_hello(it) {
+        true => hellos.next().map_or(Fate::Lost, |_| Fate::Late(ms(800))),
+        false => Fate::Arrives,
+    });
+    let ends = bus.net.record(|it| matches!(it.body(), Body::Heartbeat(beat) if beat.last_end.is_some()));
+    bus.start_publisher("one");
+    bus.start_publisher("other");
+    bus.run(ms(4000));
+    assert_eq!(ends.borrow().len(), 0);
+}
+
+#[test]
+fn publishers_that_take_turns_on_a_core_do_not_ask_each_other_whether_they_live() {
+    let mut bus = Bus::new();
+    let feeds = Vec::from_iter((0..10).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    bus.run(ms(3000));
+    feeds.iter().for_each(|&feed| bus.pause(feed));
+    let hellos = bus.net.record(is_hello);
+    for &feed in feeds.iter().cycle().take(100) {
+        bus.resume(feed);
+        bus.run(ms(1));
+        bus.pause(feed);
+        bus.run(ms(29));
+    }
+    assert_eq!(hellos.borrow().len(), 0);
+}
+
+#[test]
+fn a_publisher_that_is_slow_to_answer_and_then_held_up_gets_no_open_notice() {
+    for (has_witness, pause) in [(false, 600), (true, 1200)] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber(">");
+        has_witness.then(|| bus.start_publisher("witness"));
+        let feed = bus.start_publisher("feed");
+        bus.net.lose(move |it| (it.from, it.to) == (desk, feed));
+        bus.publish(feed, "a", 3);
+        bus.run(ms(1000));
+        hold_up(&mut bus, feed, pause);
+        bus.run(ms(1000));
+        bus.net.heal();
+        bus.run(ms(1000));
+        assert!(!bus.story(desk).contains(&unnamed(feed)), "{pause}: {:?}", bus.story(desk));
+        bus.assert_got_all(desk, feed, "a");
+    }
+}
+
+#[test]
+fn a_publisher_that_has_yet_to_answer_and_outlives_its_witness_gets_its_notice_only_when_it_dies() {
+    let mut bus = Bus::new();
+    let (desk, witness, feed) =
+        (bus.start_subscriber(">"), bus.start_publisher("witness"), bus.start_publisher("feed"));
+    bus.net.lose(move |it| (it.from, it.to) == (desk, feed));
+    bus.publish(feed, "a", 3);
+    bus.run(ms(1000));
+    bus.crash(witness);
+    bus.run(ms(12_000));
+    assert_eq!(bus.story_of(desk, feed), []);
+    bus.crash(feed);
+    bus.run(ms(2200));
+    assert_eq!(bus.story_of(desk, feed), [unnamed(feed)]);
+}
+
+/// Whatever it reads has waited for seconds, as a recording would seem to have.
+#[test]
+fn a_desk_that_is_far_behind_its_socket_believes_the_heartbeats_that_end_a_silence() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.enlarge_socket(desk);
+    hold_up(&mut bus, feed, 600);
+    bus.publish(feed, "a", 3);
+    hold_up(&mut bus, desk, 200);
+    bus.crash(feed);
+    hold_up(&mut bus, desk, 3000);
+    bus.run(ms(100));
+    bus.assert_got_all(desk, feed, "a");
+}
+
+#[test]
+fn a_start_that_is_asked_for_after_the_window_names_little_from_before_the_subscription() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 100, ms(50));
+    bus.run(ms(5010));
+    let desk = bus.start_subscriber("b");
+    bus.subscribe(desk, "a", NOW);
+    bus.net.cut(desk);
+    bus.run(ms(14_000));
+    bus.net.heal();
+    bus.run(ms(2000));
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(&account[0], Expired(_, lost) if (97..=101).contains(lost.start())), "{account:?}");
+}
+
+/// Each desk asks again many times a second, and a welcome that is a second old is of no use to it.
+#[test]
+fn a_publisher_that_is_asked_far_more_than_it_can_answer_sends_no_stale_answers() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.enlarge_socket(feed);
+    bus.narrow_own_link(feed, 100);
+    bus.run(ms(1000));
+    let desks = Vec::from_iter((0..150).map(|_| bus.start_subscriber("a")));
+    let welcomes = bus.net.record(|it| matches!(it.body(), Body::Welcome(_)));
+    for _ in 0..150 {
+        bus.run(ms(100));
+        for datagram in welcomes.take() {
+            assert!(matches!(datagram.body(), Body::Welcome(it) if bus.now() - it.uptime < ms(1000)));
+        }
+    }
+    assert!(desks.iter().all(|&desk| bus.subscriber(desk).0.counters().publishers == 1));
+}
