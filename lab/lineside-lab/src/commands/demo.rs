@@ -33,7 +33,7 @@ pub fn main(Arguments { html }: Arguments) -> anyhow::Result<ExitCode> {
         plan.subscribers.len(),
     );
     let mut screen = Screen { plan: &plan, next: 5 * SECOND, lines_to_replace: 0, states: BTreeMap::new() };
-    let (plan, run) = multicast::run(&plan, None, &mut |view| screen.show(view))?;
+    let (plan, run) = multicast::run(&plan, None, 0, &mut |view| screen.show(view))?;
     Output { json: None, html: Some(html) }.conclude(&judge(&plan, &run))
 }
 

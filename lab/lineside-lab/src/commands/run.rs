@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use lineside_check::judge;
-use lineside_workload::Effect;
+use lineside_workload::{Effect, SECOND};
 
 use crate::options::RunOptions;
 use crate::real::pinning::Pinning;
@@ -22,6 +22,9 @@ pub struct Arguments {
     /// in its environment, and each host's address and name in $HOSTS
     #[arg(long, value_name = "COMMAND")]
     operator: Option<String>,
+    /// Wait up to so many seconds longer for desks to get what they are owed. What comes then still counts as late
+    #[arg(long, default_value_t = 0, value_name = "S")]
+    settle: u16,
     // At twice a full desk's load, a pinned desk took 0.54 to 0.71 of a core, and an unpinned one 0.74 to 1.28 (real).
     // Off because it needs a CPU for each desk, and tails were longer at the normal load. Turn it on to measure a few
     // desks' CPU on a large machine. See journal/batching.md.
@@ -40,7 +43,7 @@ enum Net {
     Fabric,
 }
 
-pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) -> anyhow::Result<ExitCode> {
+pub fn main(Arguments { options, net, operator, settle, pin_desks, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
     let is_simulated_only =
         |effect| matches!(effect, Effect::Link(link) if link.policer.is_some() || link.other_traffic.is_some());
@@ -49,6 +52,7 @@ pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) ->
         "the real networks cannot make `policer_gbit` or `other_gbit`; run this workload with `lineside-lab sim`"
     );
     anyhow::ensure!(operator.is_none() || matches!(net, Net::Multicast), "--operator needs --net multicast");
+    anyhow::ensure!(settle == 0 || matches!(net, Net::Multicast), "--settle needs --net multicast");
     anyhow::ensure!(plan.network.lans == 1 || matches!(net, Net::Multicast), "`lans = 2` needs --net multicast");
     if many.machines.is_some() {
         anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");
@@ -66,7 +70,7 @@ pub fn main(Arguments { options, net, operator, pin_desks, many }: Arguments) ->
         line.show(view);
     };
     let (as_run, run) = match net {
-        Net::Multicast => multicast::run(&plan, operator.as_deref(), &mut watch)?,
+        Net::Multicast => multicast::run(&plan, operator.as_deref(), i64::from(settle) * SECOND, &mut watch)?,
         Net::Fabric => ((*plan).clone(), fabric::run(&plan, &mut watch)?),
     };
     drop(line);

@@ -53,7 +53,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let mut holdings = BTreeMap::new();
     let mut line = progress::Line::new(&plan);
-    let (plan, run) = multicast::run(&plan, None, &mut |view| {
+    let (plan, run) = multicast::run(&plan, None, 0, &mut |view| {
         line.show(view);
         if !(0..plan.duration).contains(&view.now) {
             return;

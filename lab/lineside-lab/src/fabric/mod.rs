@@ -71,6 +71,7 @@ fn hire(
         left_to_others,
         namespace_of: Box::new(|_| None),
         environment: Vec::new(),
+        extension: 0,
     };
     Crew::hire(plan.clone(), setup)
 }

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use lineside_check::{Flow, HostTraffic, Run};
 use lineside_testnet::{HostPlan, Link, Namespace, Network};
-use lineside_workload::{Effect, MARGIN, Plan, Process, START, seconds};
+use lineside_workload::{Effect, MARGIN, Nanos, Plan, Process, START, seconds};
 
 use self::link_faults::{LinkFaults, is_delay_made};
 use crate::real::resources::CPU_WAIT_COUNTER;
@@ -23,7 +23,12 @@ const FRAMING_BYTES: u64 = 24;
 /// Builds the network, runs the plan on it and takes it down. `watch` is called a few times a second.
 ///
 /// Also returns the plan to judge the run by, in which each fault of a link lasts until it was really lifted.
-pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View)) -> anyhow::Result<(Plan, Run)> {
+pub fn run(
+    plan: &Arc<Plan>,
+    operator: Option<&str>,
+    extension: Nanos,
+    watch: &mut dyn FnMut(&View),
+) -> anyhow::Result<(Plan, Run)> {
     lineside_testnet::become_root_in_user_namespace()?;
     let began = Instant::now();
     let is_desk = |index: usize| index >= plan.publishers.len();
@@ -48,6 +53,7 @@ pub fn run(plan: &Arc<Plan>, operator: Option<&str>, watch: &mut dyn FnMut(&View
         left_to_others: Vec::new(),
         namespace_of: Box::new(move |host| Some(namespaces[host].clone())),
         environment: Vec::new(),
+        extension,
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();

@@ -55,6 +55,7 @@ impl Scene {
             left_to_others: Vec::new(),
             namespace_of: Box::new(move |host| Some(hosts[host].clone())),
             environment: self.environment().collect(),
+            extension: 0,
         };
         let crew = Crew::hire(plan.clone(), setup)?;
         let cue = Cue { scene: self, clock: RunClock::starting_soon(), operator: &operator };

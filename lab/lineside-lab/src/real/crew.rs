@@ -31,6 +31,8 @@ pub struct Setup {
     pub namespace_of: Box<dyn Fn(usize) -> Option<Namespace>>,
     /// Variables for the workers, besides our own.
     pub environment: Vec<(String, String)>,
+    /// How long the run may go on after the plan's end.
+    pub extension: Nanos,
 }
 
 /// A run as it looks just now.
@@ -114,7 +116,9 @@ impl Crew {
                 next_watch = now + WATCH_EVERY;
                 self.check_on_workers()?;
                 let pids = self.members.iter().map(|(&process, member)| (process, member.child.id())).collect();
-                if now >= self.plan.end || watch(&View { now, statuses: &self.statuses, pids })?.is_break() {
+                if now >= self.plan.end + self.setup.extension
+                    || watch(&View { now, statuses: &self.statuses, pids })?.is_break()
+                {
                     break;
                 }
             }
@@ -141,6 +145,7 @@ impl Crew {
             life,
             attachment: self.setup.attachment.clone(),
             directory: self.setup.directory.clone(),
+            end: self.plan.end + self.setup.extension,
         };
         // This path names our own program even if a rebuild has replaced the file during a long run.
         let mut command = Command::new("/proc/self/exe");

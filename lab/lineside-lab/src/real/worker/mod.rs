@@ -32,6 +32,8 @@ pub struct Orders {
     pub life: usize,
     pub attachment: Attachment,
     pub directory: PathBuf,
+    /// When the run ends at the latest.
+    pub end: Nanos,
 }
 
 /// Running totals of one life, for live displays. Verdicts come from the records alone.
@@ -132,7 +134,7 @@ impl Worker {
     }
 
     fn must_stop(&self, now: Nanos) -> bool {
-        self.stop.load(Ordering::Relaxed) || now > self.plan.end + OVERTIME
+        self.stop.load(Ordering::Relaxed) || now > self.orders.end + OVERTIME
     }
 
     fn status_is_due(&self, now: Nanos) -> bool {
