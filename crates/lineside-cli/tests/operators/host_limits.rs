@@ -77,3 +77,13 @@ fn a_state_that_is_too_large_for_a_desks_memory_is_named_and_does_not_abort_it()
     let line = log.find(|it| it.contains("does not fit") || it.contains("memory allocation")).unwrap();
     assert!(line.contains("ulimit -d"), "{line}");
 }
+
+#[test]
+fn a_map_of_many_tiny_values_fits_under_a_tight_limit_on_addresses() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("state");
+    std::fs::write(&file, String::from_iter((0..60_000).map(|key| format!("{key}=x\n")))).unwrap();
+    let _feed = script(&host, &format!(r#"exec "$0" put track --load {}"#, file.display()));
+    let mut desk = script(&host, r#"ulimit -v 262144; exec "$0" watch --latest track"#);
+    assert_eq!(BufReader::new(desk.stdout.take().unwrap()).lines().take(60_000).count(), 60_000);
+}

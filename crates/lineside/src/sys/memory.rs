@@ -19,12 +19,10 @@ pub(crate) struct MemoryLimit {
     pub(crate) set_by: &'static str,
 }
 
-impl MemoryLimit {
-    /// Without the addresses that the allocator sets aside: 64 MiB for each thread, and a desk may start three.
-    pub(crate) fn usable_bytes(self) -> usize {
-        let reserved = if self.set_by == ADDRESS_LIMIT { 192 << 20 } else { 0 };
-        self.bytes.saturating_sub(reserved).max(self.bytes / 8)
-    }
+/// How much more address space the process may map, if that is limited.
+pub(crate) fn spare_address_bytes() -> Option<usize> {
+    getrlimit(Resource::RLIMIT_AS).ok().filter(|&(soft, _)| soft != libc::RLIM_INFINITY)?;
+    memory_limits().into_iter().find(|it| it.set_by == ADDRESS_LIMIT).map(|it| it.bytes.saturating_sub(it.used_bytes))
 }
 
 /// The tightest limit. It reads several files, so it is for the opening of a handle.

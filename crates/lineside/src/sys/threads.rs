@@ -7,6 +7,7 @@ use nix::sys::signal::{SigSet, SigmaskHow};
 
 /// The application's signals are for the application's threads.
 pub(crate) fn spawn_without_signals(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    super::heap::prepare_for_thread();
     let usual = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let thread = Builder::new().name(name.to_owned()).spawn(run);
     usual.thread_set_mask()?;
