@@ -301,7 +301,10 @@ impl<'a> Audit<'a> {
             newest.filter(|newest| !is_skip && publisher_lives && notice.at + error < newest + self.plan().window)
         {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
-        } else if oldest < subscribing.from - error && impaired.gaps_in(subscribing) == [subscribing] && !was_held() {
+        } else if self.world.published_by(debt.publisher, oldest) < subscribing.from - error
+            && impaired.gaps_in(subscribing) == [subscribing]
+            && !was_held()
+        {
             (Breach::WrongRange, format!("reaches {:.3} s before the subscription", seconds(debt.held.from - oldest)))
         } else if let Some(due) = owed.map(|owed| self.deadline(debt.publisher, owed)).filter(|&due| notice.at > due) {
             (Breach::Late, format!("was due by {:.3} s", seconds(due)))

@@ -18,6 +18,8 @@ pub(super) struct World<'a> {
     pub has_every_life: Vec<bool>,
     /// By publisher.
     pub impaired: Vec<Spans>,
+    /// By publisher: when a message was overdue for publication, and the most that any was.
+    tardy: Vec<(Spans, Nanos)>,
 }
 
 impl<'a> World<'a> {
@@ -27,7 +29,18 @@ impl<'a> World<'a> {
             |publisher| plan.lives(Process::Publisher(publisher)).iter().filter(|life| life.from < ended).count();
         let has_every_life =
             lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
-        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment() }
+        let mut tardy = vec![(Spans::default(), 0); plan.publishers.len()];
+        for record in publishers {
+            let (spans, lag) = &mut tardy[record.publisher];
+            (*spans, *lag) = (spans.union(&record.tardy), record.longest_lag.max(*lag));
+        }
+        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment(), tardy }
+    }
+
+    /// When a message was scheduled, or if its publisher was behind the schedule, the latest at which it can have been published.
+    pub(super) fn published_by(&self, publisher: usize, scheduled: Nanos) -> Nanos {
+        let (spans, lag) = &self.tardy[publisher];
+        spans.around(scheduled).map_or(scheduled, |span| span.until.min(scheduled + lag))
     }
 
     /// When a subscriber held a topic of a living publisher's, and neither was impaired.

@@ -220,6 +220,20 @@ fn a_notice_that_names_the_wrong_range() {
 }
 
 #[test]
+fn a_notice_may_name_what_was_scheduled_before_the_subscription_only_if_it_was_published_later() {
+    for (published_at, breaches) in [(4 * SECOND, &[WrongRange][..]), (5 * SECOND, &[])] {
+        let mut bus = Bus::with(&[]);
+        let history = bus.withhold(0, 0.0, 5.0);
+        bus.publishers[0].published(0, published_at, published_at);
+        bus.events.retain(|(_, event)| !matches!(event, Event::Subscribe(0)));
+        bus.stall(5.0, 7.5);
+        bus.add(5.0, Event::Subscribe(0));
+        bus.add(7.5, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first: 1, last: Some(history.len() as u64) });
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_of_history_needs_an_impairment() {
     for (faults, breaches) in [(&[][..], &[WrongRange][..]), (&[DESK_CUT], &[])] {
         let mut bus = Bus::with(faults);
