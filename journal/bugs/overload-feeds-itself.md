@@ -16,10 +16,12 @@ A publisher could send about 170 a second. A profile was flat, with 40% in the k
 | Notices for `>` of a living publisher | One that had been heard for 400 ms and had not answered was given up after 400 ms of silence | It gets 2 s, as a newer one does | `a_publisher_that_is_slow_to_answer_and_then_held_up_…` |
 | The same | A desk took a witness's word, or its silence, for the end of a life that the desk itself still heard | That life gets its notice when it falls silent | That test, and `a_publisher_that_has_yet_to_answer_and_outlives_…` |
 | Open notices on every stream of a living publisher | A desk that was 2 s behind its socket took the heartbeats that ended a silence for a recording. This was found by reading, and fits the run's `dropped_stale` | They are judged by when they came | `a_desk_that_is_far_behind_its_socket_…` |
+| The cores stayed full for 50 s after the last message | Desks knocked at every late heartbeat, up to their ration, and the answers made the next one late. Knocks also left no ration for other requests | They wait 600 ms for a publisher that keeps saying that it was held up | `a_publisher_that_keeps_being_held_up_…` |
 | Notices that reached up to 0.4 s before the subscription | A publisher remembered freed messages only by the chunk, which for a thin feed spans seconds | It remembers them to 100 ms, and more coarsely as they age | `a_start_that_is_asked_for_after_the_window_…` |
+| The same | The lab's checker took a message to be published when it was scheduled. Starved publishers began up to 40 s late | It allows for the lateness that the publisher recorded | `a_notice_may_name_what_was_scheduled_before_…` |
 
 **Result.** In that real run, with the first four fixes, control traffic fell from 170 MB to 84, no end was counted, and 11,564 replays were sent (one run each). The cores were still far too few, and 16% was lost, against 17 to 24% in three runs before.
 
-**Cost.** A publisher that crashes after it has been heard for over 400 ms without answering gets its notice after 2 s, and not 0.4. `>` is `Behind` meanwhile. A starved witness tells of an end later.
+**Cost.** A publisher that crashes after it has been heard for over 400 ms without answering gets its notice after 2 s, and not 0.4. `>` is `Behind` meanwhile. A starved witness tells of an end later. If a starved publisher's multicast fails, copies begin 400 ms later.
 
 **Wrong guesses.** Dropping old answers alone did not save a crowd of 150 desks on the fake clock: the turns that it freed went to repeats. Pauses of every process in the simulator, for 490 ms of each 500, broke no promise with or without these fixes, so they were no model of this.

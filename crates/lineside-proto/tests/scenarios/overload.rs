@@ -131,3 +131,17 @@ fn a_publisher_that_is_asked_far_more_than_it_can_answer_sends_no_stale_answers(
     }
     assert!(desks.iter().all(|&desk| bus.subscriber(desk).0.counters().publishers == 1));
 }
+
+#[test]
+fn a_publisher_that_keeps_being_held_up_draws_no_knocks_until_its_multicast_really_stops() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let knocks = bus.net.record(|it| matches!(it.body(), Body::Knock(_)));
+    for stop in 0..10 {
+        hold_up(&mut bus, feed, 350);
+        bus.run(ms(2));
+        assert!(knocks.take().is_empty() || stop < 2, "in stop {stop}");
+    }
+    bus.net.lose(|it| it.is_multicast);
+    bus.run(ms(1000));
+    assert!(bus.story(desk).contains(&Unicast(feed)));
+}

@@ -123,7 +123,6 @@ impl Replies {
 
     /// Says whether there was room. If not, the subscriber asks again.
     pub fn append(&mut self, now: Instant, peer: SocketAddrV4, reply: Reply) -> bool {
-        while self.waiting.pop_front_if(|(since, ..)| now - *since > LONGEST_WAIT).is_some() {}
         let has_room = self.waiting.len() < MAX_WAITING;
         if has_room {
             self.waiting.push_back((now, peer, reply));
@@ -167,6 +166,7 @@ impl Replies {
         }
         // Between heartbeats that are hurried, a pause would leave no time to answer.
         self.is_hushed = self.askers.len() == CROWD && now >= (next_beat_at - HUSH).max(self.beat_at + HUSH);
+        while self.waiting.pop_front_if(|(since, ..)| now - *since > LONGEST_WAIT).is_some() {}
         let (_, peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
