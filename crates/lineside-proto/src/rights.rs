@@ -106,7 +106,7 @@ fn plainest_topic(patterns: [&str; 2], tokens: usize) -> String {
 }
 
 /// The list, as it applies to one epoch.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Pass {
     pub rights: Arc<Rights>,
     pub publisher: CompactString,

@@ -54,7 +54,7 @@ fn review(now: Instant, feeds: &[Option<Feed>], desk: &mut Desk) {
         // One that was retired before its subscription began still shows which life another member's topic is.
         let is_left_out = |topic| names.retired_at(topic).is_some() || feed.streams().refusals.contain(topic);
         let is_selected = |topic| subscriptions.join_point(names.names(topic).0).is_some();
-        desk.merger.note_member(slot, vitals, names, |it| {
+        desk.merger.note_member(slot, (vitals, &feed.streams().refusals.pass), names, |it| {
             names.kind(it) != TopicKind::Snapshots && (names.is_wanted(it) || (is_left_out(it) && is_selected(it)))
         });
     }
@@ -95,6 +95,7 @@ fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
             None => feed.survey.listed_until(feed.streams()),
         },
         lag_of_unnamed: feed.lag_of_unnamed(now, |_| true, &desk.subscriptions),
+        may_have_more: feed.liveness.is_silent() && desk.subscriptions.select_more_than(feed.directory(), now),
         is_unnamed_waiting: feed.survey.is_unnamed_waiting,
         window: feed.liveness.window(),
     }

@@ -46,6 +46,11 @@ impl Subscriber {
         self.desk.merger.present_life(feed, topic).is_some_and(|it| it != Some(life))
     }
 
+    /// A time at which some level member had yet to declare the present life of a feed's topic of state.
+    pub fn absent_until(&self, feed: &str, topic: &str) -> Instant {
+        self.desk.merger.absent_until(feed, topic).unwrap_or_default()
+    }
+
     /// A time before which a member's source gave nothing that it had not published by `read_until`.
     pub fn level_until(&self, epoch: Epoch, read_until: Instant) -> Option<Instant> {
         self.desk.merger.sworn_until(*self.slots.get(&epoch)?, read_until)

@@ -94,7 +94,8 @@ impl Watches {
 
     /// The publishers of a watch that are accounted for, and those that are not.
     fn roll_call(&self, watch: &Watch, streams: &[&Stream]) -> (Vec<String>, Vec<String>) {
-        let lagging = streams.iter().filter(|it| !it.is_in_step()).map(|it| it.publisher.as_str());
+        let is_new = |it: &Stream| watch.covers.is_some() && it.is_new(self.reviewed_at);
+        let lagging = streams.iter().filter(|it| !it.is_in_step() && !is_new(it)).map(|it| it.publisher.as_str());
         let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
         let naming = self.roster.naming.iter().filter(|_| watch.covers.is_none()).map(|it| it.as_str());
         let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));
@@ -113,7 +114,11 @@ impl Watches {
         for (watch, member, alarm) in self.alarms.take().filter(|it| self.watches.contains_key(&it.0)) {
             self.outbox.push(Queued::Alarm(watch, member, alarm));
         }
-        let streams = self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed);
+        let streams = self
+            .table
+            .streams
+            .iter()
+            .filter(|(_, it)| it.standing != Standing::Removed && !it.is_new(self.reviewed_at));
         let untold =
             BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
         for (&id, watch) in &mut self.watches {

@@ -106,6 +106,11 @@ impl Watches {
             _ => {}
         }
         let slot = self.table.connect((source, Some((feed, life))), (id, name), &self.patterns)?;
+        let shown = self.table.streams[slot].feed?;
+        let shown = &mut self.table.streams[shown];
+        if shown.replica.version().is_none() && shown.views.iter().all(|it| self.watches[&it.watch].covers.is_some()) {
+            shown.fresh_until = subscriber.absent_until(feed, name) + subscriber.behind_after();
+        }
         self.credit_mut(slot)?.numbering = numbering;
         self.has_news = true;
         Some(slot)

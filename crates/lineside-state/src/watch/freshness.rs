@@ -76,11 +76,12 @@ fn stale_from(
 }
 
 pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
-    vouchers(now, stream).any(|Voucher { source: (epoch, topic), seq, .. }| {
-        // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.
-        let lacks_change = |seq| subscriber.has_dropped_after(epoch, topic, seq);
-        subscriber.freshness_of(now, epoch, topic).is_some_and(|it| !it.is_behind) && !seq.is_some_and(lacks_change)
-    })
+    now < stream.fresh_until
+        || vouchers(now, stream).any(|Voucher { source: (epoch, topic), seq, .. }| {
+            // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.
+            let lacks_change = |seq| subscriber.has_dropped_after(epoch, topic, seq);
+            subscriber.freshness_of(now, epoch, topic).is_some_and(|it| !it.is_behind) && !seq.is_some_and(lacks_change)
+        })
 }
 
 /// A stream's own source, or those of a feed's members.

@@ -1,6 +1,7 @@
 //! The periodic look at what no event tells of: whom to follow, which snapshots to fetch, and what has ended.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use lineside_proto::{Instant, Subscriber};
 use rustc_hash::FxHashMap;
@@ -12,15 +13,19 @@ use super::update::{Lapse, Pace};
 use super::view::{Standing, View};
 use super::{MOST_UNNAMED, Watches};
 
+/// For so long a new desk compares the publishers of state that it hears with the count that each of them gives.
+/// By then they have named any that it misses, through almost any loss.
+const COUNTED_FOR: Duration = Duration::from_secs(10);
+
 impl Watches {
     pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        self.reviewed_at = now;
+        let since_last = std::mem::replace(&mut self.reviewed_at, now)..=now;
         self.forget_absentees(now, subscriber);
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
-        // By the end of that time the others have named the one that is missed.
-        let is_discovering =
-            subscriber.is_discovering() || (subscriber.listened() < PATIENCE && subscriber.may_miss_a_keeper());
+        // On a lossy link it can take long to hear which one is missed. After the first second the watch is only not fresh.
+        let is_short = subscriber.listened() < COUNTED_FOR && subscriber.may_miss_a_keeper();
+        let is_discovering = subscriber.is_discovering() || (subscriber.listened() < PATIENCE && is_short);
         self.has_news |= roster != self.roster || is_discovering != self.is_discovering;
         let was_locked_out = std::mem::replace(&mut self.is_locked_out, subscriber.hears_only_other_keys());
         let unreadable = BTreeSet::from_iter(subscriber.other_formats().map(|it| it.name.clone()));
@@ -53,16 +58,18 @@ impl Watches {
         self.measure_room();
         let listed = subscriber
             .state_sources()
-            .filter(|&it| is_running(it) && !it.lacks_names())
+            .filter(|&it| is_running(it) && (!it.lacks_names() || self.roster.knows(it.source())))
             .map(|it| listed_at(now, it, subscriber));
         self.listed_at =
             listed.min().unwrap_or(if self.is_locked_out { self.listed_at } else { subscriber.read_until() });
         let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
         let remembered = remembered.filter(|&it| stand_ins(now, it, subscriber).next().is_none());
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
+        let unheard = unheard.chain(is_short.then(|| now - subscriber.listened()));
         self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
         self.review_streams(now, subscriber);
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
+            self.has_news |= since_last.contains(&self.table.streams[slot].fresh_until);
             self.merge(now, slot, None, |merge, to| merge.review(now, to));
         }
         self.review_shared_topics(now, subscriber);

@@ -318,7 +318,9 @@ fn a_feed_whose_last_member_closes_is_not_behind_for_one_that_died_long_before()
     world.take_notices();
     world.close(1);
     world.run(1000);
-    assert_eq!(world.take_notices(), ["closed", "stale", "unsynced"]);
+    // It may only have been cut off.
+    let lost = ["lost any of > PublisherGone", "lost any of alarm.north PublisherGone"];
+    assert_eq!(world.take_notices(), ["closed", lost[0], lost[1], "stale", "unsynced"]);
 }
 
 fn start_a_desk_as_a_member_restarts(seed: u64) {

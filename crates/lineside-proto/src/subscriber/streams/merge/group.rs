@@ -41,6 +41,8 @@ pub struct Group {
     spares: Spares,
     /// The member in whose name a doubt about the list of topics is told.
     doubter: usize,
+    /// A member that had been given up at the last review, and may only be cut off.
+    unheard: Option<usize>,
     lag_of_unnamed: Option<Duration>,
     swept_at: Instant,
 }
@@ -104,6 +106,7 @@ impl Group {
         }
         self.names.iter_mut().for_each(|(_, (name, _))| name.release(slot));
         self.slots.retain(|&it| it != slot);
+        self.unheard.take_if(|it| *it == slot);
         true
     }
 
@@ -129,6 +132,7 @@ impl Group {
     /// `read` says how a member's topic stands.
     pub fn review(&mut self, members: &mut Members, read: &impl Fn(Carrier, &Inbox) -> Reading, out: &mut Output<'_>) {
         self.history.window = self.slots.iter().map(|&it| members[it].vitals.window).max().unwrap_or_default();
+        self.doubt_the_unheard(members);
         let (active, mut room_bytes) = (Vec::from_iter(self.active.iter().copied()), out.room_bytes);
         // Nearly all names are calm, and each of those is touched only once.
         let mut unsettled = Vec::new();
@@ -138,10 +142,16 @@ impl Group {
             name.tracks.iter_mut().for_each(|it| it.read(read(it.carrier, teller.inbox), &members[it.carrier.slot]));
             let is_calm = name.is_calm();
             if !is_calm {
+                name.drop_unowed(scene);
                 name.settle(false, scene, &mut teller);
             }
             name.review(scene, &mut teller);
-            if is_calm && name.is_calm() { self.measure(key, members) } else { unsettled.push(key) }
+            if is_calm && name.is_calm() {
+                self.measure(key, members);
+            } else {
+                self.history.has_retirements |= name.tracks.iter().any(Track::is_retired);
+                unsettled.push(key);
+            }
         }
         self.review_list(members, out);
         while self.close_if_all_have(members, out) {
@@ -150,7 +160,7 @@ impl Group {
         for key in unsettled {
             let (names, scene, mut teller) = self.parts(members, out);
             names[key].0.settle(true, scene, &mut teller);
-            room_bytes = names[key].0.trim(room_bytes, scene, &mut teller);
+            room_bytes = names[key].0.trim(room_bytes, &mut teller);
             self.measure(key, members);
         }
         let generation = self.generation;
@@ -186,14 +196,29 @@ impl Group {
         let (text, keeps_state) = (names.names(carrier.topic).0, names.kind(carrier.topic) != TopicKind::Plain);
         let scene = Scene { now: self.history.reviewed_at, members, slots: &self.slots, history: &self.history };
         let entry = self.by_name.entry((text.into(), keeps_state));
-        let key = *entry.or_insert_with(|| self.names.insert((Name::new(text, keeps_state, scene), Lag::default())));
+        let key = *entry.or_insert_with(|| {
+            self.names.insert((Name::new(text, keeps_state, self.voice.has_ended_any(text), scene), Lag::default()))
+        });
         let seen_at = scene.now.max(self.history.subscribed_at).max(members[carrier.slot].broken_at);
         let mut track = Track::new(carrier, seen_at, &members[carrier.slot], self.history.subscribed_at);
-        if !self.names[key].0.lives.present.has_begun && track.declared_after.is_none() {
+        let Lives { present, ended, .. } = &self.names[key].0.lives;
+        if !present.has_begun && ended.is_empty() && track.declared_after.is_none() {
             // It may be far older than its name is here.
             self.names[key].0.lives.present.cover = Cover::default();
         }
+        let member = &members[carrier.slot];
+        let namesakes = names.stream_of(carrier.topic).into_iter().flat_map(|it| names.topics_of(it).iter().rev());
+        let unseen_until = member.met_at.max(member.broken_at).max(self.history.subscribed_at);
+        track.predecessor = match namesakes.copied().find(|&it| it < carrier.topic) {
+            Some(topic) => (names.retired_at(topic).map_or(seen_at, |it| member.time_of(it)), true),
+            None => {
+                let (lives, memory) = (&self.names[key].0.lives, names.window.saturating_mul(2));
+                let last_end = lives.passed_by(carrier.slot).map(|it| it.ended_by).or(lives.dropped_until);
+                (last_end.unwrap_or_default().max(unseen_until - memory), false)
+            }
+        };
         track.reading.retired_at = names.retired_at(carrier.topic);
+        self.history.has_retirements |= track.is_retired();
         track.reading.has_ended = names.retired_at(carrier.topic).is_some() && !names.is_wanted(carrier.topic);
         self.names[key].0.add(track);
         self.active.insert(key);
@@ -210,13 +235,41 @@ impl Group {
         }
     }
 
+    /// A member that has been given up is in doubt again once the others have left a time uncovered, or have closed.
+    fn doubt_the_unheard(&mut self, members: &Members) {
+        let scene = Scene { now: self.history.reviewed_at, members, slots: &self.slots, history: &self.history };
+        let mut cover = self.history.cover;
+        let unheard = scene.all().find(|it| it.1.vitals.is_unheard() && it.1.vitals.has_answered).map(|it| it.0);
+        let from = cover.until.max(self.history.owed_from);
+        cover.advance(self.history.owed_from, &scene.witnesses_of_list());
+        let last = scene.all().map(|it| &it.1.vitals).max_by_key(|it| it.open_until);
+        let (has_hole, are_all_gone) = (cover.unbroken_since > from, scene.all().all(|it| it.1.vitals.is_gone));
+        // One that has turned out to be dead was in doubt until now.
+        let dead = std::mem::replace(&mut self.unheard, unheard)
+            .filter(|&it| members.get(it).is_some_and(|it| it.vitals.is_over && !it.vitals.has_closed));
+        let is_broken = has_hole || dead.is_some() || (are_all_gone && last.is_some_and(|it| it.has_closed));
+        let until = if has_hole { cover.unbroken_since } else { scene.now + Duration::from_nanos(1) };
+        let (doubt, relied) =
+            (Some(Doubt { from, until, cause: Cause::PublisherGone }), self.history.relies_on_stand_ins);
+        self.history.relies_on_stand_ins =
+            unheard.is_some() && ((relied && !has_hole && !are_all_gone) || scene.all().any(|it| it.1.vitals.is_live));
+        let Some(slot) = dead.or(unheard).filter(|_| relied && is_broken) else { return };
+        if members[slot].vitals.may_have_more {
+            self.history.cover.add_doubt(doubt);
+            self.doubter = slot;
+        }
+        for &key in &self.active {
+            let Name { tracks, lives: Lives { present: life, .. }, .. } = &mut self.names[key].0;
+            if tracks.iter().any(|it| life.is_kept_by(it) && it.reading.is_wanted) {
+                life.cover.add_doubt(doubt);
+            }
+        }
+    }
+
     /// Does for the topics that are not known what a life does for its numbers.
     fn review_list(&mut self, members: &Members, out: &mut Output<'_>) {
         let (scene, mut cover) = (self.scene(members), self.history.cover);
-        let witness = |(_, it): (usize, &Member)| {
-            scene.witness(it, if it.vitals.is_barred { Instant::NEVER } else { it.whole_since() }, it.listed_until())
-        };
-        let witnesses: SmallVec<[_; 4]> = scene.all().map(witness).collect();
+        let witnesses = scene.witnesses_of_list();
         cover.advance(self.history.owed_from, &witnesses);
         let mut uncovered_for = cover.doubt.filter(|it| it.until > cover.until).map(|_| scene.now - cover.until);
         if let Some(cause) = cover.take_hopeless_doubt(self.history.owed_from, &witnesses) {
@@ -227,13 +280,10 @@ impl Group {
             let most = if vitals.is_unnamed_waiting { Duration::MAX } else { scene.now - cover.until };
             uncovered_for = uncovered_for.max(vitals.lag_of_unnamed.map(|it| it.min(most)));
         }
-        // One that was given up while another stood in for it has had no notice, and may be all that is left.
-        let has = |test: fn(&Vitals) -> bool| scene.all().any(|it| test(&it.1.vitals));
-        if has(|it| it.is_gone && !it.is_over && !it.is_barred)
-            && has(|it| it.has_lapsed && !it.is_gone)
-            && !has(|it| it.is_live)
+        if self.history.relies_on_stand_ins
+            && scene.all().any(|it| it.1.vitals.is_unheard() && it.1.vitals.may_have_more)
         {
-            uncovered_for = uncovered_for.map(|it| it.max(scene.now - cover.until));
+            uncovered_for = uncovered_for.max(Some(scene.now - cover.until));
         }
         (self.lag_of_unnamed, self.history.cover) = (uncovered_for, cover);
     }
@@ -264,10 +314,13 @@ impl Group {
             return false;
         };
         let Some((closed_at, last)) = last else { return false };
-        // One that was heard in the window before may come back with the same numbers.
-        let is_dead = |it: &Vitals| it.is_over || closed_at - it.open_until >= self.history.window;
-        if self.slots.iter().map(|&slot| &members[slot].vitals).all(|it| is_dead(it) || it.born_by > closed_at) {
+        // One that has not closed, and had not been replaced by then, may go on with the same numbers.
+        let elders = || self.slots.iter().map(|&slot| &members[slot]).filter(|it| it.vitals.born_by <= closed_at);
+        let is_replaced =
+            |old: &Member| elders().any(|it| it.name == old.name && it.vitals.born_by > old.vitals.born_by);
+        if elders().all(|it| it.vitals.has_closed || it.vitals.is_barred || is_replaced(it)) {
             self.history.closed_at = closed_at;
+            self.voice.forget_ends();
         }
         if let Some(epoch) = self.voice.epoch.take_if(|_| self.voice.youngest <= closed_at) {
             out.inbox.push(last, QueuedEvent::FeedClosed(epoch));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::life::read_until;
-use super::member::Members;
+use super::member::{Members, Vitals};
 use super::name::Name;
 use super::scene::Scene;
 use super::track::Place;
@@ -38,13 +38,19 @@ impl Lag {
         let of_members = members().filter_map(|(slot, member, track)| match track {
             Some(track) if track.place == Place::Unknown => {
                 let held_for = track.news.first().map(|it| now - it.1.published_at);
-                track.reading.lag.max(held_for.filter(|_| !member.vitals.is_gone)).filter(|_| !is_fed)
+                track
+                    .reading
+                    .lag
+                    .max(held_for.filter(|_| !member.vitals.is_gone))
+                    .filter(|_| !is_fed || (!name.lives.keeps_state && life.is_quiet_by(track, tracks, scene)))
             }
             Some(track) if !track.reading.has_ended => {
                 // One that is still going over old numbers knows nothing of the present.
                 let trails = track.reached.is_some_and(|it| it + 1 < life.sequence.next())
                     && !member.is_past(life.advanced_at, track.reading.read_until);
-                Some(track.reading.lag?.max(if trails { now - life.advanced_at } else { Duration::ZERO }))
+                // A new stream's lag counts from its subscription until it is first listed.
+                let most = track.declared_after.filter(|_| member.vitals.is_live).map_or(Duration::MAX, |it| now - it);
+                Some(track.reading.lag?.min(most).max(if trails { now - life.advanced_at } else { Duration::ZERO }))
             }
             _ => {
                 let is_in_earlier_life =
@@ -57,8 +63,9 @@ impl Lag {
                 level_until.filter(|_| is_wanted && has_no_more).map(|until| now - until)
             }
         });
+        let counts = |it: &Vitals| !it.is_gone || (scene.history.relies_on_stand_ins && it.is_unheard());
         let awaited =
-            members().filter(|(_, it, track)| !it.vitals.is_gone && track.is_none_or(|it| !it.reading.is_refused));
+            members().filter(|(_, it, track)| counts(&it.vitals) && track.is_none_or(|it| !it.reading.is_refused));
         let unread_from =
             awaited.map(|(_, member, track)| read_until(member, track)).chain(life.cover.doubt.map(|it| it.from)).min();
         let uncovered = unread_from.filter(|_| is_wanted && !name.lives.keeps_state).map(|it| it.max(life.cover.until));

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use compact_str::CompactString;
 use smallvec::SmallVec;
 
-use super::cover::{Cover, Witness};
+use super::cover::{Cover, Doubt, Witness};
+use super::dates::Dates;
 use super::member::Member;
 use super::scene::{MET_WITHIN, Scene};
 use super::sequence::{Arrival, Carrier, Lost, Outcome, Sequence};
@@ -17,6 +19,7 @@ use crate::{Cause, Instant};
 
 #[derive(Debug, Default)]
 pub struct Life {
+    pub name: CompactString,
     /// It counts the lives of the name that the desk has met.
     pub index: u64,
     /// Some member's topic has been found to be this life.
@@ -24,12 +27,10 @@ pub struct Life {
     pub label: Label,
     pub sequence: Sequence,
     pub cover: Cover,
-    /// A time in which the member that began it was level, and had yet to declare it.
-    pub lead_in: Option<(Instant, Instant)>,
+    /// As its tracks gave them when they were placed, or when it ended.
+    pub dates: Dates,
     /// A member has had both it and the life before, with none between.
     pub follows_on: bool,
-    /// A member that was level has had it.
-    pub was_live: bool,
     /// When the last message that moved its cursor was published.
     pub advanced_at: Instant,
     /// It has skipped numbers from before this time that nothing shows to have been unowed.
@@ -46,7 +47,12 @@ pub struct Life {
 
 impl Life {
     pub fn successor(&self, scene: Scene<'_>) -> Self {
-        Self { index: self.index + 1, cover: Cover { doubt: None, ..scene.history.cover }, ..Self::default() }
+        Self {
+            name: self.name.clone(),
+            index: self.index + 1,
+            cover: Cover { doubt: None, ..scene.history.cover },
+            ..Self::default()
+        }
     }
 
     pub fn has(&self, track: &Track) -> bool {
@@ -55,7 +61,21 @@ impl Life {
 
     /// Whether a track shows that the life goes on, for as long as its member is level.
     pub fn is_kept_by(&self, track: &Track) -> bool {
-        self.has(track) && !track.is_retired() && !track.is_unproven
+        self.has(track) && !track.is_retired()
+    }
+
+    /// With what its tracks say now.
+    pub fn dates(&self, keeps_state: bool, tracks: &[Track], scene: Scene<'_>) -> Dates {
+        let own =
+            tracks.iter().filter(|it| self.has(it)).map(|it| it.dates(keeps_state, &scene.members[it.carrier.slot]));
+        let dates = own.fold(self.dates, Dates::and);
+        Dates { active_at: dates.active_at.max(self.advanced_at.min(dates.kept_until)), ..dates }
+    }
+
+    /// Whether an unplaced topic of messages, which is this life or a later one, shows that the name has had nothing new.
+    pub fn is_quiet_by(&self, track: &Track, tracks: &[Track], scene: Scene<'_>) -> bool {
+        let own = track.dates(false, &scene.members[track.carrier.slot]);
+        track.reached.is_none() && self.dates(false, tracks, scene).is_no_later_than(own)
     }
 
     pub fn tell_of_open_loss(&mut self, carrier: Carrier, cause: Cause, teller: &mut Teller<'_>) {
@@ -64,13 +84,17 @@ impl Life {
 
     /// Gives the open notice for a doubt that no member will settle, and names the skipped numbers that it may be about.
     pub fn settle_doubt(&mut self, carrier: Carrier, witnesses: &[Witness], scene: Scene<'_>, teller: &mut Teller<'_>) {
-        let precedes_skip = self.cover.doubt.is_some_and(|it| it.from < self.skipped_until);
+        let doubt = self.cover.doubt;
         let Some(cause) = self.cover.take_hopeless_doubt(scene.history.owed_from, witnesses) else { return };
-        if precedes_skip {
+        self.name_skipped_in_doubt(doubt, carrier, teller);
+        self.tell_of_open_loss(carrier, cause, teller);
+    }
+
+    pub fn name_skipped_in_doubt(&mut self, doubt: Option<Doubt>, carrier: Carrier, teller: &mut Teller<'_>) {
+        if doubt.is_some_and(|it| it.from < self.skipped_until) {
             let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(&mut self.label, carrier, outcome);
             self.sequence.name_skipped(self.sequence.unowed_before..self.sequence.next(), carrier, tell);
         }
-        self.tell_of_open_loss(carrier, cause, teller);
     }
 
     /// Takes in a member's copy of a number.
@@ -92,8 +116,11 @@ impl Life {
             let tell = &mut |carrier, outcome: Outcome<'_>| teller.tell(label, carrier, outcome);
             if number >= sequence.unowed_before {
                 sequence.name_skipped(skip, arrival.carrier, tell);
-            } else if arrival.published_at + SKEW < scene.history.owed_from {
-                // It was owed to a subscription that has ended.
+            } else if arrival.published_at + SKEW < scene.history.owed_from
+                || scene.members[arrival.carrier.slot].vouched_until(arrival.published_at - SKEW)
+                    > Some(scene.history.subscribed_at + SKEW)
+            {
+                // It was owed to a subscription that has ended, or the member that went past it had only missed it.
                 sequence.name_skipped(number..number + 1, arrival.carrier, tell);
             }
         } else if number >= sequence.next() {
@@ -117,19 +144,33 @@ impl Life {
         }
     }
 
+    /// Begins a new epoch if a member that is now refused has left the cursor beyond those that are level.
+    pub fn undo_strays_jump(&mut self, tracks: &[Track], scene: Scene<'_>, teller: &mut Teller<'_>) {
+        if !tracks.iter().any(|it| it.reading.is_refused && self.has(it) && self.has_last_number(it)) {
+            return;
+        }
+        let mut allowed = tracks.iter().filter(|it| self.has(it) && !it.reading.is_refused);
+        let next = allowed.clone().filter_map(|it| it.reached).max().map_or(u64::MAX, |it| it + 1);
+        if next < self.sequence.next()
+            && allowed.any(|it| scene.members[it.carrier.slot].is_past(self.advanced_at, it.reading.read_until))
+        {
+            (self.sequence, teller.voice.epoch) = (Sequence::default(), None);
+            self.sequence.unowed_before = next;
+        }
+    }
+
     /// Passes each gap that no member can fill in time.
     pub fn settle_gaps(&mut self, tracks: &[Track], scene: Scene<'_>, teller: &mut Teller<'_>) {
         while let Some((number, arrival)) = self.sequence.first_early() {
             let (waited, cause) = (scene.now - arrival.since, self.sequence.cause_of_gap());
             let may_wait = |age: Duration| if cause == Cause::TooOld { Subscriptions::patience(age) } else { age / 2 };
-            let max_age = tracks.iter().find_map(|it| it.reading.max_age);
             let is_awaited = match self.sequence.first_known().filter(|_| self.sequence.may_skip()) {
                 Some(first) => self.may_begin_before(first, arrival, tracks, scene),
                 None => self.awaited_for(number, arrival.since, tracks, scene).next().is_some(),
             };
             if !is_awaited || waited >= scene.patience() {
                 self.pass_gap(cause, teller);
-            } else if max_age.is_some_and(|age| waited >= may_wait(age)) {
+            } else if arrival.max_age < Duration::MAX && waited >= may_wait(arrival.max_age) {
                 self.pass_gap(Cause::TooOld, teller);
             } else {
                 break;
@@ -178,7 +219,7 @@ impl Life {
         let witnesses =
             all.filter(|(_, track)| track.is_none_or(|it| !it.reading.is_refused)).map(|(member, track)| {
                 let from = match track {
-                    Some(track) if !self.has(track) => Instant::NEVER,
+                    Some(track) if !self.has(track) && !self.is_quiet_by(track, tracks, scene) => Instant::NEVER,
                     // Numbers that run on show that nothing came between.
                     Some(track) if self.has_last_number(track) && member.level_since() < Instant::NEVER => {
                         track.in_doubt_until.max(self.skipped_until.min(member.level_since()))
@@ -200,6 +241,7 @@ impl Life {
     /// A member need not declare a topic on which it has had nothing to publish yet.
     pub fn may_be_unknown_to(&self, member: &Member) -> bool {
         !member.vitals.is_barred
+            && member.pass.as_ref().is_none_or(|it| it.permits(&self.name))
             && (member.whole_since() + SKEW > self.advanced_at || member.listed_until() < self.advanced_at + SKEW)
     }
 
@@ -232,10 +274,14 @@ impl Life {
 
     /// Whether a member may yet bring an owed number below the first of the subscription.
     fn may_begin_before(&self, first: u64, arrival: Arrival, tracks: &[Track], scene: Scene<'_>) -> bool {
-        if first <= self.sequence.unowed_before.max(self.sequence.next()) {
-            return false;
-        }
         let mut able = self.able_members(first, tracks, scene);
+        if first <= self.sequence.unowed_before.max(self.sequence.next()) {
+            // On a quiet topic its member may have missed a number, which another is about to bring.
+            return first > self.sequence.next()
+                && arrival.published_at > scene.history.subscribed_at + SKEW
+                && scene.now - arrival.published_at < MET_WITHIN
+                && able.any(|it| it.0.is_current(scene.now));
+        }
         // Members that start together are met in any order, and any of them may begin with the lowest number.
         let births = scene.all().filter(|it| !it.1.vitals.is_gone).map(|it| it.1.vitals.born_by);
         let age = scene.now - births.min().unwrap_or_default();
@@ -271,9 +317,12 @@ impl Life {
     }
 }
 
-/// All that a member published on a name before this time has left its streams.
+/// All that a member published on a name before this time has left its streams, and does not wait to be placed.
 pub fn read_until(member: &Member, track: Option<&Track>) -> Instant {
-    let Some(Track { reading, .. }) = track else { return member.listed_until() };
+    let Some(Track { reading, news, .. }) = track else { return member.listed_until() };
+    if let Some((_, arrival)) = news.first() {
+        return arrival.published_at;
+    }
     reading
         .read_until
         .max(reading.retired_at.filter(|_| reading.has_ended).map(|it| member.time_of(it)).unwrap_or_default())

@@ -2,19 +2,21 @@
 //!
 //! Nothing on the wire says so, since a member may begin anywhere in its source. Three things can show it:
 //!
-//! - **Counting.** A member that has followed the source since before a life began has that life next.
-//! - **Time.** A member that is level has the life that the source has then.
+//! - **Counting.** Two members that have had the same life have the same one next.
+//! - **Time.** The [`Dates`] of each show that it is no later than the other.
 //! - **Messages.** Those that were delivered under the same numbers are of the same life.
 //!
-//! Until one of them does, the topic's messages wait and its retirement ends nothing.
+//! Until one of them does, the topic's messages wait and its retirement ends nothing. So all the topics of one life are the same
+//! life of the source. Once none of those goes on, a topic that is only known to be no earlier *takes over* from them all.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 
+use super::dates::Dates;
 use super::life::Life;
 use super::member::Member;
-use super::scene::Scene;
+use super::scene::{MET_WITHIN, Scene};
 use super::track::{Ending, Track};
 use crate::Instant;
 use crate::member::SKEW;
@@ -25,14 +27,19 @@ pub struct Passed {
     pub slot: usize,
     /// Its next topic of the name is this life, or a later one.
     pub next: u64,
-    /// Its last was the life just before that. Otherwise it may have been any that had begun by this time.
+    /// Its last was the life just before that.
     pub is_counted: bool,
+    /// When that topic was last known to be its latest.
     pub at: Instant,
+    /// Those that it has forgotten had ended by then.
+    pub ended_by: Instant,
 }
 
 #[derive(Debug, Default)]
 pub struct Lives {
     pub keeps_state: bool,
+    /// Present if the name has had lives here that are not kept. They had ended by then.
+    pub dropped_until: Option<Instant>,
     /// Those of which some member may still bring copies, oldest first.
     pub ended: VecDeque<Life>,
     /// The one after those. It may not have begun.
@@ -45,16 +52,17 @@ pub struct Lives {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
     Wait,
-    Join {
-        life: u64,
-        is_sure: bool,
-    },
+    Join(u64),
+    /// It is the present life or a later one, and goes on with its numbers.
+    TakesOver,
     /// It is of some life that has ended. The desk may never have had that.
     Past {
         is_missed: bool,
     },
     /// It is of a later life than the present one, of whose end nobody can tell.
     BeginsAnew,
+    /// Its member began after the whole feed had closed, so no life from before counts.
+    FollowsClose,
 }
 
 /// One topic that is being judged.
@@ -65,6 +73,7 @@ struct Case<'a> {
     tracks: &'a [Track],
     member: &'a Member,
     scene: Scene<'a>,
+    dates: Dates,
     ending: Option<Ending>,
     is_timely: bool,
     /// It can wait no longer.
@@ -92,15 +101,17 @@ impl Lives {
         self.passed.iter().find(|it| it.slot == slot).copied()
     }
 
-    pub fn note_passed(&mut self, passed: Passed) {
-        self.passed.retain(|it| it.slot != passed.slot);
-        self.passed.push(passed);
+    pub fn note_passed(&mut self, track: &Track, next: u64, is_counted: bool) {
+        let slot = track.carrier.slot;
+        let ended_by = self.passed_by(slot).map(|it| it.ended_by).unwrap_or_default();
+        self.passed.retain(|it| it.slot != slot);
+        self.passed.push(Passed { slot, next, is_counted, at: track.seen_at, ended_by });
     }
 
-    /// Since when the desk can tell which life each of a member's topics is.
-    pub fn known_since(&self, slot: usize, scene: Scene<'_>) -> Instant {
-        let lost_count_at = self.passed_by(slot).filter(|it| !it.is_counted).map(|it| it.at);
-        scene.members[slot].whole_since().max(lost_count_at.unwrap_or_default())
+    pub fn note_forgotten(&mut self, slot: usize, ending: Option<Ending>) {
+        if let Some((passed, end)) = self.passed.iter_mut().find(|it| it.slot == slot).zip(ending) {
+            passed.ended_by = passed.ended_by.max(end.by);
+        }
     }
 
     /// Whether a member has had the present life, so that its next topic must wait for that to end.
@@ -112,13 +123,14 @@ impl Lives {
     pub fn judge(&self, track: &Track, tracks: &[Track], scene: Scene<'_>, is_urgent: bool) -> Verdict {
         let member = &scene.members[track.carrier.slot];
         let (ending, is_timely) = (track.ending(scene.now, member), track.is_timely(member));
-        Case { lives: self, track, tracks, member, scene, ending, is_timely, is_urgent }.judge()
+        let dates = track.dates(self.keeps_state, member);
+        Case { lives: self, track, tracks, member, scene, dates, ending, is_timely, is_urgent }.judge()
     }
 
     /// Whether a member with all the state has been level without this name, since those that have it last were.
     pub fn is_denied(&self, tracks: &[Track], scene: Scene<'_>) -> bool {
         let mut open = tracks.iter().filter(|it| {
-            !it.is_retired() && !it.reading.is_refused && self.present.track_of(it.carrier.slot, tracks).is_some()
+            !it.reading.has_ended && !it.reading.is_refused && self.present.track_of(it.carrier.slot, tracks).is_some()
         });
         let open_until = open.clone().map(|it| it.open_until).max().unwrap_or_default();
         let begun_at = tracks.iter().filter(|it| self.present.has(it)).map(|it| it.seen_at).min().unwrap_or_default();
@@ -141,216 +153,188 @@ impl Case<'_> {
             let has_met_elders = |it: &Member| it.vitals.born_by < lives.youngest.unwrap_or_default() + SKEW;
             let is_kept_up = scene.all().any(|(_, it)| it.vitals.is_live && has_met_elders(it));
             if lives.youngest.is_some_and(|born_by| scene.has_closed_between(born_by, member)) {
-                return Verdict::BeginsAnew;
+                return Verdict::FollowsClose;
             } else if !self.is_urgent && !is_kept_up && elders.any(is_closing) {
                 return Verdict::Wait;
             }
         }
         let least = lives.passed_by(track.carrier.slot).map_or(0, |it| it.next);
-        let mut ended = lives.ended.range(lives.ended.partition_point(|it| it.index < least)..);
-        if let Some(verdict) = ended.find_map(|life| self.compare_with_ended(life)) {
-            verdict
-        } else if self.is_counted(&lives.present) && !self.is_denied() {
-            self.join(true)
-        } else if !self.is_timely && track.is_repeat {
-            self.once_ended(Verdict::Past { is_missed: false })
-        } else if lives.present.has_begun {
-            self.compare_with_present()
+        let unpassed = lives.ended.range(lives.ended.partition_point(|it| it.index < least)..);
+        let ended = unpassed.filter(|it| it.ending.is_some_and(|end| !scene.has_closed_between(end.by, member)));
+        let present = lives.present.has_begun.then(|| lives.present.dates(lives.keeps_state, self.tracks, scene));
+        // Lives may be alike from their beginning, but a later one has no same message under a number in its middle.
+        let is_alike = |life: &Life| track.news.agrees_with(&life.sequence) == Some(true);
+        let is_in_middle = track.first.is_some_and(|it| it.0 > 1);
+        let mut alike = ended.clone().filter(|it| is_alike(it) && (is_in_middle || !self.is_later_than(it)));
+        let is_after_all = ended.clone().next_back().is_none_or(|it| self.is_later_than(it));
+        if let Some(life) = ended.clone().find(|it| self.is_same(it, it.dates)) {
+            Verdict::Join(life.index)
+        } else if present
+            .is_some_and(|dates| self.is_same(&lives.present, dates) || (is_after_all && self.keeps_step(dates)))
+        {
+            Verdict::Join(lives.present.index)
+        } else if let Some(life) = alike.next() {
+            let is_only = track.reading.has_ended && alike.next().is_none() && !is_alike(&lives.present);
+            if is_only { Verdict::Join(life.index) } else { self.past() }
+        } else if is_alike(&lives.present) && (is_after_all || track.reached > Some(1)) {
+            Verdict::Join(lives.present.index)
+        } else if !is_after_all || (!self.is_timely && track.repeated.is_some()) {
+            self.past()
+        } else if let Some(dates) = present {
+            self.consider_as_heir(dates)
         } else {
             self.consider_as_first()
         }
     }
 
-    /// Absent if it is not that life.
-    fn compare_with_ended(&self, life: &Life) -> Option<Verdict> {
-        let Self { track, member, .. } = *self;
-        let end = life.ending.filter(|it| !self.scene.has_closed_between(it.by, member))?;
-        let is_counted = self.is_counted(life);
-        let goes_further = life.is_end_owed && !life.sequence.may_skip() && track.reached >= Some(life.sequence.next());
-        let agrees = if goes_further && !is_counted { Some(false) } else { track.news.agrees_with(&life.sequence) };
-        // No other life has the same message under a number in its middle.
-        let is_copy = agrees == Some(true) && track.first.is_some_and(|it| it.0 > 1);
-        let is_earlier = self.is_timely && self.ending.is_some_and(|it| it.by + SKEW < end.after);
-        // A member that was level before a life ended has that life in its backlog, and no later one before it.
-        let is_still_to_come = !self.is_timely && member.level_since() < end.after;
-        if (is_earlier || (is_still_to_come && !track.is_repeat)) && !is_counted && agrees != Some(true) {
-            Some(self.once_ended(self.past()))
-        } else if agrees == Some(false) || track.outlives(end, is_counted || is_copy, member) {
-            None
-        } else if is_counted {
-            Some(Verdict::Join { life: life.index, is_sure: true })
-        } else if !track.reading.has_ended && !self.is_urgent {
-            Some(Verdict::Wait)
-        } else if agrees.is_some() || (self.is_timely && member.whole_since() + SKEW <= end.after) {
-            Some(Verdict::Join { life: life.index, is_sure: false })
-        } else if self.is_timely || track.news.first().is_none() {
-            Some(Verdict::Past { is_missed: false })
-        } else {
-            life.label.epoch.map(|_| self.past())
-        }
+    /// By counting, or by time.
+    fn is_same(&self, life: &Life, dates: Dates) -> bool {
+        // A member may go through a backlog within its pledge.
+        let may_be_backlog = self.ending.is_some_and(|it| it.by - SKEW < self.dates.clear_since);
+        (life.follows_on && self.follows(life))
+            || (!may_be_backlog && self.dates.is_no_later_than(dates) && dates.is_no_later_than(self.dates))
+    }
+
+    /// Whether it is the present life, for all but a coincidence. Proof takes a while, and messages would wait for it.
+    fn keeps_step(&self, dates: Dates) -> bool {
+        let Self { lives: Lives { present: life, .. }, track, tracks, member, scene, .. } = *self;
+        let runs_beside = |it: &Track| {
+            let other = &scene.members[it.carrier.slot];
+            let is_starting = other.level_since().max(other.vitals.born_by + 10 * MET_WITHIN) > member.vitals.born_by;
+            let is_new = |it: &Member| is_starting && it.level_since() > scene.now - SKEW;
+            let adds_to_start = track.news.agrees_with(&life.sequence).is_none()
+                && track
+                    .news
+                    .first()
+                    .is_some_and(|it| it.0 <= life.sequence.first_known().unwrap_or(life.sequence.next()));
+            let are_abreast = match [other, member].map(|it| it.is_current(scene.now)) {
+                [true, true] => true,
+                [true, false] => is_new(member) && scene.now - member.vitals.born_by < 10 * MET_WITHIN && adds_to_start,
+                [false, is_current] => is_new(other) && (is_current || is_new(member)),
+            };
+            let overlap =
+                other.vitals.open_until.min(member.vitals.open_until) > other.vitals.born_by.max(member.vitals.born_by);
+            are_abreast && overlap && !it.is_retired() && !track.is_retired()
+        };
+        let has_it_now =
+            !track.is_retired() && member.is_current(scene.now) && track.sworn_open_at > dates.begun_by - MET_WITHIN;
+        let fills_gap = self.has_next_number() && life.sequence.first_early().is_some();
+        (self.dates.is_no_later_than(dates) && (has_it_now || fills_gap))
+            || (!scene.history.has_retirements && tracks.iter().filter(|it| life.has(it)).any(runs_beside))
+    }
+
+    fn is_later_than(&self, ended: &Life) -> bool {
+        let Life { sequence, dates, ending, .. } = ended;
+        let differs = self.track.news.agrees_with(sequence) == Some(false);
+        // A member that is to have that life may be late with it, for as long as its pledge allows.
+        let is_due = self.member.whole_since() + SKEW < dates.kept_until && self.track.declared_after.is_some();
+        let kept_until = if is_due { self.track.sworn_open_at } else { self.dates.kept_until };
+        ending.is_some_and(|it| it.by + SKEW < kept_until) || (differs && dates.is_no_later_than(self.dates))
     }
 
     /// No other member has the name now.
     fn consider_as_first(&self) -> Verdict {
-        let Self { lives, track, scene, .. } = *self;
-        let slot = track.carrier.slot;
-        if self.is_denied() {
-            Verdict::Wait
-        } else if self.is_timely {
-            self.join(false)
+        let Self { lives, track, member, scene, .. } = *self;
+        let (slot, join) = (track.carrier.slot, Verdict::Join(lives.present.index));
+        let join_if = |may_join: bool| if may_join || self.is_urgent { join } else { Verdict::Wait };
+        let is_outranked = lives.keeps_state && !self.is_timely && !scene.has_only(slot);
+        if is_outranked || (!(self.is_timely && self.ending.is_some()) && lives.is_denied(self.tracks, scene)) {
+            self.past()
+        } else if self.follows(&lives.present) {
+            join
+        } else if lives.dropped_until >= Some(self.dates.kept_until) && !self.is_after_close() {
+            self.past()
+        } else if self.is_timely || track.declared_after >= Some(member.whole_since()) {
+            join
         } else if let Some(ending) = self.ending {
-            // A whole life in a backlog. It is news only if it can be from a time that nobody has brought, and after the last.
-            let last_end = lives.ended.back().and_then(|it| it.ending).map(|it| it.by);
-            let precedes_a_copy = self
-                .tracks
-                .iter()
-                .any(|it| it.carrier.slot == slot && it.carrier.topic > track.carrier.topic && it.is_repeat);
-            if lives.keeps_state
-                || track.news.first().is_none()
-                || precedes_a_copy
-                || scene.has_stand_in(slot, last_end.unwrap_or_default(), ending.by)
+            // A whole life in a backlog. It is news only if it can be from a time that nobody has brought.
+            let last_end = lives.ended.back().and_then(|it| it.ending).map(|it| it.by).unwrap_or_default();
+            if track.news.first().is_none() || !track.reading.has_ended || scene.has_stand_in(slot, last_end, ending.by)
             {
-                return self.once_ended(self.past());
+                return self.past();
             }
-            let has_met_all = scene.now - scene.history.met_at >= SKEW;
-            self.once_ended(self.join_if(has_met_all && (last_end.is_none() || self.member.vitals.is_live)))
+            join_if(scene.now - member.met_at >= SKEW)
         } else {
-            self.join_if(scene.has_only(slot))
+            join_if(scene.has_only(slot))
         }
     }
 
-    fn compare_with_present(&self) -> Verdict {
-        let Self { lives, track, tracks, member, scene, is_timely, .. } = *self;
-        let (life, slot) = (&lives.present, track.carrier.slot);
-        let holders = || tracks.iter().filter(|it| life.is_kept_by(it)).map(|it| (it, &scene.members[it.carrier.slot]));
-        let kept_until = holders()
-            .filter_map(|(it, member)| member.sworn_until(it.reading.read_until.min(member.listed_until())))
-            .max();
-        let is_kept_after = |time: Instant| kept_until > Some(time + SKEW);
-        let agrees = track.news.agrees_with(&life.sequence);
-        if agrees == Some(true) {
-            return self.join(true);
+    /// Nothing shows that it is the present life, which has these dates.
+    fn consider_as_heir(&self, dates: Dates) -> Verdict {
+        let Self { lives, track, tracks, member, scene, is_urgent, .. } = *self;
+        let life = &lives.present;
+        let is_best_guess = scene.has_only(track.carrier.slot)
+            && !track.is_retired()
+            && !member.vitals.is_gone
+            && !scene.history.has_retirements
+            && (is_urgent || dates.kept_until == Instant::default());
+        let has_next_number = self.has_next_number() && self.ending.is_none_or(|it| dates.kept_until < it.by + SKEW);
+        if !dates.is_no_later_than(self.dates) && !has_next_number && !is_best_guess {
+            return self.past();
         }
-        if let Some(end) = self.ending
-            && (holders().any(|(it, member)| it.outlives(end, false, member)) || (!is_timely && is_kept_after(end.by)))
-        {
-            return self.once_ended(self.past());
-        }
-        let mut ends = tracks
-            .iter()
-            .filter(|it| life.has(it))
-            .filter_map(|it| it.ending(scene.now, &scene.members[it.carrier.slot]));
-        let is_unlike = track.news.first().is_some_and(|it| !life.sequence.has_begun() || it.0 != life.sequence.next());
-        let may_be_next = |end: Ending| {
-            track.outlives(end, false, member)
-                || (is_unlike && track.seen_at > end.by && life.sequence.first_early().is_some())
-        };
-        if !self.is_urgent && ends.any(may_be_next) {
+        // Those that have the life may yet say how it went on.
+        let goes_on =
+            |it: &Track| life.has(it) && scene.members[it.carrier.slot].is_current(scene.now) && !it.reading.is_refused;
+        let mut awaited = life.awaited_for(u64::MAX, scene.now, tracks, scene).filter_map(|it| it.1);
+        let can_wait = track.news.first().is_none_or(|(_, it)| scene.now - it.since < it.max_age / 2);
+        let is_awaited = !lives.keeps_state
+            && can_wait
+            && !has_next_number
+            && awaited
+                .any(|it| life.has(it) && it.reading.read_until.max(scene.history.owed_from) < member.whole_since());
+        if !is_urgent && (is_awaited || tracks.iter().any(goes_on)) {
             return Verdict::Wait;
         }
-        if lives.keeps_state {
-            return match self.ending {
-                Some(_) if !is_timely => self.past(),
-                Some(_) => self.join(false),
-                None => self
-                    .join_if((is_timely && member.is_current(scene.now)) || (!life.was_live && scene.has_only(slot))),
-            };
-        }
-        // Whether those that have the life may yet say how it went on.
-        let is_awaited = !self.is_urgent
-            && life
-                .awaited_for(u64::MAX, scene.now, tracks, scene)
-                .any(|(_, it)| it.is_some_and(|it| life.has(it) && !it.is_unproven));
         let Some((first, arrival)) = track.news.first() else {
-            let has_successor =
-                tracks.iter().any(|it| it.carrier.slot == slot && it.carrier.topic > track.carrier.topic);
-            return match self.ending {
-                _ if is_timely => self.join(false),
-                Some(_) if has_successor || self.is_urgent => self.once_ended(self.past()),
-                Some(_) => self.once_ended(self.join_if(member.vitals.is_live && !is_awaited)),
-                None => Verdict::Wait,
-            };
+            let has_word =
+                track.reading.has_ended || (lives.keeps_state && (is_best_guess || member.is_current(scene.now)));
+            return if has_word { Verdict::TakesOver } else { Verdict::Wait };
         };
-        let next = life.sequence.next();
-        let is_kept = holders().any(|(_, it)| it.vitals.is_live);
-        let open_until = holders().map(|(it, _)| it.open_until).max();
-        let runs_on = first >= next || (agrees.is_none() && track.reached >= Some(next - 1));
+        let (next, differs) = (life.sequence.next(), track.news.agrees_with(&life.sequence).is_some());
         let is_level_below =
             member.sworn_until(track.reading.read_until) > Some(life.advanced_at.max(arrival.published_at) + SKEW);
-        // Between members that run side by side, have retired nothing and have never been level, time will tell no more.
-        let is_unsworn =
-            |it: &Member| it.level_since() == Instant::NEVER && !it.vitals.is_gone && !it.vitals.has_closed;
-        let runs_beside = lives.ended.is_empty()
-            && tracks.iter().all(|it| !it.is_retired() && is_unsworn(&scene.members[it.carrier.slot]))
-            && tracks
-                .iter()
-                .any(|it| life.has(it) && scene.members[it.carrier.slot].vitals.open_until > member.vitals.born_by);
-        if !life.sequence.has_begun() {
-            self.join_if(is_timely || scene.has_only(slot))
-        } else if (agrees == Some(false) && runs_beside)
-            || (first == next && (is_timely || !is_kept || life.sequence.first_early().is_some()))
-            || (is_timely
-                && life.was_live
-                && Some(member.whole_since()) <= open_until.min(Some(life.advanced_at))
-                && !life.sequence.may_skip())
-        {
-            self.join(false)
-        } else if is_kept_after(arrival.published_at)
-            || (track.reached >= Some(next - 1) && open_until > Some(arrival.published_at + SKEW))
-        {
-            self.join_if(is_timely)
-        } else if is_awaited {
-            Verdict::Wait
-        } else if runs_on {
-            self.join_if(is_timely || !is_kept)
-        } else if self.ending.is_some() && !is_timely {
-            self.once_ended(self.past())
-        } else if (is_timely && is_level_below) || (agrees.is_some() && (is_timely || self.is_urgent)) {
+        if first >= next || (!differs && track.reached >= Some(next - 1)) {
+            Verdict::TakesOver
+        } else if (self.is_timely && is_level_below) || (differs && (self.is_timely || is_urgent)) {
             Verdict::BeginsAnew
         } else {
-            self.once_ended(self.past())
+            self.past()
         }
     }
 
-    /// Whether its member can have had no life between its last and this one.
-    fn is_counted(&self, life: &Life) -> bool {
-        let whole_since = self.member.whole_since();
-        let passed = self.lives.passed_by(self.track.carrier.slot);
-        let follows = passed.is_some_and(|it| it.leads_to(life, self.scene));
-        let Some(declared_after) = self.track.declared_after.filter(|&it| it >= whole_since) else {
-            return follows && (life.follows_on || !life.has_begun);
-        };
-        let known_since = self.lives.known_since(self.track.carrier.slot, self.scene);
-        let overlaps = |(from, until): (Instant, Instant)| from <= declared_after && known_since <= until;
-        if life.has_begun {
-            (follows && life.follows_on) || life.lead_in.is_some_and(overlaps)
-        } else {
-            follows || self.lives.ended.back().and_then(|it| it.ending).is_none_or(|it| it.by < declared_after)
-        }
+    /// Whether its member had the life before this one.
+    fn follows(&self, life: &Life) -> bool {
+        self.lives.passed_by(self.track.carrier.slot).is_some_and(|it| it.leads_to(life, self.scene))
     }
 
-    fn is_denied(&self) -> bool {
-        !(self.is_timely && self.ending.is_some()) && self.lives.is_denied(self.tracks, self.scene)
+    /// Whether it begins just where the present life has stopped.
+    fn has_next_number(&self) -> bool {
+        let sequence = &self.lives.present.sequence;
+        sequence.has_begun() && self.track.news.first().is_some_and(|it| it.0 == sequence.next())
     }
 
-    fn join(&self, is_sure: bool) -> Verdict {
-        Verdict::Join { life: self.lives.present.index, is_sure }
+    fn is_after_close(&self) -> bool {
+        !self.lives.keeps_state && self.scene.has_closed_between(self.lives.youngest.unwrap_or_default(), self.member)
     }
 
-    fn join_if(&self, may_join: bool) -> Verdict {
-        if may_join || self.is_urgent { self.join(false) } else { Verdict::Wait }
-    }
-
-    /// For a verdict that takes all of its messages.
-    fn once_ended(&self, verdict: Verdict) -> Verdict {
-        if self.track.reading.has_ended { verdict } else { Verdict::Wait }
-    }
-
+    /// It cannot be delivered as things stand. Once no more can come of it, what it holds is dropped.
     fn past(&self) -> Verdict {
-        let Self { track, scene, .. } = *self;
-        let has_news = (track.news.first().is_some() || track.news.doubt.is_some()) && !track.is_repeat;
-        let until = self.ending.map_or(scene.now, |it| it.by);
-        Verdict::Past { is_missed: has_news && !scene.has_stand_in(track.carrier.slot, track.open_until, until) }
+        let Self { track, member, scene, .. } = *self;
+        let was_skipped = |it: &Life| track.news.first().is_some_and(|(first, _)| it.sequence.skip_of(first).is_some());
+        let is_repeat =
+            track.repeated.is_some() && track.repeated == track.reached && !self.lives.ended.iter().any(was_skipped);
+        let held_from = track.news.first().map(|it| member.vouched_until(it.1.published_at - SKEW).unwrap_or_default());
+        let from = held_from.into_iter().chain(track.news.doubt.map(|it| it.from)).min().filter(|_| !is_repeat);
+        let until = self.ending.map_or(member.listed_until(), |it| it.by);
+        // A member that trails it may yet show which life it was.
+        let trails = |(slot, it): (usize, &Member)| {
+            slot != track.carrier.slot && it.vitals.is_live && it.listed_until() < until + SKEW
+        };
+        let is_over = track.reading.has_ended || (member.vitals.is_gone && held_from.is_some());
+        if !is_over || (self.is_timely && !self.is_urgent && from.is_some() && scene.all().any(trails)) {
+            return Verdict::Wait;
+        }
+        Verdict::Past { is_missed: from.is_some_and(|from| !scene.has_stand_in(track.carrier.slot, from, until)) }
     }
 }
 

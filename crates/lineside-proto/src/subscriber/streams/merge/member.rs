@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
 use crate::member::SKEW;
+use crate::rights::Pass;
 use crate::wire::{Level, Pledge};
 use crate::{Epoch, Instant, Source, TopicId};
 
@@ -37,6 +38,8 @@ pub struct Vitals {
     pub listed_until: Duration,
     /// For how long it may have had such a topic, if that matters.
     pub lag_of_unnamed: Option<Duration>,
+    /// Some subscription would take a topic that it is not known to have.
+    pub may_have_more: bool,
     /// The notice for such topics waits for the application.
     pub is_unnamed_waiting: bool,
     pub window: Duration,
@@ -48,12 +51,15 @@ pub struct Member {
     pub name: CompactString,
     pub epoch: Epoch,
     pub vitals: Vitals,
+    /// Present if the desk has a list of who may publish what.
+    pub pass: Option<Pass>,
     /// The latest, and the uptime of its heartbeat.
     pledge: (Pledge, Duration),
     /// As last heard before its pledge last lapsed.
     earlier: Option<Level>,
     /// It may have skipped whole topics until then, or forgotten some before they were known here.
     pub broken_at: Instant,
+    pub met_at: Instant,
     /// When it was last seen not to be live, or to be behind the feed on some topic.
     pub trailed_at: Instant,
     /// The same for one that was only a little behind.
@@ -68,6 +74,13 @@ pub struct Member {
     pub generation: u32,
 }
 
+impl Vitals {
+    /// Whether it has been given up, and yet may only be cut off.
+    pub fn is_unheard(&self) -> bool {
+        self.is_gone && !self.is_over && !self.has_closed && !self.is_barred
+    }
+}
+
 impl Member {
     pub fn new(group: usize, source: Source<'_>, clock: (Instant, Duration), pledge: Pledge) -> Self {
         let born_by = clock.0 - clock.1;
@@ -77,8 +90,10 @@ impl Member {
             epoch: source.epoch,
             vitals: Vitals { born_by, clock, ..Vitals::default() },
             pledge: (pledge, clock.1),
+            pass: None,
             earlier: None,
             broken_at: Instant::default(),
+            met_at: clock.0,
             trailed_at: born_by,
             skewed_at: born_by,
             brought_at: born_by,

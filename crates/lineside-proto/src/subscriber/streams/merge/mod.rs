@@ -6,6 +6,7 @@
 //! Changes to keyed state pass by, for a watcher to merge, which is told only their lives.
 
 mod cover;
+mod dates;
 mod group;
 mod lag;
 mod life;
@@ -31,6 +32,7 @@ pub use self::track::{MemberLoss, Reading};
 pub use self::voice::Output;
 use self::voice::Voice;
 use crate::member::{Placing, feed_of, split_number};
+use crate::rights::Pass;
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::inbox::Inbox;
 use crate::subscriber::streams::subscriptions::JoinPoint;
@@ -120,7 +122,13 @@ impl Merger {
         let (key, now) = (group.find(carrier, names, &mut self.members), group.history.reviewed_at);
         self.members[slot].brought_at = now;
         group.with_track((key, carrier), &self.members, out, |name, index, scene, teller| {
-            name.take_message(index, (record, number, payload), scene, teller);
+            name.take_message(
+                index,
+                (record, number, payload),
+                names.max_ages.at(record.topic, record.stamp),
+                scene,
+                teller,
+            );
         });
     }
 
@@ -198,12 +206,19 @@ impl Merger {
     }
 
     /// A survey shows it every member, and ends in a review. Those of the member's topics are tracked that `matter`.
-    pub fn note_member(&mut self, slot: usize, vitals: Vitals, names: &Directory, matters: impl Fn(TopicId) -> bool) {
+    pub fn note_member(
+        &mut self,
+        slot: usize,
+        (vitals, pass): (Vitals, &Option<Pass>),
+        names: &Directory,
+        matters: impl Fn(TopicId) -> bool,
+    ) {
         let group = &mut self.groups[self.members[slot].group];
         for topic in names.topics_from(self.members[slot].topics_seen).filter(|&it| matters(it)) {
             group.find(Carrier { slot, topic }, names, &mut self.members);
         }
         let member = &mut self.members[slot];
+        member.pass.clone_from(pass);
         (member.vitals, member.topics_seen) = (vitals, names.topic_count());
     }
 
@@ -243,6 +258,19 @@ impl Merger {
     pub fn present_life(&self, feed: &str, name: &str) -> Option<Option<u64>> {
         let life = self.group(feed)?.state_named(name).map(|it| &it.lives.present);
         Some(life.filter(|it| it.has_begun).map(|it| it.label.serial))
+    }
+
+    /// A time at which some level member had yet to declare that life.
+    pub fn absent_until(&self, feed: &str, name: &str) -> Option<Instant> {
+        let (group, name) = self.group(feed).and_then(|it| Some((it, it.state_named(name)?)))?;
+        let members = group.scene(&self.members).all().filter(|it| it.1.vitals.has_whole_state);
+        let times = members.filter_map(|(slot, member)| match name.lives.present.track_of(slot, &name.tracks) {
+            Some(track) => track.declared_after,
+            None => member.vouched_until(member.listed_until()),
+        });
+        // A member also lacks a life that has ended.
+        let holders = name.tracks.iter().filter(|it| name.lives.present.has(it));
+        times.max().min(holders.map(|it| it.open_until).max())
     }
 
     /// A time before which a member's source gave nothing that it had not published by `read_until`.

@@ -5,8 +5,9 @@ use std::time::Duration;
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
+use super::dates::Dates;
 use super::life::Life;
-use super::lives::{Lives, Passed, Verdict};
+use super::lives::{Lives, Verdict};
 use super::member::Member;
 use super::scene::Scene;
 use super::sequence::{Arrival, Carrier, Lost, Outcome, digest};
@@ -32,8 +33,14 @@ pub struct Name {
 }
 
 impl Name {
-    pub fn new(text: &str, keeps_state: bool, scene: Scene<'_>) -> Self {
-        let lives = Lives { keeps_state, present: Life::default().successor(scene), ..Lives::default() };
+    pub fn new(text: &str, keeps_state: bool, has_past: bool, scene: Scene<'_>) -> Self {
+        let dropped_until = has_past.then(|| scene.now - scene.history.window.saturating_mul(2));
+        let lives = Lives {
+            keeps_state,
+            dropped_until,
+            present: Life { name: text.into(), ..Life::default() }.successor(scene),
+            ..Lives::default()
+        };
         Self { text: text.into(), lives, ..Self::default() }
     }
 
@@ -64,11 +71,12 @@ impl Name {
     /// `taken` is the number of the inbox's first event that has not been taken.
     pub fn placing(&self, carrier: Carrier, member: &Member, taken: u64) -> Placing {
         let Some(track) = self.track(carrier) else { return Placing::Unknown };
+        let last_end = self.lives.ended.back().and_then(|it| it.ending);
         let life = match track.place {
             Place::In(index) => self.lives.get(index).filter(|it| !it.label.is_final || taken < it.over_at),
             Place::Past => None,
             // It may be the life that has just ended, and counts as that until it has outlived it.
-            Place::Unknown if !self.lives.ended.is_empty() && track.is_timely(member) => None,
+            Place::Unknown if last_end.is_some_and(|it| member.listed_until() < it.by + 2 * SKEW) => None,
             Place::Unknown => return Placing::Unknown,
         };
         life.map_or(Placing::Past, |it| Placing::In {
@@ -82,13 +90,13 @@ impl Name {
         &mut self,
         index: usize,
         (record, number, payload): (&Record<'_>, u64, &[u8]),
+        max_age: Duration,
         scene: Scene<'_>,
         teller: &mut Teller<'_>,
     ) {
         let (track, life) = (&mut self.tracks[index], &mut self.lives.present);
         let published_at = scene.members[track.carrier.slot].time_of(record.stamp.uptime());
-        let arrival = Arrival { carrier: track.carrier, published_at, since: scene.now.max(published_at) };
-        let is_first = track.first.is_none();
+        let arrival = Arrival { carrier: track.carrier, published_at, since: scene.now.max(published_at), max_age };
         if track.note_number(record.position.seq, number, arrival) && life.has(track) {
             life.take_message(arrival, (number, record.stamp, payload), scene, teller);
             if life.sequence.first_early().is_some() {
@@ -96,7 +104,7 @@ impl Name {
             }
         } else {
             let held = Held { arrival, number, stamp: record.stamp, payload: payload.into() };
-            self.take_unusual_message(index, held, is_first, scene, teller);
+            self.take_unusual_message(index, held, scene, teller);
         }
     }
 
@@ -116,22 +124,20 @@ impl Name {
 
     /// The part of a review that goes before any new epoch.
     pub fn review(&mut self, scene: Scene<'_>, teller: &mut Teller<'_>) {
-        let kept_until =
-            self.tracks.iter().filter(|it| self.lives.present.is_kept_by(it)).map(|it| it.open_until).max();
         for index in 0..self.tracks.len() {
-            let track = &mut self.tracks[index];
-            track.is_unproven &= kept_until < Some(track.seen_at + SKEW);
-            let (member, Place::In(at)) = (&scene.members[track.carrier.slot], track.place) else { continue };
-            let Some(life) = self.lives.get_mut(at) else { continue };
-            track.is_guess &= track.is_retired() || !track.is_timely(member);
-            let is_first_word = !track.is_guess && !life.was_live && !life.label.is_final;
+            let track @ &Track { place: Place::In(at), .. } = &self.tracks[index] else { continue };
+            if let Some(passed) =
+                self.lives.passed.iter_mut().find(|it| it.slot == track.carrier.slot && !track.is_retired())
+            {
+                passed.at = passed.at.max(scene.members[passed.slot].listed_until());
+            }
+            let Some(life) = self.lives.get(at) else { continue };
             let end = life.ending.filter(|_| life.label.is_final && !track.is_retired());
-            if end.is_some_and(|end| track.outlives(end, track.is_sure, member)) {
+            // Its member has skipped a life.
+            if end.is_some_and(|end| track.seen_at > end.by && track.sworn_open_at > end.by + COPIES_COME_WITHIN) {
                 self.unplace(index, at + 1);
             } else if self.lives.keeps_state && track.reading.is_refused {
                 self.unplace(index, at);
-            } else if is_first_word {
-                self.drop_guesses();
             }
         }
         let life = &mut self.lives.present;
@@ -140,6 +146,7 @@ impl Name {
             for track in self.tracks.iter_mut().filter(|it| scene.members[it.carrier.slot].vitals.is_gone) {
                 life.cover.add_doubt(track.news.doubt.take());
             }
+            life.undo_strays_jump(&self.tracks, scene, teller);
             life.settle_gaps(&self.tracks, scene, teller);
             let (witnesses, owed_from) = (life.witnesses(&self.tracks, scene), scene.history.owed_from);
             life.cover.advance(owed_from, &witnesses);
@@ -149,8 +156,12 @@ impl Name {
                 life.settle_doubt(carrier, &witnesses, scene, teller);
             }
         } else if life.has_begun && life.ending.is_none() && self.lives.is_denied(&self.tracks, scene) {
+            let dates = self.lives.present.dates(true, &self.tracks, scene);
+            self.lives.dropped_until = Some(dates.begun_by.max(dates.kept_until + SKEW));
+            teller.voice.remember_end(&self.text, None);
             self.unplace_holders();
-            self.lives.present = Life { index: self.lives.present.index, ..Life::default() };
+            self.lives.passed.iter_mut().for_each(|it| it.is_counted = false);
+            self.lives.present = Life { name: self.text.clone(), index: self.lives.present.index, ..Life::default() };
         }
     }
 
@@ -158,7 +169,6 @@ impl Name {
     pub fn settle(&mut self, is_review: bool, scene: Scene<'_>, teller: &mut Teller<'_>) {
         loop {
             for index in 0..self.tracks.len() {
-                self.disown_if_earlier(index, scene, teller);
                 let (track, member) = (&self.tracks[index], &scene.members[self.tracks[index].carrier.slot]);
                 let is_overdue = track.news.first().is_some_and(|it| scene.now - it.1.since >= scene.patience());
                 let is_urgent = is_overdue && (track.is_timely(member) || scene.has_only(track.carrier.slot));
@@ -171,21 +181,28 @@ impl Name {
         }
     }
 
-    /// Drops what need not be kept, and names what does not fit in so many bytes. Returns what is left of those.
-    pub fn trim(&mut self, mut room_bytes: usize, scene: Scene<'_>, teller: &mut Teller<'_>) -> usize {
-        let life = &mut self.lives.present;
-        life.pass_gaps_while(|it| it.held_bytes() > room_bytes, teller);
-        room_bytes -= life.sequence.held_bytes();
+    /// Drops the waiting messages that are of the present life or an earlier one, and owed in neither.
+    pub fn drop_unowed(&mut self, scene: Scene<'_>) {
+        let life = &self.lives.present;
         let holders = self.tracks.iter().filter(|it| life.is_kept_by(it));
         let kept_until = holders.map(|it| it.sworn_open_at.min(it.reading.read_until)).max().unwrap_or_default();
         for Track { news, carrier, .. } in self.tracks.iter_mut().filter(|it| it.place == Place::Unknown) {
-            // It is of the present life or an earlier one, and in neither is it owed.
-            let is_old = |it: &Held| {
+            let is_old = |&Held { number, arrival: Arrival { published_at, .. }, .. }: &Held| {
                 let is_before_all =
-                    !life.sequence.has_begun() && scene.has_stand_in(carrier.slot, Instant::default(), kept_until);
-                it.arrival.published_at + SKEW < kept_until && (life.sequence.has_settled(it.number) || is_before_all)
+                    life.sequence.may_skip() && scene.has_stand_in(carrier.slot, Instant::default(), kept_until);
+                (published_at + SKEW < kept_until && life.sequence.has_settled(number))
+                    || (published_at + LAST_WORD_WITHIN < kept_until && is_before_all)
             };
             while news.pop_if(is_old).is_some() {}
+        }
+    }
+
+    /// Names what does not fit in so many bytes. Returns what is left of those.
+    pub fn trim(&mut self, mut room_bytes: usize, teller: &mut Teller<'_>) -> usize {
+        let life = &mut self.lives.present;
+        life.pass_gaps_while(|it| it.held_bytes() > room_bytes, teller);
+        room_bytes -= life.sequence.held_bytes();
+        for Track { news, .. } in self.tracks.iter_mut().filter(|it| it.place == Place::Unknown) {
             while news.bytes > room_bytes
                 && let Some(Held { number, arrival, .. }) = news.pop_if(|_| true)
             {
@@ -235,7 +252,8 @@ impl Name {
 
     /// No later event may mention this topic.
     pub fn forget(&mut self, carrier: Carrier, scene: Scene<'_>, teller: &mut Teller<'_>) {
-        self.finished.remove(&carrier);
+        let ending = self.finished.remove(&carrier).and_then(|it| it.ending(scene.now, &scene.members[carrier.slot]));
+        self.lives.note_forgotten(carrier.slot, ending);
         self.finished.shrink_to(2 * self.finished.len());
         let Some(index) = self.tracks.iter().position(|it| it.carrier == carrier) else { return };
         self.tracks[index].reading.has_ended = true;
@@ -248,7 +266,8 @@ impl Name {
         if life.ending.is_some() && !self.tracks.iter().any(|it| it.carrier != carrier && life.has(it)) {
             self.end_present(scene, teller);
         }
-        self.tracks.remove(index);
+        let ending = self.tracks.remove(index).ending(scene.now, &scene.members[carrier.slot]);
+        self.lives.note_forgotten(carrier.slot, ending);
     }
 
     pub fn holds_any_of(&self, slot: usize) -> bool {
@@ -263,7 +282,7 @@ impl Name {
 
     /// Drops the lives of which no member can bring more. With `is_crowded`, it waits for none.
     pub fn sweep(&mut self, is_crowded: bool, scene: Scene<'_>) {
-        let Lives { ended, passed, .. } = &mut self.lives;
+        let Lives { ended, passed, dropped_until, .. } = &mut self.lives;
         let kept_for = scene.history.window.saturating_mul(2).max(COPIES_COME_WITHIN);
         let ended_by = |life: &Life| life.ending.map(|it| it.by).unwrap_or_default();
         let old = ended.iter_mut().take_while(|it| scene.now - ended_by(it) > kept_for);
@@ -278,34 +297,23 @@ impl Name {
             scene.now - ended_by(life) > kept_for && (is_crowded || scene.all().all(is_beyond))
         };
         let is_needed = self.tracks.iter().any(|it| it.place == Place::Unknown && it.news.first().is_some());
-        while !is_needed && ended.pop_front_if(is_passed).is_some() {}
+        while !is_needed && let Some(life) = ended.pop_front_if(is_passed) {
+            *dropped_until = Some(ended_by(&life)).max(*dropped_until);
+        }
         ended.shrink_to(2 * ended.len());
     }
 
     #[cold]
-    fn take_unusual_message(
-        &mut self,
-        index: usize,
-        held: Held,
-        is_first: bool,
-        scene: Scene<'_>,
-        teller: &mut Teller<'_>,
-    ) {
+    fn take_unusual_message(&mut self, index: usize, held: Held, scene: Scene<'_>, teller: &mut Teller<'_>) {
         let (track, number) = (&self.tracks[index], held.number);
         if let Place::In(at) = track.place {
             let is_level = scene.members[track.carrier.slot].was_level_at(held.stamp.uptime());
             match self.lives.get(at) {
-                Some(life) if !life.label.is_final => {
-                    let can_be_compared = life.sequence.has_begun() || self.tracks.len() + self.lives.ended.len() > 1;
-                    if is_first && !track.is_sure && can_be_compared {
-                        self.unplace(index, at);
-                    }
-                }
+                Some(life) if !life.label.is_final => {}
                 // Members may differ about where a life ends. What one goes on to publish is then the next.
                 Some(Life { sequence, ending: Some(end), .. }) => {
                     let goes_on = is_level && number >= sequence.next() && held.arrival.published_at > end.by + SKEW;
-                    let differs = (!track.is_sure || track.seen_at > end.after)
-                        && sequence.agrees(number, &held.payload) == Some(false);
+                    let differs = track.seen_at > end.after && sequence.agrees(number, &held.payload) == Some(false);
                     if goes_on || differs {
                         self.unplace(index, at + u64::from(is_level));
                     }
@@ -323,15 +331,28 @@ impl Name {
         let only_ends_alike = |life: &Life| {
             life.sequence.last_delivered() == Some(word) && track.news.agrees_with(&life.sequence) == Some(false)
         };
-        track.is_repeat |= track.place == Place::Unknown
-            && teller.voice.was_last_word(&self.text, word)
-            && !self.lives.ended.iter().any(only_ends_alike);
+        if teller.voice.was_last_word(&self.text, word) && !self.lives.ended.iter().any(only_ends_alike) {
+            track.repeated = Some(number);
+        }
         track.news.push(held);
         self.follow_up(index, scene, teller);
     }
 
     fn hand_over(&mut self, index: usize, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        // Another member has brought all that a subscription was owed when it ended.
+        let has_parted = |it: &Track| {
+            let (life, member) = (&self.lives.present, &scene.members[it.carrier.slot]);
+            life.is_kept_by(it)
+                && life.has_last_number(it)
+                && !it.reading.is_wanted
+                && !it.reading.is_refused
+                && member.trailed_at < life.advanced_at
+        };
+        let is_unowed = self.tracks.iter().enumerate().any(|(at, it)| at != index && has_parted(it));
         let track = &mut self.tracks[index];
+        track.news.lost.take_if(|it| {
+            is_unowed && it.0.cause == Cause::Expired && self.lives.present.sequence.skip_of(it.0.first).is_none()
+        });
         match track.place {
             Place::Unknown => {}
             Place::In(at) if let Some(life) = self.lives.get_mut(at) => {
@@ -366,83 +387,70 @@ impl Name {
         }
         let passed = self.lives.passed_by(carrier.slot);
         match self.lives.judge(&self.tracks[index], &self.tracks, scene, is_urgent) {
-            Verdict::Join { life, is_sure } => self.join(index, (life, is_sure), scene, teller),
+            Verdict::Join(life) => self.join(index, life, scene, teller),
+            Verdict::TakesOver => self.take_over(index, scene, teller),
             Verdict::Past { is_missed } => {
                 if is_missed {
                     let label = &mut Label { serial: teller.voice.take_serial(), ..Label::default() };
                     teller.tell(label, carrier, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
                 }
-                self.lives.note_passed(Passed {
-                    slot: carrier.slot,
-                    next: passed.map_or(0, |it| it.next),
-                    is_counted: false,
-                    at: scene.now,
-                });
-                self.tracks[index].place = Place::Past;
+                self.lives.note_passed(&self.tracks[index], passed.map_or(0, |it| it.next), false);
+                let track = &mut self.tracks[index];
+                (track.place, track.news) = (if reading.has_ended { Place::Past } else { place }, News::default());
                 // It may be the life whose state is shown.
                 self.numbering += 1;
             }
             Verdict::BeginsAnew if may_renumber => {
                 self.begin_anew(carrier, scene, teller);
-                self.join(index, (self.lives.present.index, false), scene, teller);
+                self.join(index, self.lives.present.index, scene, teller);
             }
-            Verdict::BeginsAnew | Verdict::Wait => return,
+            Verdict::FollowsClose if may_renumber => {
+                self.begin_anew(carrier, scene, teller);
+                (self.lives.dropped_until, self.tracks[index].repeated) = (None, None);
+                return self.place(index, (false, is_urgent), scene, teller);
+            }
+            Verdict::BeginsAnew | Verdict::FollowsClose | Verdict::Wait => return,
         }
         self.hand_over(index, scene, teller);
     }
 
-    fn join(&mut self, index: usize, (at, is_sure): (u64, bool), scene: Scene<'_>, teller: &mut Teller<'_>) {
-        let slot = self.tracks[index].carrier.slot;
-        let (member, passed) = (&scene.members[slot], self.lives.passed_by(slot));
-        let is_guess = !is_sure && !self.tracks[index].is_timely(member);
-        let known_since = self.lives.known_since(slot, scene);
-        let life = &self.lives.present;
-        let has_word = self.lives.keeps_state || self.tracks[index].news.first().is_some();
-        let overlaps = |it: &Track| {
-            it.open_until >= known_since
-                || (has_word && !it.is_retired() && scene.members[it.carrier.slot].vitals.is_live)
-        };
-        let follows_a_hole = (!is_sure && life.was_live && at == life.index)
-            && !self.tracks.iter().any(|it| life.has(it) && !it.is_unproven && overlaps(it));
-        self.tracks[index].is_unproven = follows_a_hole && !has_word && life.sequence.has_begun();
-        if follows_a_hole && has_word {
-            // The name may have been used again meanwhile, so nothing that was counted before holds.
-            self.unplace_holders();
-            (self.lives.present.lead_in, self.lives.present.follows_on) = (None, false);
-        }
-        let (track, Some(life)) = (&mut self.tracks[index], self.lives.get_mut(at)) else { return };
+    fn join(&mut self, index: usize, at: u64, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let track = &mut self.tracks[index];
+        let slot = track.carrier.slot;
+        let (dates, passed) = (track.dates(self.lives.keeps_state, &scene.members[slot]), self.lives.passed_by(slot));
+        let Some(life) = self.lives.get_mut(at) else { return };
         if !std::mem::replace(&mut life.has_begun, true) {
             life.label.serial = teller.voice.take_serial();
-            life.lead_in = track.declared_after.map(|until| (known_since, until)).filter(|it| it.0 <= it.1);
+        }
+        if !life.label.is_final {
+            // The track may yet take back what was only pledged.
+            life.dates = life.dates.and(Dates { kept_until: track.sworn_open_at, ..dates });
         }
         life.follows_on |= passed.is_some_and(|it| it.leads_to(life, scene));
-        let is_counted = is_sure || !(life.label.is_final || follows_a_hole);
-        (track.place, track.is_sure, track.is_guess) = (Place::In(at), is_sure, is_guess);
-        self.lives.note_passed(Passed { slot, next: at + 1, is_counted, at: track.seen_at });
-        if !is_guess && !self.lives.present.was_live && at == self.lives.present.index {
-            self.drop_guesses();
-        }
+        track.place = Place::In(at);
+        self.lives.note_passed(track, at + 1, true);
     }
 
-    /// A level member has the present life. The state of those that were followed for want of one may be of an earlier life.
-    fn drop_guesses(&mut self) {
-        self.lives.present.was_live = true;
-        while self.lives.keeps_state
-            && let Some(index) = self.tracks.iter().position(|it| it.is_guess && self.lives.present.has(it))
-        {
-            self.unplace(index, self.lives.present.index);
-            self.numbering += 1;
-        }
+    /// The name may have been used again meanwhile, so nothing that was known of the present life holds but its numbers.
+    fn take_over(&mut self, index: usize, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let was_guess = self.lives.present.dates(true, &self.tracks, scene).kept_until == Instant::default();
+        self.numbering += u32::from(was_guess);
+        self.unplace_holders();
+        let (life, track) = (&mut self.lives.present, &self.tracks[index]);
+        life.pass_gaps_while(|_| true, teller);
+        life.sequence.forget_contents();
+        (life.dates, life.follows_on, life.ending, life.retired_since) = Default::default();
+        life.is_end_owed &= track.is_retired();
+        self.join(index, self.lives.present.index, scene, teller);
     }
 
     /// A track and its member's later ones are to be judged again, as this life or a later one.
     fn unplace(&mut self, index: usize, least: u64) {
         let slot = self.tracks[index].carrier.slot;
         for track in self.tracks[index..].iter_mut().filter(|it| it.carrier.slot == slot) {
-            (track.place, track.is_sure, track.is_guess) = (Place::Unknown, false, false);
-            track.declared_after = None;
+            (track.place, track.declared_after) = (Place::Unknown, None);
         }
-        self.lives.note_passed(Passed { slot, next: least, is_counted: false, at: self.tracks[index].seen_at });
+        self.lives.note_passed(&self.tracks[index], least, false);
     }
 
     fn unplace_holders(&mut self) {
@@ -463,7 +471,9 @@ impl Name {
             life.pass_gaps_while(|_| true, teller);
             life.cover.give_up_doubt().into_iter().for_each(|cause| life.tell_of_open_loss(heir, cause, teller));
             teller.voice.epoch.take_if(|it| life.label.epoch == Some(*it) && !is_retired);
+            let told_before = if is_retired { 0 } else { life.sequence.next().max(life.sequence.told_before) };
             self.end_present(scene, teller);
+            self.lives.present.sequence.told_before = told_before;
         }
     }
 
@@ -481,15 +491,7 @@ impl Name {
             is_whole |= life.has_last_number(track) && track.in_doubt_until == Instant::default();
         }
         let Some(end) = life.ending else { return false };
-        let goes_on = |it: &&Track| {
-            it.place == here
-                && !it.is_retired()
-                && it.outlives(end, it.is_sure && it.first.is_none(), &scene.members[it.carrier.slot])
-        };
-        if self.lives.keeps_state && tracks.iter().any(|it| goes_on(&it)) {
-            self.disown_ending(scene);
-            return true;
-        } else if !is_whole {
+        if !is_whole {
             life.cover.advance(scene.history.owed_from, &life.witnesses(tracks, scene));
             let is_needed = |(member, track): (&super::member::Member, Option<&Track>)| {
                 life.cover.until < end.by
@@ -500,15 +502,6 @@ impl Name {
             if is_awaited && scene.now - *life.retired_since.get_or_insert(scene.now) < scene.patience() {
                 return false;
             }
-            if let Some(heir) = tracks.iter().filter(goes_on).find(|it| it.first.is_some()) {
-                teller.tell(
-                    &mut life.label,
-                    heir.carrier,
-                    Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken },
-                );
-                self.disown_ending(scene);
-                return true;
-            }
             let is_refused = tracks.iter().all(|it| it.reading.is_refused);
             if let Some(carrier) = spokesman(life, tracks).filter(|_| life.is_end_owed)
                 && (is_awaited || is_refused || !life.cover.is_whole_until(end.by, scene.history.owed_from))
@@ -518,45 +511,16 @@ impl Name {
                 life.tell_of_open_loss(carrier, cause, teller);
             }
         }
+        if !life.cover.is_whole_until(end.by, scene.history.owed_from)
+            && let Some(carrier) = spokesman(life, tracks)
+        {
+            life.name_skipped_in_doubt(life.cover.doubt, carrier, teller);
+        }
         life.cover.doubt = None;
         life.is_end_owed |= life.label.epoch.is_some()
             && tracks.iter().any(|it| it.place == here && it.reading.is_wanted && !it.reading.has_ended);
         self.end_present(scene, teller);
         true
-    }
-
-    /// A member's later life has passed for the present one, and its messages have been delivered. So the present one goes
-    /// on as that, and the numbers that the two have in common are lost.
-    fn disown_ending(&mut self, scene: Scene<'_>) {
-        self.numbering += 1;
-        let life = &mut self.lives.present;
-        (life.ending, life.retired_since, life.is_end_owed, life.lead_in, life.follows_on) = Default::default();
-        let next = life.index;
-        for track in self.tracks.iter_mut().filter(|it| it.place == Place::In(next) && it.reading.has_ended) {
-            track.place = Place::Past;
-            self.lives.present.sequence.withdraw(track.carrier);
-            self.lives.note_passed(Passed { slot: track.carrier.slot, next, is_counted: false, at: scene.now });
-        }
-    }
-
-    /// The same for a member that turns out, once a life is over, to have retired its topic long before.
-    fn disown_if_earlier(&mut self, index: usize, scene: Scene<'_>, teller: &mut Teller<'_>) {
-        let (track, member) = (&self.tracks[index], &scene.members[self.tracks[index].carrier.slot]);
-        if let Place::In(at) = track.place
-            && let Some(life) = self.lives.get_mut(at).filter(|it| it.label.is_final && track.reading.has_ended)
-            && track.ending(scene.now, member).zip(life.ending).is_some_and(|(own, end)| own.by + SKEW < end.after)
-            && !life.has_last_number(track)
-        {
-            if track.is_end_owed && life.sequence.has_begun() {
-                teller.tell(
-                    &mut life.label,
-                    track.carrier,
-                    Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken },
-                );
-            }
-            self.unplace(index, at);
-            self.tracks[index].place = Place::Past;
-        }
     }
 
     fn end_present(&mut self, scene: Scene<'_>, teller: &mut Teller<'_>) {
@@ -568,8 +532,19 @@ impl Name {
             let stamp = Stamp::at(scene.members[carrier.slot].uptime_at(end.by));
             teller.tell(&mut life.label, carrier, Outcome::Retired(stamp));
         }
-        life.sequence.last_delivered().into_iter().for_each(|it| teller.voice.remember_last_word(&self.text, it));
-        if !life.is_end_owed && life.sequence.may_skip() {
+        life.dates = life.dates(self.lives.keeps_state, &self.tracks, scene);
+        life.dates.kept_until = life.dates.kept_until.min(end.by);
+        if end.by > scene.history.closed_at {
+            teller.voice.remember_end(&self.text, life.sequence.last_delivered());
+        }
+        // A life that was running when it came to be wanted, and has had nothing since, owes nothing.
+        let was_quiet = |it: &Track| {
+            life.has(it)
+                && it.reading.has_ended
+                && it.declared_after.is_none()
+                && scene.members[it.carrier.slot].level_since().max(it.in_doubt_until) <= scene.history.owed_from
+        };
+        if life.sequence.may_skip() && (!life.is_end_owed || self.tracks.iter().any(was_quiet)) {
             life.sequence.unowed_before = u64::MAX;
         }
         (life.label.is_final, life.over_at) =

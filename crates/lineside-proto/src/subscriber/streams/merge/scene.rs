@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::cover::{Cover, Witness};
 use super::member::{Member, Members};
 use crate::Instant;
@@ -24,6 +26,10 @@ pub struct History {
     pub subscribed_at: Instant,
     /// The last time at which every member had closed.
     pub closed_at: Instant,
+    /// Some member is known to have retired a topic, so names may be used again.
+    pub has_retirements: bool,
+    /// A member has been given up while others stood in for it. It may still be publishing, so they must go on doing so.
+    pub relies_on_stand_ins: bool,
     /// Of the list of topics.
     pub cover: Cover,
     /// The longest of its members'.
@@ -53,7 +59,7 @@ impl<'a> Scene<'a> {
     pub fn has_only(self, slot: usize) -> bool {
         let may_be_live = |it: &Member| it.vitals.is_live || !(it.vitals.has_answered || it.vitals.is_gone);
         let mut others = self.all().filter(|it| it.0 != slot).map(|it| it.1);
-        match self.now - self.history.met_at {
+        match self.now - self.members[slot].met_at {
             known_for if known_for < MET_WITHIN => false,
             known_for if known_for < 10 * MET_WITHIN => !others.any(may_be_live),
             _ => !others.any(|it| it.vitals.is_live),
@@ -69,20 +75,29 @@ impl<'a> Scene<'a> {
 
     /// Whether the other members have brought every topic of this time.
     pub fn has_stand_in(self, slot: usize, from: Instant, until: Instant) -> bool {
-        let mut others = self.all().filter(|it| it.0 != slot && !it.1.vitals.is_barred).map(|it| it.1);
-        let member = &self.members[slot];
-        let is_part_of_cover =
-            member.level_since() + SKEW < until && member.vouched_until(member.listed_until()) >= Some(until);
-        (!is_part_of_cover && self.is_kept_up_since(from))
-            || others.any(|it| {
-                it.whole_since() <= from.max(self.history.owed_from)
-                    && (it.vitals.is_live || it.vouched_until(it.listed_until()) >= Some(until))
-            })
+        let others = self.all().filter(|it| it.0 != slot && !it.1.vitals.is_barred).map(|(_, it)| {
+            let witness = self.witness(it, it.whole_since(), it.listed_until());
+            Witness {
+                until: if it.vitals.is_live { Instant::NEVER } else { witness.until },
+                is_awaited: false,
+                ..witness
+            }
+        });
+        let mut cover = Cover::default();
+        cover.advance(from.max(self.history.owed_from), &SmallVec::<[_; 4]>::from_iter(others));
+        // The feed's own cover also has those that are no longer known, but may have this one.
+        cover.until >= until || (self.members[slot].level_since() >= until && self.is_kept_up_since(from))
     }
 
     /// Whether a member began after the whole feed had closed, and this time was before.
     pub fn has_closed_between(self, time: Instant, member: &Member) -> bool {
         time <= self.history.closed_at && member.generation > 0 && self.history.closed_at < member.vitals.born_by
+    }
+
+    /// What each member has to say of the list of topics.
+    pub fn witnesses_of_list(self) -> SmallVec<[Witness; 4]> {
+        let from = |it: &Member| if it.vitals.is_barred { Instant::NEVER } else { it.whole_since() };
+        self.all().map(|(_, it)| self.witness(it, from(it), it.listed_until())).collect()
     }
 
     /// A member that has brought all from `from` on, and is read so far.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Range;
+use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
@@ -47,6 +48,8 @@ pub struct Arrival {
     pub carrier: Carrier,
     pub published_at: Instant,
     pub since: Instant,
+    /// That of the most patient subscription that is owed it.
+    pub max_age: Duration,
 }
 
 /// A number that is ahead of its turn.
@@ -66,6 +69,8 @@ pub struct Sequence {
     skips: Vec<Range<u64>>,
     /// Some member published the numbers before this while nobody wanted them.
     pub unowed_before: u64,
+    /// An earlier epoch has had the numbers before this, and the source may not have begun them again.
+    pub told_before: u64,
     early: BTreeMap<u64, Early>,
     held_bytes: usize,
     /// Of the numbers just before `next`. Zero stands for one that was not delivered.
@@ -82,8 +87,18 @@ impl Lost {
 
 impl Default for Sequence {
     fn default() -> Self {
-        let (skips, unowed_before, early, held_bytes, digests, lost) = Default::default();
-        Self { next: 1, resumes_from: Some(Instant::default()), skips, unowed_before, early, held_bytes, digests, lost }
+        let (skips, unowed_before, told_before, early, held_bytes, digests, lost) = Default::default();
+        Self {
+            next: 1,
+            resumes_from: Some(Instant::default()),
+            skips,
+            unowed_before,
+            told_before,
+            early,
+            held_bytes,
+            digests,
+            lost,
+        }
     }
 }
 
@@ -180,7 +195,8 @@ impl Sequence {
             if named.is_empty() {
                 self.skips.push(skip);
             } else {
-                tell(carrier, Outcome::Loss { first: named.start, last: Some(named.end - 1), cause: Cause::Overtaken });
+                let last = (named.start >= self.told_before).then_some(named.end - 1);
+                tell(carrier, Outcome::Loss { first: named.start, last, cause: Cause::Overtaken });
                 self.skips
                     .extend([skip.start..named.start, named.end..skip.end].into_iter().filter(|it| !it.is_empty()));
             }

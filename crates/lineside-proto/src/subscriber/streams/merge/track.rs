@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::cover::Doubt;
+use super::dates::Dates;
 use super::member::Member;
 use super::sequence::{Arrival, Carrier, Lost, Sequence};
 use crate::member::{MAX_NUMBER, SKEW};
@@ -77,13 +78,9 @@ pub struct News {
 pub struct Track {
     pub carrier: Carrier,
     pub place: Place,
-    /// That was found by counting, or by its messages. Otherwise it stands only until something says otherwise.
-    pub is_sure: bool,
-    /// It was placed for want of a level member, and its own has not been level since.
-    pub is_guess: bool,
-    /// It was placed across a time that no member covers, with no message to go by. So it shows nothing of the life.
-    pub is_unproven: bool,
     pub seen_at: Instant,
+    /// Its member had retired its earlier topics of the name by then, and whether one of those is known.
+    pub predecessor: (Instant, bool),
     /// A time at which its member was level and had yet to declare it, while the desk was looking.
     pub declared_after: Option<Instant>,
     /// The last times at which its member had not retired it, and kept its pledge or said that it was level.
@@ -92,8 +89,8 @@ pub struct Track {
     pub reading: Reading,
     /// Its stream has told of its retirement, which the application is therefore owed.
     pub is_end_owed: bool,
-    /// It has had the message with which an earlier life ended.
-    pub is_repeat: bool,
+    /// The number of its message with which an earlier life ended.
+    pub repeated: Option<u64>,
     /// Its first number and its last, or after a loss the least that this can be. Each goes with its place in the member's stream.
     pub first: Option<(u64, u64)>,
     pub reached: Option<u64>,
@@ -156,16 +153,14 @@ impl Track {
         Self {
             carrier,
             place: Place::Unknown,
-            is_sure: false,
-            is_guess: false,
-            is_unproven: false,
+            predecessor: (now, false),
             seen_at: now,
             declared_after: declared_after.filter(|&it| it >= subscribed_at),
             open_until: declared_after.unwrap_or_default(),
             sworn_open_at: member.sworn_until(listed_until).filter(|_| is_new).unwrap_or_default(),
             reading: Reading { read_until: listed_until, ..Reading::default() },
             is_end_owed: false,
-            is_repeat: false,
+            repeated: None,
             first: None,
             reached: None,
             seq: 0,
@@ -213,14 +208,21 @@ impl Track {
         Some(Ending { after: if self.is_timely(member) { by } else { self.open_until }, by })
     }
 
-    /// Whether its member still had it, and was level, too long after a life's end for it to be that life.
-    pub fn outlives(&self, end: Ending, is_sure: bool, member: &Member) -> bool {
-        if is_sure || self.seen_at + SKEW < end.after {
-            return self.seen_at > end.by && self.sworn_open_at > end.by + COPIES_COME_WITHIN;
+    pub fn dates(&self, keeps_state: bool, member: &Member) -> Dates {
+        let retired_at = self.reading.retired_at.map(|it| member.time_of(it));
+        let [first, last] =
+            [self.news.messages.front(), self.news.messages.back()].map(|it| Some(it?.arrival.published_at));
+        // Time that is only pledged may hide a short hang.
+        let pledged =
+            retired_at.map_or(Some(self.open_until - SKEW), |at| member.vouched_until(at - Duration::from_nanos(1)));
+        let (cleared_by, has_predecessor) = self.predecessor;
+        Dates {
+            begun_by: first.into_iter().chain(retired_at).fold(self.seen_at, Instant::min),
+            clear_since: cleared_by.max(member.level_since()),
+            attends_since: if keeps_state || has_predecessor { Instant::default() } else { member.level_since() },
+            active_at: last.and_then(|at| member.vouched_until(at)).max(self.declared_after).unwrap_or_default(),
+            kept_until: self.sworn_open_at.max(pledged.unwrap_or_default()),
         }
-        let retired_at = self.reading.retired_at.filter(|_| self.is_timely(member)).map(|it| member.time_of(it));
-        let may_have_missed_it = member.whole_since() + SKEW > end.after || self.open_until == Instant::default();
-        end.by + SKEW < if may_have_missed_it { retired_at.unwrap_or(self.open_until) } else { self.sworn_open_at }
     }
 
     /// Takes in that its stream's message `seq` has this number. Says whether it simply follows the last.
@@ -236,7 +238,12 @@ impl Track {
     }
 
     pub fn note_loss(&mut self, MemberLoss { first, last, cause }: MemberLoss, now: Instant, member: &Member) {
-        let arrival = Arrival { carrier: self.carrier, published_at: self.reading.read_until.min(now), since: now };
+        let arrival = Arrival {
+            carrier: self.carrier,
+            published_at: self.reading.read_until.min(now),
+            since: now,
+            max_age: self.reading.max_age.unwrap_or(Duration::MAX),
+        };
         let from = member.vouched_until(self.reading.read_until).unwrap_or(self.reading.read_until);
         match last {
             Some(last) if cause == Cause::Overtaken => {

@@ -49,7 +49,7 @@ pub struct Voice {
     serials: u64,
     /// How many disagreements have been told since a time.
     alarms: (u32, Instant),
-    /// A hash of the name and last message of each of the latest lives that have ended, and the same in order.
+    /// Hashes of the name of each of the latest lives that have ended, alone and with its last message, and the same in order.
     last_words: (FxHashSet<u64>, VecDeque<u64>),
 }
 
@@ -73,19 +73,25 @@ impl Voice {
     }
 
     /// A member may go over its source again at any time, long after all else about the life is forgotten.
-    pub fn remember_last_word(&mut self, name: &str, message: (u64, u32)) {
-        let ((all, in_order), word) = (&mut self.last_words, hash(name, message));
-        if all.insert(word) {
-            in_order.push_back(word);
-        }
-        if let Some(oldest) = in_order.pop_front_if(|_| all.len() > MAX_TOPICS) {
+    pub fn remember_end(&mut self, name: &str, last_message: Option<(u64, u32)>) {
+        let (all, in_order) = &mut self.last_words;
+        in_order.extend([None, last_message].map(|it| hash(name, it)).into_iter().filter(|&it| all.insert(it)));
+        while let Some(oldest) = in_order.pop_front_if(|_| all.len() > 2 * MAX_TOPICS) {
             all.remove(&oldest);
         }
     }
 
     /// Whether a life of this name has ended with this number and digest.
     pub fn was_last_word(&self, name: &str, message: (u64, u32)) -> bool {
-        self.last_words.0.contains(&hash(name, message))
+        self.last_words.0.contains(&hash(name, Some(message)))
+    }
+
+    pub fn forget_ends(&mut self) {
+        self.last_words = Default::default();
+    }
+
+    pub fn has_ended_any(&self, name: &str) -> bool {
+        self.last_words.0.contains(&hash(name, None))
     }
 }
 
@@ -129,6 +135,6 @@ impl Teller<'_> {
     }
 }
 
-fn hash(name: &str, message: (u64, u32)) -> u64 {
+fn hash(name: &str, message: Option<(u64, u32)>) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one((name, message))
 }

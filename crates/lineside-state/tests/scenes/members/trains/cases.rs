@@ -5,11 +5,11 @@ use lineside_state::Pace;
 use super::railway::Railway;
 use super::source::picture;
 
-const MESSAGES: &str = "m.1A01";
-const STATE: &str = "s.1A01";
+pub const MESSAGES: &str = "m.1A01";
+pub const STATE: &str = "s.1A01";
 
 /// Which member is heard first differs from one seed to the next.
-fn tell(members: usize, story: impl Fn(&mut Railway)) {
+pub fn tell(members: usize, story: impl Fn(&mut Railway)) {
     for seed in 0..4 {
         let mut railway = Railway::with_members(seed, members);
         story(&mut railway);
@@ -20,19 +20,19 @@ fn tell(members: usize, story: impl Fn(&mut Railway)) {
 
 impl Railway {
     /// Makes so many numbers of a train of each kind, and returns the one of messages.
-    fn advance(&mut self, count: u64) -> usize {
+    pub fn advance(&mut self, count: u64) -> usize {
         self.make(STATE, count);
         let train = self.make(MESSAGES, count);
         self.run(200);
         train
     }
 
-    fn arrive(&mut self) {
+    pub fn arrive(&mut self) {
         [STATE, MESSAGES].into_iter().for_each(|name| self.end(name));
         self.run(200);
     }
 
-    fn restart(&mut self, index: usize) {
+    pub fn restart(&mut self, index: usize) {
         self.kill(index);
         self.start(index, 0);
         self.run(1000);
@@ -43,7 +43,7 @@ impl Railway {
     }
 
     #[track_caller]
-    fn assert_delivered(&self, train: usize, numbers: impl IntoIterator<Item = u64>) {
+    pub fn assert_delivered(&self, train: usize, numbers: impl IntoIterator<Item = u64>) {
         let delivered = self.readers.last().unwrap().delivered.iter().filter(|it| it.0 == train).map(|it| it.1);
         assert_eq!(Vec::from_iter(delivered), Vec::from_iter(numbers));
     }

@@ -10,10 +10,13 @@
 //! 8. Once the faults end, every desk has the source's state, live.
 
 mod cases;
+mod heirs;
 mod railway;
 mod reader;
 mod source;
 mod viewer;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use self::railway::Railway;
 use self::source::Step;
@@ -183,11 +186,19 @@ fn fail_one_member_at_a_time(seed: u64) {
 /// Fails at the first world that breaks a rule, or with `MEMBER_SEEDS` once it has tried all of those.
 fn search(try_world: fn(u64)) {
     for_seeds(0..0, try_world);
-    let breaks = |seed| std::panic::catch_unwind(|| try_world(seed)).is_err();
-    assert!(std::env::var_os("MEMBER_SEEDS").is_some() || !(0..2000).any(breaks), "a rule is broken");
+    let (next, is_broken) = (AtomicU64::new(0), AtomicBool::new(false));
+    let count = if std::env::var_os("MEMBER_SEEDS").is_some() { 0 } else { 2000 };
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|&it| it < count && !is_broken.load(Relaxed)) {
+            is_broken.fetch_or(std::panic::catch_unwind(|| try_world(seed)).is_err(), Relaxed);
+        }
+    };
+    let threads = std::thread::available_parallelism().unwrap().get();
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    assert!(!is_broken.into_inner(), "a rule is broken");
 }
 
-/// A few worlds in a hundred have a false alarm.
+/// A few worlds in a thousand have a false alarm.
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails() {
@@ -227,7 +238,7 @@ fn fail_anything(seed: u64) {
     world.railway.assert_all_is_well();
 }
 
-/// About two worlds in a hundred break a rule, most after a time in which no member was level.
+/// Under one world in a hundred breaks a rule, most after a time in which no member was level.
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {

@@ -1,0 +1,204 @@
+//! Stories in which one member takes over from others, or goes over trains that they have brought.
+
+use super::cases::{MESSAGES, STATE, tell};
+use super::railway::Railway;
+
+#[test]
+fn a_member_that_goes_over_its_source_after_one_has_died_and_the_other_closed_repeats_nothing() {
+    for wait in [700, 4000] {
+        tell(2, |it| {
+            let train = it.advance(5);
+            it.kill(0);
+            it.run(wait);
+            it.close(1);
+            it.advance(2);
+            it.start(0, usize::MAX);
+            it.run(1000);
+            it.assert_delivered(train, 1..=7);
+        });
+    }
+}
+
+#[test]
+fn a_late_retirement_does_not_end_the_next_train_whose_numbers_ran_on() {
+    tell(1, |it| {
+        it.advance(3);
+        it.pause(0);
+        it.arrive();
+        it.advance(10);
+        it.run(3000);
+        it.start(1, 0);
+        (0..5).for_each(|_| _ = it.advance(2));
+        it.kill(1);
+        it.heal(0);
+        (0..5).for_each(|_| _ = it.advance(2));
+    });
+}
+
+#[test]
+fn an_earlier_train_in_a_backlog_does_not_prolong_the_one_that_is_ending() {
+    tell(1, |it| {
+        it.make(MESSAGES, 20);
+        it.end(MESSAGES);
+        it.run(5000);
+        it.open_desks();
+        it.run(1000);
+        it.make(MESSAGES, 5);
+        it.run(500);
+        it.start(1, 9).step_ms = 50;
+        it.run(200);
+        it.end(MESSAGES);
+    });
+}
+
+#[test]
+fn a_removed_train_does_not_come_back_when_only_a_hung_member_is_left() {
+    tell(2, |it| {
+        it.advance(3);
+        it.member(0).is_hung = true;
+        it.advance(3);
+        it.close(1);
+        it.arrive();
+        it.run(3000);
+        it.start(1, 0);
+        it.run(1000);
+        it.pause(1);
+        it.run(1000);
+        assert!(it.viewers.iter().all(|it| it.panes.is_empty()));
+        (0..2).for_each(|index| it.heal(index));
+    });
+}
+
+#[test]
+fn a_member_that_was_given_up_gets_an_open_notice_when_its_stand_in_closes() {
+    tell(2, |it| {
+        it.advance(3);
+        it.cut(0);
+        it.run(4000);
+        it.close(1);
+        it.advance(3);
+        it.kill(0);
+        it.start(1, 0);
+        it.run(1000);
+        assert!(it.take_troubles().iter().any(|it| it.starts_with(&format!("{MESSAGES} 4..None"))));
+    });
+}
+
+#[test]
+fn a_train_that_begins_as_a_member_starts_is_neither_stale_nor_unsynced() {
+    tell(1, |it| {
+        it.member(0).lag_ms = 120;
+        it.make("s.first", 1);
+        it.run(500);
+        it.take_troubles();
+        it.make(STATE, 0);
+        it.start(1, 0);
+        it.run(1000);
+        assert_eq!(it.take_troubles(), [""; 0]);
+    });
+}
+
+#[test]
+fn a_subscriptions_first_message_comes_though_the_quicker_member_has_missed_it() {
+    tell(2, |it| {
+        let train = it.advance(5);
+        it.open_desks();
+        it.run(1000);
+        it.make(MESSAGES, 2);
+        (it.member(0).lag_ms, it.member(1).place) = (20, it.source.log.len() - 1);
+        it.run(500);
+        it.assert_delivered(train, 6..=7);
+    });
+}
+
+#[test]
+fn a_renewed_subscription_does_not_wait_for_a_member_that_died_before_it() {
+    tell(2, |it| {
+        let train = it.advance(2);
+        it.readers[0].unsubscribe(&mut it.bus);
+        it.run(500);
+        it.restart(0);
+        it.advance(2);
+        it.kill(1);
+        it.run(500);
+        it.readers[0].subscribe(&mut it.bus, 0, None);
+        it.run(200);
+        it.advance(1);
+        it.assert_delivered(train, [1, 2, 5]);
+    });
+}
+
+#[test]
+fn a_spares_long_cut_brings_no_loss_on_a_topic_that_was_dropped_meanwhile() {
+    tell(2, |it| {
+        it.advance(2);
+        it.cut(1);
+        (0..3).for_each(|_| _ = it.advance(2));
+        it.readers[0].unsubscribe(&mut it.bus);
+        (0..20).for_each(|_| _ = it.advance(2));
+        it.heal(1);
+        it.run(3000);
+        assert_eq!(it.readers[0].troubles, [""; 0]);
+    });
+}
+
+#[test]
+fn a_gap_waits_as_long_as_the_subscription_that_was_owed_it_allows() {
+    tell(2, |it| {
+        let train = it.advance(1);
+        it.cut(1);
+        it.make(MESSAGES, 2);
+        it.member(0).place += 1;
+        it.run(700);
+        it.readers[0].subscribe(&mut it.bus, 0, Some(200));
+        it.run(500);
+        it.heal(1);
+        it.run(500);
+        it.assert_delivered(train, 1..=3);
+    });
+}
+
+/// With a second member, on a host of its own, that reads nothing of the source.
+fn with_a_stray() -> (Railway, usize) {
+    let mut it = Railway::with_members(1, 1);
+    let (stray, now) = (it.bus.start_feed("feed/stray"), it.bus.now());
+    it.bus.nodes[stray].host = 7;
+    let publisher = &mut it.bus.feed(stray).publisher;
+    publisher.pledge(std::time::Duration::from_secs(60), true).unwrap();
+    publisher.note_alive(now);
+    it.run(500);
+    (it, stray)
+}
+
+#[test]
+fn a_member_does_not_keep_a_topic_current_that_it_may_not_publish() {
+    let mut it = Railway::with_members(1, 1);
+    crate::rights::allow(&mut it.bus, it.readers[0].node, MESSAGES, &[0]);
+    it.make(MESSAGES, 1);
+    it.run(700);
+    it.source.first = it.source.log.len();
+    let stray = it.start(1, 0).node;
+    it.bus.nodes[stray].host = 7;
+    it.make("m.open", 1);
+    it.run(1000);
+    it.kill(0);
+    it.run(1000);
+    assert!(it.readers[0].is_behind(MESSAGES));
+}
+
+#[test]
+fn messages_come_again_once_a_member_with_a_far_higher_number_is_refused() {
+    let (mut it, stray) = with_a_stray();
+    let train = it.advance(2);
+    let (now, desk, publisher) = (it.bus.now(), it.readers[0].node, &mut it.bus.feed(stray).publisher);
+    let topic = publisher.declare(now, MESSAGES).unwrap();
+    publisher.publish(now, topic, &100_000_u64.to_le_bytes()).unwrap();
+    it.readers[0].away_until = u64::MAX;
+    it.run(1000);
+    crate::rights::allow(&mut it.bus, desk, ">", &[0]);
+    it.run(300);
+    it.bus.desk(desk).subscriber.consume_events(usize::MAX);
+    it.readers[0].away_until = 0;
+    it.advance(2);
+    it.assert_delivered(train, 1..=4);
+}
