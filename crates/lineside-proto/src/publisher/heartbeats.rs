@@ -22,6 +22,10 @@ const LONGEST_WAIT_FOR_CROWD: Duration = ms(600);
 impl Publisher {
     /// Tells the control group of new topics, and then the state of every stream.
     pub(super) fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if !self.is_announcement_due(now) {
+            return None;
+        }
+        self.lanes.measure_queue(&self.window);
         if self.digest.is_due() {
             let (uptimes, playhead) = ((now - self.born_at, self.sent_until(now)), &self.lanes.playhead);
             let len = self.digest.write_page(
@@ -32,9 +36,6 @@ impl Publisher {
                 wire::base_of(buffer),
             );
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
-        }
-        if now < self.heartbeat_timer.deadline() {
-            return None;
         }
         self.announcer.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
             if self.heartbeat_timer.is_between_beats() {
@@ -167,10 +168,11 @@ impl Publisher {
         (self.counters.bytes_published / self.counters.messages_published.max(1)) as u32
     }
 
-    /// Every message published before this uptime has been handed to the lanes.
+    /// Every message published before this uptime has been sent, or is about to be.
     fn sent_until(&self, now: Instant) -> Duration {
         let until = self.stalled_at.unwrap_or(now).min(self.collected_until);
-        self.lanes.playhead.waiting_since(&self.window).unwrap_or(now).min(until).min(now) - self.born_at
+        let playhead = &self.lanes.playhead;
+        playhead.queued_from.or(playhead.waiting_since(&self.window)).unwrap_or(now).min(until).min(now) - self.born_at
     }
 
     /// Without its list.
@@ -221,7 +223,7 @@ impl Publisher {
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));
         let listed = streams.take_while(|&stream| {
-            let newest = self.lanes.playhead.newest(stream);
+            let newest = self.lanes.playhead.newest_sent(stream, &self.window);
             let repairable = (newest + 1).saturating_sub(self.window.oldest_repairable(now, stream));
             let (route, next_route) = self.map.routes(stream);
             let shadow = self.catch_up.shadow_of(stream);

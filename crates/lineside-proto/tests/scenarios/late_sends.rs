@@ -108,3 +108,29 @@ fn a_successors_messages_do_not_wait_for_a_closed_publishers_unsent_backlog() {
     let successor = restart(&mut bus, feed);
     assert!(!bus.story_of(desk, successor).is_empty(), "the successor still waits");
 }
+
+#[test]
+fn a_desk_does_not_fetch_a_burst_that_waits_for_max_rate_or_for_a_slow_link() {
+    // With 4,000 topics, digests say how far the streams have got.
+    for (has_max_rate, topics) in [(true, 1), (true, 30), (true, 4000), (false, 1), (false, 30)] {
+        let mut bus = Bus::new();
+        bus.settings.max_rate = has_max_rate.then_some(200_000);
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a.>"));
+        let names = Vec::from_iter((0..topics).map(|it| format!("a.{it}")));
+        names.iter().for_each(|name| bus.declare(feed, name, &[name]));
+        bus.run(ms(3000));
+        if !has_max_rate {
+            bus.narrow_own_link(feed, 200);
+        }
+        for name in names.iter().take(30).cycle().take(900) {
+            bus.try_publish(feed, name, 1000).unwrap();
+            bus.run(ms(1) / 100);
+        }
+        bus.run(ms(8000));
+        let counters = bus.subscriber(desk).0.counters();
+        let case = format!("max_rate: {has_max_rate}, {topics} topics");
+        assert_eq!(counters.messages_delivered, 900, "{case}");
+        // Each lane's first packet was begun before there was a queue.
+        assert!(counters.records_duplicate < topics.min(30), "{} came twice, {case}", counters.records_duplicate);
+    }
+}

@@ -61,7 +61,7 @@ impl Digest {
         let stops = [last, last.min(StreamId(u16::MAX.into()))];
         stops.into_iter().for_each(|stream| self.stirred.insert(stream));
         for stream in self.stirred.iter().skip_while(|&stream| stream < first_stream) {
-            let (seen, newest) = (&mut self.seen[stream.index()], playhead.newest(stream));
+            let (seen, newest) = (&mut self.seen[stream.index()], playhead.newest_sent(stream, window));
             if newest != seen.0 {
                 *seen = (newest, uptime);
             }
