@@ -65,6 +65,10 @@ impl Notices {
                 self.missed.insert(epoch);
                 return self.last_losses.push_back(notice);
             }
+            // An application may draw after any number of events, so a warning waits behind no other kind of news.
+            Notice::Behind { .. } if last.is_none() && self.row.len() > self.warnings => {
+                return self.push_front(notice);
+            }
             Notice::Behind { .. } => {}
             _ => std::mem::take(&mut self.last_losses).into_iter().for_each(|loss| self.insert(self.end(), loss)),
         }

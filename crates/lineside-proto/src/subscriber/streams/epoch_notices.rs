@@ -85,7 +85,9 @@ impl EpochNotices {
         if is_silent {
             self.silence = Some(inbox.end());
             inbox.push(self.slot, QueuedEvent::Silent);
-        } else if !self.silence.take().is_some_and(|number| inbox.withdraw_silence(number)) {
+        } else if let Some(number) = self.silence.take() {
+            inbox.end_silence(self.slot, number);
+        } else {
             inbox.push(self.slot, QueuedEvent::Back);
         }
     }

@@ -1,6 +1,6 @@
 //! Events that are taken out of the queue before the application has read them.
 
-use lineside_proto::Event;
+use lineside_proto::{Event, Loan};
 
 use super::Reader;
 use crate::harness::{Bus, NOW, ms};
@@ -57,4 +57,38 @@ fn a_withdrawn_message_does_not_put_its_topic_behind_once_that_is_subscribed_to_
     bus.run(ms(1000));
     reader.poll_all(&mut bus);
     assert_eq!((reader.got.len(), Vec::from_iter(reader.behind)), (1, vec!["b".to_owned()]));
+}
+
+#[test]
+fn a_silence_that_ends_while_its_notice_is_lent_and_unread_is_not_told() {
+    let (mut bus, _, desk) = Bus::pair();
+    bus.set_away(desk, true);
+    bus.net.cut(desk);
+    bus.run(ms(1000));
+    let (mut loan, (subscriber, now)) = (Loan::default(), bus.subscriber(desk));
+    subscriber.lend(now, usize::MAX, &mut loan);
+    bus.net.heal();
+    bus.run(ms(1000));
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.end_loan(now, &mut loan, 0);
+    assert!(!subscriber.events(now).any(|event| matches!(event, Event::Silent(_) | Event::Back(_))));
+}
+
+/// An application that takes a few events and then draws would otherwise draw an old topic as live.
+#[test]
+fn a_warning_goes_ahead_of_the_good_news_that_waits() {
+    let mut bus = Bus::new();
+    let (feeds, desk) = (["a", "b"].map(|name| bus.start_publisher(name)), bus.start_subscriber(">"));
+    feeds.into_iter().zip(["a", "b"]).for_each(|(feed, topic)| bus.publish(feed, topic, 1));
+    bus.run(ms(1000));
+    bus.pause(feeds[0]);
+    bus.run(ms(350));
+    bus.set_away(desk, true);
+    bus.resume(feeds[0]);
+    bus.run(ms(500));
+    bus.pause(feeds[1]);
+    bus.run(ms(350));
+    let (subscriber, now) = bus.subscriber(desk);
+    let told = Vec::from_iter(subscriber.events(now));
+    assert!(matches!(told[..], [Event::Behind(_), .., Event::Current(_)]), "{told:?}");
 }
