@@ -295,3 +295,20 @@ fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
     feed(&mut publisher, "danger\n");
     assert_fails_for("cable", publisher);
 }
+
+/// Nothing says which of a bridge's ports leads to the desks.
+#[test]
+#[should_panic(expected = "Some(0)")]
+fn pub_fails_if_its_bridges_uplink_is_pulled_while_a_guest_keeps_the_carrier() {
+    let network = Network::with_hosts(1).unwrap();
+    let bridge = "ip address flush dev eth0 && ip link add hub up type bridge mcast_snooping 0 && \
+                  ip link add port up master hub type veth peer name guest && ip link set guest up && \
+                  ip address add 192.0.2.1/24 dev hub";
+    network.host(0).shell(bridge).unwrap();
+    await_up(network.host(0), "hub");
+    network.host(0).shell("ip link set eth0 master hub").unwrap();
+    let mut publisher = publishing(&network, "--interface hub --set window=2s");
+    pull_cable(&network, "eth0");
+    feed(&mut publisher, "danger\n");
+    assert_fails_for("cable", publisher);
+}
