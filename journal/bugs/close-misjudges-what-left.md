@@ -14,5 +14,7 @@ Status: fixed
 | The quicker of two LANs died in its switch, a desk lost 10 to 18% of a flood, and `pub` gave 0 | What the slower LAN skipped did not count while desks seemed to have both | It counts if a desk then misses messages. **The loss remains** | `messages_that_left_by_one_lan_alone_fail_a_close_only_if_a_desk_then_missed_some` |
 | A file that was read slowly went whole to a pulled cable | It was held back only if 2 MiB waited at once | It is also held once it is far more than the link last carried | `a_link_that_is_down_holds_back_a_slowly_read_file_but_not_a_feed_that_it_has_carried` |
 
-**Cost.** A feed that begins or more than doubles while its link is down waits for the link, for up to a window, and so do the desks on its own host.
+**Cost.** A feed that begins or more than doubles while its link is down waits for the link, for up to a window, unless [a desk is on its own host](desks-on-the-publishers-own-host.md).
 A flood that outruns one of two LANs also fails its close if a desk misses messages for a reason of its own.
+
+**Left.** A chain of cuts that are under 1.5 s apart, and that lasts for a window, fails a close though nothing was lost.

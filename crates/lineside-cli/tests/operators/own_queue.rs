@@ -260,6 +260,22 @@ fn pub_on_a_virtual_interface_over_a_bridge_does_not_wait_for_a_desks_stuck_port
 }
 
 #[test]
+fn pub_does_not_keep_a_desk_of_its_own_host_waiting_for_its_bridges_only_guest() {
+    let host = Namespace::new().unwrap();
+    let bridge = "ip link add hub up type bridge mcast_snooping 0 && ip address add 192.0.2.1/24 dev hub && \
+                  ip link add port up master hub type veth peer name guest && ip link set guest up && ip link set lo up";
+    host.shell(bridge).unwrap();
+    await_up(&host, "hub");
+    let mut publisher = start_with_log(&host, "pub news --interface hub --set window=1h", Stdio::piped());
+    feed(&mut publisher, "first\n");
+    let desk = listening(&host, "news --interface hub");
+    await_judged_lans(&publisher);
+    host.shell("tc qdisc add dev port root tbf rate 8bit burst 1600 limit 1500000").unwrap();
+    feed(&mut publisher, kilobytes(40));
+    eventually("the desk has them all", || (counter(&desk, "messages_delivered") >= 40).then_some(()));
+}
+
+#[test]
 fn pub_sends_all_of_a_file_through_the_only_port_of_its_bridge() {
     let network = Network::with_hosts(1).unwrap();
     shape(&network, "eth0", "4mbit", "pfifo limit 150");

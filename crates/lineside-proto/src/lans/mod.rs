@@ -553,15 +553,17 @@ impl Lans {
         self.peers.values().filter(|it| it.paths[lan].needs_reminder).find_map(|it| Some(*it.heard_from[lan]?.ip()))
     }
 
-    /// What each LAN is to these peers. One that is on a single LAN may have its requests routed by the other, so
-    /// `subnet_of` says which it is on, where its address shows that.
+    /// What each LAN is to those of these peers that are on other hosts. One that is on a single LAN may have its
+    /// requests routed by the other, so `subnet_of` says which it is on, where its address shows that.
     pub fn reach(
         &self,
         peers: impl Iterator<Item = SocketAddrV4>,
         subnet_of: impl Fn(Ipv4Addr) -> Option<usize>,
     ) -> [Reach; 2] {
         let mut reach = [Reach::Nobody; 2];
-        for (name, peer) in peers.filter_map(|name| self.peers.get_key_value(&name)) {
+        let is_local =
+            |name: &SocketAddrV4| self.label.is_some_and(|own| own.addresses.iter().any(|it| it.ip() == name.ip()));
+        for (name, peer) in peers.filter(|it| !is_local(it)).filter_map(|name| self.peers.get_key_value(&name)) {
             if let Some(lan) = peer.claims.is_none().then(|| subnet_of(*name.ip())).flatten() {
                 reach[lan] = Reach::Only;
                 continue;

@@ -262,6 +262,13 @@ fn a_desk_on_one_lan_depends_on_that_though_its_requests_are_routed_by_the_other
 }
 
 #[test]
+fn a_desk_on_the_publishers_own_host_depends_on_no_lan() {
+    let (mut feed, desk) = (on_both(Role::Publisher, 1), SocketAddrV4::new(*address(0, 1).ip(), 6000));
+    take(&mut feed, Instant::default(), 0, desk, b"hello");
+    assert_eq!(feed.reach([desk].into_iter(), |_| Some(0)), [Reach::Nobody; 2]);
+}
+
+#[test]
 fn a_label_that_is_forged_as_from_a_desk_takes_none_of_its_answers() {
     let (desk, stranger, now) = (address(0, 2), address(1, 9), Instant::default());
     let (mut feed, mut forger) =

@@ -31,6 +31,8 @@ pub(super) struct Hold {
     limits_until: Instant,
     /// Since when messages have waited for a link that carries nothing.
     outage_since: Option<Instant>,
+    /// Whether a desk on this host follows the publisher. It needs no link.
+    pub(super) has_local_desk: bool,
     /// The bytes published so far.
     pub(super) published: u64,
     /// The same at two earlier times, and when the link was last up.
@@ -46,6 +48,7 @@ impl Hold {
             held_since: None,
             limits_until: Instant::default(),
             outage_since: None,
+            has_local_desk: false,
             published: 0,
             carried: Default::default(),
             failure: None,
@@ -75,8 +78,11 @@ impl Hold {
             // A feed that fits its link can be fetched afterwards, and desks on this host need it meanwhile. But the
             // rest of a file would be dropped at the speed of memory, and the link could never repair so much in time.
             Room::Down => {
-                let is_bulk =
-                    |bytes| self.is_link_the_limit(now) || bytes >= MAX_UNSENT_BYTES / 2 || self.has_outgrown_link(now);
+                let is_bulk = |bytes| {
+                    self.is_link_the_limit(now)
+                        || bytes >= MAX_UNSENT_BYTES / 2
+                        || (!self.has_local_desk && self.has_outgrown_link(now))
+                };
                 (self.outage_since.is_some() || unsent_bytes().is_some_and(is_bulk)).then_some(DOWN)
             }
         };
@@ -156,6 +162,14 @@ mod tests {
             });
             assert_eq!(allowances.min(), Some(allowance));
         }
+    }
+
+    #[test]
+    fn a_link_that_is_down_keeps_no_burst_from_a_desk_on_the_same_host() {
+        let mut hold = Hold { has_local_desk: true, ..Hold::new(WINDOW) };
+        hold.allowance(at(5), Room::For(BATCH), || None);
+        hold.published = 800_000;
+        assert_eq!(hold.allowance(at(6), Room::Down, || Some(800_000)), BATCH);
     }
 
     #[test]

@@ -54,34 +54,52 @@ pub(crate) fn device_name(index: u32) -> Option<String> {
     if_indextoname(index).ok()?.into_string().ok()
 }
 
-/// How many ports the software switch has that an interface is, or rests on as a VLAN does. Absent if there is none.
-/// This waits for a lock that the whole machine shares.
-pub(crate) fn switch_ports(index: u32) -> Option<usize> {
+/// A software switch, by its ports.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Switch {
+    OneCard,
+    /// A veth or a tap, which may lead to a container or a virtual machine.
+    OneGuest,
+    Several,
+}
+
+/// The switch that an interface is, or rests on as a VLAN does. This waits for a lock that the whole machine shares.
+pub(crate) fn switch_under(index: u32) -> Option<Switch> {
     let mut request = LinkMessage::default();
     request.header.index = index;
-    let Message::NewLink(link) = ask(Message::GetLink(request), 0).ok()?.pop()? else { return None };
+    match kind_and_lower(ask(Message::GetLink(request), 0).ok()?.pop()?)? {
+        (InfoKind::Bridge, _) => {
+            let mut request = LinkMessage::default();
+            request.attributes.push(LinkAttribute::Controller(index));
+            let ports = ask(Message::GetLink(request), NLM_F_DUMP).ok().filter(|it| it.len() <= 1);
+            Some(match ports.map(|mut it| it.pop().and_then(kind_and_lower)) {
+                Some(Some((InfoKind::Veth | InfoKind::Tun, _))) => Switch::OneGuest,
+                Some(_) => Switch::OneCard,
+                None => Switch::Several,
+            })
+        }
+        (kind, _) if kind.to_string() == "openvswitch" => Some(Switch::Several),
+        // Its link is its other end.
+        (InfoKind::Veth, _) => None,
+        (_, lower) => switch_under(lower?),
+    }
+}
+
+/// Of a virtual interface: its kind, and the interface of this namespace that it is linked to.
+fn kind_and_lower(answer: Message) -> Option<(InfoKind, Option<u32>)> {
+    let Message::NewLink(link) = answer else { return None };
     let (mut kind, mut lower, mut is_lower_elsewhere) = (None, None, false);
     for attribute in link.attributes {
         match attribute {
             LinkAttribute::LinkInfo(info) => {
                 kind = info.into_iter().find_map(|it| if let LinkInfo::Kind(kind) = it { Some(kind) } else { None });
             }
-            LinkAttribute::Link(other) if other != index => lower = Some(other),
+            LinkAttribute::Link(other) if other != link.header.index => lower = Some(other),
             LinkAttribute::LinkNetNsId(_) => is_lower_elsewhere = true,
             _ => {}
         }
     }
-    match kind? {
-        InfoKind::Bridge => {
-            let mut request = LinkMessage::default();
-            request.attributes.push(LinkAttribute::Controller(index));
-            Some(ask(Message::GetLink(request), NLM_F_DUMP).map_or(usize::MAX, |ports| ports.len()))
-        }
-        kind if kind.to_string() == "openvswitch" => Some(usize::MAX),
-        // Its link is its other end.
-        InfoKind::Veth => None,
-        _ => switch_ports(lower.filter(|_| !is_lower_elsewhere)?),
-    }
+    Some((kind?, lower.filter(|_| !is_lower_elsewhere)))
 }
 
 /// A socket on which the kernel tells of each IPv4 address that comes or goes.

@@ -63,9 +63,9 @@ impl Refusals {
             let is_desk = datagram.purpose != Purpose::Control || self.shut_out.has(peer);
             let has_no_route = matches!(code, Some(libc::ENETUNREACH | libc::EHOSTUNREACH | libc::EINVAL));
             if (matches!(code, Some(libc::EPERM | libc::EACCES)) || (is_desk && has_no_route))
-                && let Some(problem) = self.shut_out.note_refused(now, peer, self.window)
+                && let Some(problem) = self.shut_out.note_refused(now, peer, datagram, self.window)
             {
-                self.expired = Some(format!("for longer than the window, {problem}"));
+                self.expired = Some(problem);
             }
         }
         // Anything else is the trouble of one peer, or of an address that a stranger has claimed.
@@ -131,7 +131,7 @@ impl Refusals {
         let Some(first) = sent.first() else { return };
         let window = self.window;
         self.all_arrears().for_each(|it| it.note_sent(now, sent, window));
-        self.shut_out.note_sent(now, sent);
+        self.expired = self.shut_out.note_sent(now, sent).or(self.expired.take());
         let standing = &mut self.standing[usize::from(is_multicast(first))];
         if let Some(over) = standing.take_if(|it| sent.iter().any(|datagram| datagram.bytes.len() >= it.shortest))
             && over.first_message_at.is_some_and(|at| now - at >= self.window)
@@ -292,6 +292,18 @@ mod tests {
                 refusals.note_sent(at(114), &[for_desk(Purpose::Control)]);
                 assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails, "{error}");
             }
+        }
+    }
+
+    #[test]
+    fn a_peer_that_was_long_refused_only_answers_fails_a_close_only_if_it_then_fetches() {
+        for (purpose, fails) in [(Purpose::Control, false), (Purpose::CatchUp, true)] {
+            let (answer, error) = (for_desk(Purpose::Control), io::Error::from_raw_os_error(libc::EPERM));
+            let mut refusals = refused(answer, libc::EPERM);
+            refusals.note_sent(at(101), &[on_lane(Purpose::Data, b"message")]);
+            (101..114).for_each(|time| refusals.note_refused(at(time), &answer, &error, "eth0"));
+            refusals.note_sent(at(114), &[answer, for_desk(purpose)]);
+            assert_eq!(refusals.verdict(at(115), WINDOW).is_some(), fails);
         }
     }
 

@@ -17,39 +17,64 @@ const MAX_PEERS: usize = 1024;
 #[derive(Default)]
 pub(super) struct ShutOut(BTreeMap<SocketAddrV4, Spell>);
 
+#[derive(Default)]
 struct Spell {
     first_at: Instant,
     last_at: Instant,
     refusals: u32,
     /// When the first message that the peer has had no way to use was sent.
     first_message_at: Option<Instant>,
+    /// That message's window has passed. The spell is then remembered though the peer is answered again.
+    has_outlasted: bool,
+    /// The peer has been sent messages by unicast, or would have been. Another publisher, or a tool, has lost none.
+    needs_messages: bool,
+}
+
+impl Spell {
+    fn note(&mut self, datagram: &Datagram<'_>, peer: SocketAddrV4) -> Option<String> {
+        self.needs_messages |= datagram.purpose != Purpose::Control;
+        (self.has_outlasted && self.needs_messages).then(|| format!("for longer than the window, {}", explain(peer)))
+    }
 }
 
 impl ShutOut {
-    /// Returns the problem, if the peer has been shut out for the whole of some message's window.
-    pub(super) fn note_refused(&mut self, now: Instant, peer: SocketAddrV4, window: Duration) -> Option<String> {
+    /// Returns the problem, if a desk has been shut out for the whole of some message's window.
+    pub(super) fn note_refused(
+        &mut self,
+        now: Instant,
+        peer: SocketAddrV4,
+        datagram: &Datagram<'_>,
+        window: Duration,
+    ) -> Option<String> {
         if self.0.len() == MAX_PEERS && !self.has(peer) {
             return None;
         }
-        let spell =
-            self.0.entry(peer).or_insert(Spell { first_at: now, last_at: now, refusals: 0, first_message_at: None });
+        let spell = self.0.entry(peer).or_insert(Spell { first_at: now, ..Spell::default() });
         (spell.last_at, spell.refusals) = (now, spell.refusals.saturating_add(1));
-        (spell.refusals >= LEAST_REFUSALS && now - spell.first_message_at? >= window).then(|| explain(peer))
+        spell.has_outlasted |=
+            spell.refusals >= LEAST_REFUSALS && spell.first_message_at.is_some_and(|at| now - at >= window);
+        spell.note(datagram, peer)
     }
 
     pub(super) fn has(&self, peer: SocketAddrV4) -> bool {
         self.0.contains_key(&peer)
     }
 
-    pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
+    /// Returns the same, if such a peer only now shows that it is a desk which lacks messages.
+    pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) -> Option<String> {
+        let mut problem = None;
         for datagram in sent {
-            if let Destination::Peer(peer) = datagram.to {
-                self.0.remove(&peer);
+            if let Destination::Peer(peer) = datagram.to
+                && let Some(mut spell) = self.0.remove(&peer).filter(|it| it.has_outlasted)
+            {
+                problem = problem.or(spell.note(datagram, peer));
+                self.0.insert(peer, Spell { refusals: 0, ..spell });
             }
         }
         if sent.iter().any(|it| it.purpose == Purpose::Data) {
             self.0.values_mut().for_each(|spell| _ = spell.first_message_at.get_or_insert(now));
         }
+        problem
     }
 
     /// Those that have not asked since then have gone.

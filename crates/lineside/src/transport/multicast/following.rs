@@ -24,8 +24,8 @@ impl Multicast {
             return;
         }
         // A switch of several ports is taken to stay one, which spares the kernel's lock.
-        if self.switch_ports.is_some() && self.has_own_link() {
-            self.switch_ports = sys::netlink::switch_ports(self.interface.index);
+        if self.switch.is_some_and(|it| it != sys::netlink::Switch::Several) {
+            self.switch = sys::netlink::switch_under(self.interface.index);
         }
         self.second_choice.take_if(|_| self.follower.first_heard().is_some());
         if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
@@ -105,7 +105,7 @@ impl Multicast {
     fn arrive_at(&mut self, interface: Interface) {
         if interface.index != self.interface.index {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
-            self.switch_ports = self.is_publishers.then(|| sys::netlink::switch_ports(interface.index)).flatten();
+            self.switch = self.is_publishers.then(|| sys::netlink::switch_under(interface.index)).flatten();
             self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);

@@ -88,7 +88,8 @@ pub struct Multicast {
     egress: Egress,
     gauge: Option<Gauge>,
     /// Present if a publisher's interface is a software switch, or rests on one.
-    switch_ports: Option<usize>,
+    switch: Option<sys::netlink::Switch>,
+    has_local_desk: bool,
     refusals: Refusals,
     neighbours: NeighbourWatch,
     /// Without one, the kernel takes datagrams and drops them.
@@ -162,7 +163,8 @@ impl Multicast {
             marking: Marking::new(config),
             egress: Egress::default(),
             gauge: None,
-            switch_ports: ports.and_then(|_| sys::netlink::switch_ports(interface.index)),
+            has_local_desk: false,
+            switch: ports.and_then(|_| sys::netlink::switch_under(interface.index)),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),
@@ -244,6 +246,10 @@ impl Transport for Multicast {
             self.room();
             self.undrained_bytes()
         });
+    }
+
+    fn note_local_desk(&mut self, is_present: bool) {
+        self.has_local_desk = is_present;
     }
 
     fn note_missed_request(&mut self) {

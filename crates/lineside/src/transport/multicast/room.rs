@@ -5,6 +5,7 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 use super::Multicast;
+use crate::sys::netlink::Switch;
 use crate::sys::{self, DepartureReader};
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::{BATCH, Room};
@@ -24,9 +25,13 @@ pub(super) struct Gauge {
 
 impl Multicast {
     /// On a switch of several ports, departures are reported by any one of them, which may be a slow desk's. So that
-    /// queue is not waited for, and only its drops count.
+    /// queue is not waited for, and only its drops count. Nor may a guest hold up a desk of the host's own.
     pub(super) fn has_own_link(&self) -> bool {
-        self.switch_ports.is_none_or(|ports| ports <= 1)
+        match self.switch {
+            None | Some(Switch::OneCard) => true,
+            Some(Switch::OneGuest) => !self.has_local_desk,
+            Some(Switch::Several) => false,
+        }
     }
 
     /// Takes in what has left. Says whether the host has dropped messages without a word.

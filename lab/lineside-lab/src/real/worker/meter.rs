@@ -156,6 +156,10 @@ impl Transport for Metered {
         self.transport.subnet_of(host)
     }
 
+    fn note_local_desk(&mut self, is_present: bool) {
+        self.transport.note_local_desk(is_present);
+    }
+
     fn note_reach(&mut self, reach: [lineside::transport::Reach; 2]) {
         self.transport.note_reach(reach);
     }

@@ -191,6 +191,10 @@ impl Transport for Pair {
         });
     }
 
+    fn note_local_desk(&mut self, is_present: bool) {
+        self.sides.iter_mut().flatten().for_each(|it| it.note_local_desk(is_present));
+    }
+
     fn note_missed_request(&mut self) {
         self.blame_skipped_sides(clock::now());
         self.refusals.note_missed_request();
