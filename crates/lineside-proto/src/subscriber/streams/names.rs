@@ -123,7 +123,11 @@ impl Streams {
         sink: &mut Sink<'_>,
     ) -> Option<()> {
         let (id, declared_after) = (entry.stream, self.declared_after());
-        if self.directory.begins_stream(entry, generation)? {
+        let begins_stream = self.directory.begins_stream(entry, generation)?;
+        if entry.kind != TopicKind::Snapshots && self.directory.topic_count() < self.turnover.forgotten {
+            self.forget_namesakes(entry.topic, clocks, sink);
+        }
+        if begins_stream {
             self.add_streams_through(id);
             while let Some(&earlier) = self.directory.topics_of(id).front() {
                 self.forget(earlier, clocks, sink);
@@ -202,6 +206,15 @@ impl Streams {
     fn forget_due(&mut self, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
         while let Some(topic) = self.turnover.take_due() {
             topic.with_snapshots(self.directory.kind(topic)).for_each(|it| self.forget(it, clocks, sink));
+        }
+    }
+
+    /// A name is being used again. If its retirement has not come, that is forgotten, and the tombstone may be pages away.
+    fn forget_namesakes(&mut self, name: &str, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
+        for topic in self.directory.topics_matching(name) {
+            if !self.directory.is_retired(topic) {
+                topic.with_snapshots(self.directory.kind(topic)).for_each(|it| self.forget(it, clocks, sink));
+            }
         }
     }
 

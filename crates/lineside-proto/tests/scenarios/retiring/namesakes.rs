@@ -92,3 +92,26 @@ fn a_burst_that_comes_before_its_topics_name_needs_no_fetch() {
     assert_eq!(told(&mut bus, desk).last().unwrap(), "a 5001");
     assert_eq!(bus.subscriber(desk).0.counters().held_bytes, 0);
 }
+
+#[test]
+fn a_forgotten_retirement_is_told_before_the_messages_of_a_namesake_that_is_pages_ahead_of_its_tombstone() {
+    let (mut bus, feed, desk) = pair();
+    let window = bus.settings.window;
+    publish(&mut bus, feed, "b", 0);
+    bus.run(ms(200));
+    bus.net.lose(|it| matches!(it.body(), Body::Catalog(_)));
+    retire(&mut bus, feed, "a", 0);
+    bus.run(window);
+    publish(&mut bus, feed, "a", 0);
+    let others = Vec::from_iter((0..500).map(|it| format!("another.topic.{it}")));
+    bus.declare(feed, "others", &Vec::from_iter(others.iter().map(String::as_str)));
+    // The tombstone of "a" is merged into its neighbour's.
+    retire(&mut bus, feed, "b", 0);
+    bus.run(window * 3);
+    publish(&mut bus, feed, "a", 1);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(500));
+    let of_a = told(&mut bus, desk).into_iter().filter(|it| it.starts_with("a "));
+    assert_eq!(Vec::from_iter(of_a), ["a 2.. Expired", "a retired", "a 2"]);
+}
