@@ -82,7 +82,7 @@ impl Subscriber {
         let (mut proven, mut unproven): (Vec<_>, Vec<_>) =
             self.feeds.iter_mut().flatten().partition(|feed| feed.contact.token().is_some());
         unproven.retain(|feed| {
-            feed.liveness.has_closed() && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk)
+            feed.liveness.has_closed() && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk, &[])
         });
         for feed in proven.iter_mut().filter(|feed| feed.standing == Standing::Pending) {
             let born_by = feed.contact.born_by();

@@ -134,3 +134,14 @@ fn a_desk_does_not_fetch_a_burst_that_waits_for_max_rate_or_for_a_slow_link() {
         assert!(counters.records_duplicate < topics.min(30), "{} came twice, {case}", counters.records_duplicate);
     }
 }
+
+#[test]
+fn a_successor_that_has_closed_and_left_before_its_turn_is_not_called_silent() {
+    let (mut bus, feed, desk) = after_a_burst();
+    let successor = restart(&mut bus, feed);
+    bus.stop_publishing();
+    bus.close(successor);
+    bus.run(ms(25_000));
+    let story = bus.story_of(desk, successor);
+    assert!(matches!(story[..], [NewEpoch(_), Got(..), Closed(_)]), "{story:?}");
+}

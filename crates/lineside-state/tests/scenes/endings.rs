@@ -438,3 +438,39 @@ fn a_watch_does_not_wait_for_an_unnamed_life_whose_successor_has_listed_its_topi
         assert!(bus.synced(desk, watch).is_some(), "{lingered_ms} {:?}", bus.status(desk, watch));
     }
 }
+
+#[test]
+fn a_new_watcher_does_not_wait_for_a_replaced_life_that_is_still_sending_its_changes() {
+    watch_after_a_close_with_a_backlog(false);
+}
+
+#[test]
+#[should_panic(expected = "feed a.x")]
+fn a_watcher_that_begins_between_two_lives_does_not_wait_for_the_first_ones_changes() {
+    watch_after_a_close_with_a_backlog(true);
+}
+
+fn watch_after_a_close_with_a_backlog(is_before_successor: bool) {
+    let mut bus = Bus::with_defaults(0);
+    bus.settings.max_rate = Some(200_000);
+    let elder = bus.start_feed("feed");
+    bus.put(elder, "a.x", "key", "first");
+    bus.complete(elder);
+    bus.run(500);
+    (0..2000).for_each(|it| bus.put(elder, "a.x", "key", &format!("{it:1000}")));
+    bus.close(elder);
+    bus.run(500);
+    let begin = |bus: &mut Bus| {
+        let desk = bus.start_desk(Pace::Every);
+        let watch = bus.watch(desk, ">", &["feed"]);
+        bus.run(1000);
+        (desk, watch)
+    };
+    let early = is_before_successor.then(|| begin(&mut bus));
+    let successor = bus.start_feed("feed");
+    bus.put(successor, "a.x", "key", "new");
+    bus.complete(successor);
+    bus.run(500);
+    let (desk, watch) = early.unwrap_or_else(|| begin(&mut bus));
+    bus.assert_shows(desk, watch, successor, "a.x");
+}

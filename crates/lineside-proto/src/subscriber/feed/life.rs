@@ -55,10 +55,16 @@ impl Feed {
 
     /// Even with no message, one that is complete owes a watcher the news of which topics are no more.
     /// While it lingers, it also shows a new watch which topics await its successor.
-    pub fn needs_a_turn(&self, now: Instant, desk: &Desk) -> bool {
-        let has_list = desk.has_watcher && self.state.is_some_and(|it| it.complete_topics.is_some());
-        self.may_owe(now, &desk.subscriptions)
-            || (has_list && (self.is_reached(now, &desk.subscriptions) || self.should_be_heard(now)))
+    /// But it does not make a complete successor wait while it sends a backlog that is not owed.
+    pub fn needs_a_turn(&self, now: Instant, desk: &Desk, later: &[&mut Self]) -> bool {
+        let is_in_the_way = || !self.liveness.is_leaving() && later.iter().any(|it| !it.is_over() && it.has_list());
+        let is_of_use = || self.is_reached(now, &desk.subscriptions) || (self.should_be_heard(now) && !is_in_the_way());
+        self.may_owe(now, &desk.subscriptions) || (desk.has_watcher && self.has_list() && is_of_use())
+    }
+
+    /// Whether it keeps state, and has said that this is complete.
+    fn has_list(&self) -> bool {
+        self.state.is_some_and(|it| it.complete_topics.is_some())
     }
 
     pub(super) fn is_reached(&self, now: Instant, subscriptions: &Subscriptions) -> bool {

@@ -233,7 +233,9 @@ impl Feed {
         if self.standing == Standing::Current {
             let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
             let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
-            let is_silent = is_shut_out || self.is_stale();
+            // One that has waited long for its turn may have left meanwhile, as it said it would.
+            let has_left = !self.notices.has_told_of_silence() && self.liveness.has_left(self.contact.reviewed_at);
+            let is_silent = is_shut_out || (self.is_stale() && !has_left);
             if self.notices.has_told_of_silence() && !is_silent {
                 self.streams.withdraw_open_notices();
             }
