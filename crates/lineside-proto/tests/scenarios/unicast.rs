@@ -1066,3 +1066,19 @@ fn a_desk_whose_peers_give_one_of_the_usual_ports_finds_a_restart_on_another() {
         assert!(!bus.screen(desk).is_behind(">"));
     }
 }
+
+#[test]
+fn new_desks_without_multicast_that_lose_a_tenth_of_their_packets_by_chance_keep_up() {
+    for seed in 0..12 {
+        let mut bus = Bus::seeded(seed);
+        let feed = bus.start_publisher("feed");
+        let desks = [(); 4].map(|()| start_peer(&mut bus, &[feed]));
+        bus.keep_publishing(feed, "a", 240, ms(1));
+        bus.net.lose(|it| it.is_multicast);
+        bus.net.lose_at_random(0.1);
+        bus.run(ms(3000));
+        let newest = *bus.published(feed, "a").end();
+        let lags = desks.map(|desk| newest - bus.subscriber(desk).0.counters().messages_delivered);
+        assert!(lags.iter().all(|&lag| lag <= 250), "they are {lags:?} messages behind, with seed {seed}");
+    }
+}

@@ -109,6 +109,11 @@ impl Loss {
         self.usual_loss > HEAVY_LOSS
     }
 
+    /// Whether the last cut was for light loss with no waiting, which may yet turn out to be the path's own.
+    pub fn is_in_doubt(&self) -> bool {
+        self.lossy_from > 0.0
+    }
+
     /// Whether it goes on losing more than cheaper lanes could cure.
     pub fn is_hopeless(&self, now: Instant) -> bool {
         now - self.hopeless_since > USUAL_AFTER * 2 || self.is_heavy_by_nature()
