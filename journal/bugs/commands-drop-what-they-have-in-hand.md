@@ -22,4 +22,7 @@ Two outside tests of the operator's tools found these, on real processes. The te
 **Half a fix.** At first a signal made it read on to the line's end, and fail if that had not come in 200 ms. But a source that writes in blocks is nearly always paused in mid-line,
 and a killed process reads no further, so the successor still put the wrong key. Waiting for longer would only race with the successor. Looking costs one more copy of the input, and four calls for each read.
 
+**A bug in that too.** It waited for the rest of a line with an edge-triggered `epoll`. A writer that blocks wakes readers only if the pipe was empty, so `cat file | pub` slept for 0.2 s at a time.
+An outside test found that (`a_wait_for_the_rest_of_a_line_ends_…`). It looks again on a timer, which can delay a line that came in two parts by 2 ms.
+
 **Still true.** That first cure is all there is for a socket, and for a line that does not fit the pipe or the reader's buffer of 64 KiB.

@@ -7,18 +7,19 @@ use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, SpliceFFlags, fcntl, tee};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll, ppoll};
+
+/// Half a line keeps the pipe readable, and a writer that then blocks wakes nobody. So it is looked at again after a pause.
+const SHORTEST_PAUSE: Duration = Duration::from_micros(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(2);
 
 pub struct PipeView {
     /// It is no larger than the pipe, so it is full whenever that is.
     copy: (PipeReader, PipeWriter),
-    /// Edge-triggered, since half a line keeps the pipe readable.
-    writes: Epoll,
 }
 
 impl PipeView {
@@ -27,20 +28,25 @@ impl PipeView {
         if !pipe.metadata()?.file_type().is_fifo() {
             return Ok(None);
         }
-        let (copy, writes) = (io::pipe()?, Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
+        let copy = io::pipe()?;
         let bytes = fcntl(pipe, FcntlArg::F_GETPIPE_SZ)?.min(fcntl(&copy.0, FcntlArg::F_GETPIPE_SZ)?);
         fcntl(&copy.0, FcntlArg::F_SETPIPE_SZ(bytes))?;
-        writes.add(pipe, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, 0))?;
-        Ok(Some(Self { copy, writes }))
+        Ok(Some(Self { copy }))
     }
 
     /// The length of the whole lines that begin within `ahead` bytes, or 0 if there are none after this long.
     /// Half a line counts only if the rest cannot follow it into the pipe, or into the buffer, which this overwrites.
     pub fn await_lines(&self, pipe: &File, wait: Duration, ahead: usize, buffer: &mut [u8]) -> io::Result<usize> {
-        let wait = PollTimeout::try_from(wait).unwrap_or(PollTimeout::MAX);
-        match self.lines(pipe, ahead, buffer)? {
-            0 if self.writes.wait(&mut [EpollEvent::empty()], wait)? > 0 => self.lines(pipe, ahead, buffer),
-            bytes => Ok(bytes),
+        let began_at = Instant::now();
+        if ppoll(&mut [PollFd::new(pipe.as_fd(), PollFlags::POLLIN)], Some(wait.into()), None)? == 0 {
+            return Ok(0);
+        }
+        loop {
+            let (bytes, waited) = (self.lines(pipe, ahead, buffer)?, began_at.elapsed());
+            if bytes > 0 || waited >= wait {
+                return Ok(bytes);
+            }
+            ppoll(&mut [], Some(waited.clamp(SHORTEST_PAUSE, LONGEST_PAUSE).into()), None)?;
         }
     }
 
@@ -65,4 +71,26 @@ impl PipeView {
 
 fn is_now(pipe: impl AsFd, state: PollFlags) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(pipe.as_fd(), state)], PollTimeout::ZERO)? > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::OwnedFd;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_for_the_rest_of_a_line_ends_though_its_writer_blocks() {
+        let (reading, mut writing) = io::pipe().unwrap();
+        let (pipe, mut buffer) = (File::from(OwnedFd::from(reading)), [0; 100]);
+        let view = PipeView::of(&pipe).unwrap().unwrap();
+        writing.write_all(b"half").unwrap();
+        assert_eq!(view.await_lines(&pipe, Duration::ZERO, 1, &mut buffer).unwrap(), 0);
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(100));
+            writing.write_all(&vec![b'\n'; 1 << 21])
+        });
+        assert_eq!(view.await_lines(&pipe, Duration::from_secs(30), 1, &mut buffer).unwrap(), 5);
+    }
 }
