@@ -97,5 +97,8 @@ fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<St
             outcome => outcome.context("cannot write the output")?,
         }
     }
+    if gaps.has_any {
+        crate::say(format_args!("# some changes were MISSED, or came only as their sum"));
+    }
     Ok(if gaps.has_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
 }
