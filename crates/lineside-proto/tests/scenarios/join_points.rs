@@ -858,3 +858,28 @@ fn messages_that_wait_do_not_make_a_rewinds_notices_wider() {
         Vec::from_iter((1..60).step_by(2).map(|n| Overtaken(feed, n..=n)))
     );
 }
+
+#[test]
+fn a_rewind_that_its_publisher_never_answers_names_nothing_from_before_an_older_delivery() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("unused"));
+    for _ in 0..2 {
+        bus.publish(feed, "a", 1);
+        bus.run(ms(1000));
+        let subscription = bus.subscribe(desk, "a", ms(0));
+        bus.publish(feed, "a", 1);
+        bus.run(ms(1000));
+        bus.unsubscribe(desk, subscription);
+    }
+    bus.set_away(desk, true);
+    bus.crash(feed);
+    bus.subscribe(desk, "a", ms(500));
+    bus.start_publisher("feed");
+    bus.run(ms(1000));
+    let (subscriber, now) = bus.subscriber(desk);
+    let named = subscriber.events(now).filter_map(|event| match event {
+        lineside_proto::Event::Loss(it) if it.stream == "a" => Some((it.first.0, it.last)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(named), [(5, None)]);
+}

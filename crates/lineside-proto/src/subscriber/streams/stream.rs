@@ -44,7 +44,7 @@ struct Rewind {
     within: Range<u64>,
     /// No skip before this is named. Older ones had left the window, and are not recorded exactly.
     names_from: u64,
-    /// The stream's `listed` at the call.
+    /// The stream's `listed` at the call or, if that is too late to be a bound, its `last_shown`.
     listed: (Stamp, u64),
 }
 
@@ -70,8 +70,8 @@ pub struct Stream {
     stop: u64,
     /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
     told_until: u64,
-    /// The last message that went to the application, or 0.
-    last_shown: u64,
+    /// The last message that went to the application, or 0, after a stamp that is no older than its own.
+    last_shown: (Stamp, u64),
     /// Present while any of its topics is retired and not forgotten.
     endings: Option<Box<Endings>>,
     /// The last message that came and was wanted by no subscription, or 0.
@@ -110,7 +110,7 @@ impl Stream {
             progress: Progress::new(born_after.unwrap_or_default()),
             stop: u64::MAX,
             told_until: 1,
-            last_shown: 0,
+            last_shown: (Stamp(0), 0),
             endings: None,
             last_unwanted: 0,
             bounds: Bounds::default(),
@@ -290,6 +290,7 @@ impl Stream {
             return;
         }
         let within = self.oldest..if is_following { self.next.seq } else { u64::MAX };
+        let listed = if self.listed.0 < start { self.listed } else { self.last_shown };
         self.rewind = Some(Box::new(match self.rewind.take() {
             Some(earlier) => Rewind {
                 join: earlier.join.earliest(join),
@@ -298,7 +299,7 @@ impl Stream {
                 names_from: earlier.names_from,
                 listed: earlier.listed,
             },
-            None => Rewind { join, start, within, names_from: self.oldest, listed: self.listed },
+            None => Rewind { join, start, within, names_from: self.oldest, listed },
         }));
     }
 
@@ -339,7 +340,7 @@ impl Stream {
         while messages.first().is_some_and(|&first| first < self.told_until) && self.skips.has(self.told_until - 1) {
             self.told_until -= 1;
         }
-        self.last_shown = self.last_shown.min(self.told_until - 1);
+        self.last_shown.1 = self.last_shown.1.min(self.told_until - 1);
     }
 
     /// The application will be told of the messages before this.
@@ -682,7 +683,7 @@ impl Stream {
     /// After messages of the next topic of its name, it would seem to end that one.
     fn tell_ending(&mut self, ending: Ending, outlet: &mut Outlet<'_>) {
         self.keep(ending.last + 1);
-        if !(ending.is_told || (self.last_shown > ending.last && outlet.has_successor(ending.topic))) {
+        if !(ending.is_told || (self.last_shown.1 > ending.last && outlet.has_successor(ending.topic))) {
             outlet.retired(ending.topic, ending.at);
         }
     }
@@ -808,7 +809,7 @@ impl Stream {
     #[inline]
     fn note_passed(&mut self, record: &Record<'_>, is_told: bool) {
         if is_told {
-            (self.last_shown, self.told_until) = (record.position.seq, record.position.seq + 1);
+            (self.last_shown, self.told_until) = ((record.stamp, record.position.seq), record.position.seq + 1);
             self.skips.close_run(record.topic);
         } else {
             self.last_unwanted = record.position.seq;
