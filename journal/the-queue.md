@@ -17,7 +17,7 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 | `Behind` and `Current` were searched for, and cancelled, by a pass over all notices | Topics | An index by topic |
 | `subscribe`, `unsubscribe` and `freshness` went through all names. The first two also took out every pin, and followed up every stream | Topics | An index by name. Pins stay, and calls are followed up together |
 | Each lookup of a name tried every wildcard subscription | Subscriptions | They are kept by what precedes the wildcard |
-| `unsubscribe` rewrote the queue | Queue | Only the last 200 ms, and only if the topic has a message there |
+| `unsubscribe` rewrote the queue | Queue | Only the chunks that have the topic's last 200 ms |
 | Each poll rewrote the `TooOld` notices | Topics | Bouts, 2 µs for each queued event apart |
 | A chunk with a snapshot stayed overdue, and drew a bout of expiry at each poll | Queue | Messages are judged one by one |
 | Each new limit copied a loan's table of `max_age` | Topics | It copies one page |
@@ -43,7 +43,13 @@ Either term *pins* a topic in the monitor, and takes its own pin out. Each queue
 | Asking `freshness` each time | 4.3 µs | 1.15 | 1.03 |
 | `unsubscribe` | 387 µs | 0.63 | 9.44 |
 
-The aim was at most 1.5, and three figures miss it. With ten times the topics nearly half of the events are notices, which cost more than messages. The longer queue is filled ten times as fast, and `unsubscribe` goes through 200 ms of traffic.
+The aim was at most 1.5, and three figures miss it. They still do at 279aa64e, on an idle machine with LTO (medians of three alternating runs):
+
+| For each event or call | a3cc20fb | 279aa64e | Why it grows |
+|---|---|---|---|
+| Reading, then with ten times the topics | 152 ns, 367 ns | 169 ns, 330 ns (worst run 576) | Nearly half of the events are then notices, which cost more than messages |
+| With a `max_age`, then with ten times the queue | 245 ns, 537 ns | 261 ns, 560 ns | It counts only what is handed over. Over twice as many messages are then named for each of those |
+| `unsubscribe`, then with ten times the queue | 231 µs, 2,323 µs | 9.4 µs, 84 µs | The queue is filled ten times as fast, so each call withdraws ten times the messages |
 
 Of 17,896 fresh worlds of `swarm --retiring --promises-only`, none panicked and 16 failed. [They are traced here](bugs/worlds-with-retirements-fail.md).
 

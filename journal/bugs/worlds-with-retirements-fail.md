@@ -8,7 +8,7 @@ Status: fixed
 |---|---|---|---|---|
 | A silent gap before an open notice | 1507, 2334, 6814 | `unsubscribe` withdrew young messages, and left the notice that followed them | Only the messages that end a topic's waiting events are withdrawn | `unsubscribing_leaves_no_gap_before_a_notice_that_waits` |
 | A desk that was behind at `unsubscribe` got a name's messages only up to its next retirement | 1724, 2230, 8955 | A topic that is behind runs as far as the call. The next topic of its name was taken up only if it was 250 ms older than the call | It runs as far as the call too | `a_desk_that_is_behind_when_it_unsubscribes_gets_each_topic_of_a_name_as_far_as_the_call` |
-| Healthy desks fell behind at 5% loss, and lost that backlog in a crash | 6302 | Only 32 KiB of messages could wait for their topics' names. A feed of 2 MB/s that kept declaring topics was mostly fetched | Up to 4 MiB wait for each epoch, within half of `held_bytes` | `a_burst_that_comes_before_its_topics_name_needs_no_fetch` |
+| Healthy desks fell behind at 5% loss, and lost that backlog in a crash | 6302 | Only 32 KiB of messages could wait for their topics' names. A feed of 2 MB/s that kept declaring topics was mostly fetched | Up to 4 MiB wait for each epoch, and all but those 32 KiB within a 32nd of `held_bytes`. Charging all of it, up to half, crowded a hold of 64 KiB (532983) | `a_burst_that_comes_before_its_topics_name_needs_no_fetch` |
 | Young messages were named `TooOld` under heavy loss | 132954, 162149, 172774, 177696 | Pieces of a message that had been given up were dropped with their stamps, so the next hole seemed as old as the last | Their stamps count | `a_young_hole_is_not_given_up_because_an_incomplete_message_before_it_was` |
 
 **Three were the checker's mistakes.**

@@ -159,9 +159,9 @@ impl Hold {
         }
     }
 
-    /// For records that no stream holds yet. They leave half of the room to those that one does.
+    /// For records that no stream holds yet. They leave most of the room to those that one does.
     pub fn try_charge(&mut self, bytes: usize) -> bool {
-        let fits = self.held_bytes + bytes <= self.limit_bytes / 2;
+        let fits = self.held_bytes + bytes <= self.limit_bytes / LARGEST_PART;
         self.held_bytes += if fits { bytes } else { 0 };
         fits
     }

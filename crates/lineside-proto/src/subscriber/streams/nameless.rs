@@ -5,6 +5,8 @@ use crate::wire::Record;
 
 /// Of one epoch, since each page of names goes through them. Any more are dropped, and show as holes.
 const MAX_BYTES: usize = 4 << 20;
+/// So many are not charged to the hold, where they would crowd a small one.
+const FREE_BYTES: usize = 32 << 10;
 
 /// A record, with its bytes apart.
 type Kept = (Record<'static>, Box<[u8]>);
@@ -12,7 +14,6 @@ type Kept = (Record<'static>, Box<[u8]>);
 #[derive(Debug, Default)]
 pub struct Nameless {
     records: Vec<Kept>,
-    /// They are charged to the hold.
     bytes: usize,
 }
 
@@ -20,8 +21,9 @@ impl Nameless {
     #[cold]
     pub fn keep(&mut self, record: &Record<'_>, hold: &mut Hold) {
         let &Record { stamp, topic, position, pieces, bytes } = record;
-        if self.bytes + cost(bytes) <= MAX_BYTES && hold.try_charge(cost(bytes)) {
-            self.bytes += cost(bytes);
+        let total = self.bytes + cost(bytes);
+        if total <= FREE_BYTES || (total <= MAX_BYTES && hold.try_charge(charge(total) - charge(self.bytes))) {
+            self.bytes = total;
             self.records.push((Record { stamp, topic, position, pieces, bytes: &[] }, bytes.into()));
         }
     }
@@ -29,15 +31,15 @@ impl Nameless {
     /// Takes out those of the topics before this one.
     pub fn take_before(&mut self, topic: u32, hold: &mut Hold) -> Self {
         let records = Vec::from_iter(self.records.extract_if(.., |it| it.0.topic.0 < topic));
-        let bytes = records.iter().map(|it| cost(&it.1)).sum();
+        let bytes: usize = records.iter().map(|it| cost(&it.1)).sum();
         self.records.shrink_to(2 * self.records.len());
+        hold.refund(charge(self.bytes) - charge(self.bytes - bytes));
         self.bytes -= bytes;
-        hold.refund(bytes);
         Self { records, bytes: 0 }
     }
 
     pub fn clear(&mut self, hold: &mut Hold) {
-        hold.refund(std::mem::take(self).bytes);
+        hold.refund(charge(std::mem::take(self).bytes));
     }
 
     pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
@@ -47,4 +49,26 @@ impl Nameless {
 
 fn cost(bytes: &[u8]) -> usize {
     size_of::<Kept>() + bytes.len()
+}
+
+fn charge(bytes: usize) -> usize {
+    bytes.saturating_sub(FREE_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Stamp;
+    use crate::{Position, TopicId};
+
+    #[test]
+    fn records_without_names_leave_a_small_hold_nearly_empty() {
+        let (mut nameless, mut hold) = (Nameless::default(), Hold::new(64 << 10));
+        let position = Position::start_of(1);
+        let record = Record { stamp: Stamp(0), topic: TopicId(0), position, pieces: 1, bytes: &[0; 1000] };
+        (0..100).for_each(|_| nameless.keep(&record, &mut hold));
+        assert!(hold.bytes() <= 2 << 10);
+        assert!(nameless.take_before(1, &mut hold).records().count() >= 30);
+        assert_eq!(hold.bytes(), 0);
+    }
 }
