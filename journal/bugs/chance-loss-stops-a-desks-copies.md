@@ -20,7 +20,7 @@ Loss is put down to chance once it persists after three quick cuts. With so few 
 | Copies go on (chosen) | 0 | 0 | 0 | 0 |
 | Both | 0 | 0 | 0 | 1 |
 
-A first test, which copied the scene's cuts, passed without any fix.
+A first test, which copied the scene's cuts, passed without any fix. With the fix the real scene passed two runs of three. The third lost nothing, but had a message 421 ms late and a `Back` that came a second late.
 
 **Test.** `new_desks_without_multicast_that_lose_a_tenth_of_their_packets_by_chance_keep_up`, which is the table's world at 3 s.
 

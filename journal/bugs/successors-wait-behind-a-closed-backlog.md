@@ -1,6 +1,6 @@
 # Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting
 
-Status: fixed, but for a watcher that begins before the successor is complete
+Status: partly fixed
 
 **Found by:** an outside test of the clients, as two leads. Both were reproduced on the fake clock only.
 
