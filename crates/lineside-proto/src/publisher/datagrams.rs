@@ -135,6 +135,7 @@ impl Publisher {
                 self.witness.recall(&recall, self.settings.max_datagram.min(wire::BASE_DATAGRAM)),
             ),
             Body::Locate(locate) if locate.token == token => {
+                self.note_unsent(now);
                 self.replies.push(now, from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
             }
             // Its source may be forged, so it buys few searches, and an answer that is no longer than itself and replaces none.
