@@ -19,13 +19,14 @@ Late notices in a run with about 4,000 (simulated, means of 12 or 24 seeds):
 | Ask 2.4 s early, for 4.8 s at a time | 29 | 8 |
 | Ask 4.8 s early, for 6.4 s at a time | 26 | 6 |
 | Ask for 1.6 s at a time | 100 | 14 |
-| **For 4 s, at random moments, while lanes give way** | 0.2 | 0.3 |
+| **For 4 s, at random moments, while lanes give way** | 0.3 | 0.6 |
 
 Longer answers hardly pass a port that is full of short packets. Feeds that all asked at the desk's review got one answer between them. To hold back fetches as well gained little.
+Two forms harmed desks that were only cut off, whose lanes then gave way for nothing: taking a welcome for news of messages (one test held in 16 draws of 24, against 23), and asking over half a window ahead (another in 39 of 48, against 46).
 
 **Test.** `loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats`.
 
 **Cost.** Up to 40 short requests a second to each silent publisher, out of the desk's ration, and only near the window's edge. One constant.
 
-**What is left.** Four seeds of 24 still have a late notice or two. With a queue of 5 s on that port, about 50 a run are late or still to come when the run ends, where 92 were.
+**What is left.** Four seeds of 24 still have a late notice or two behind the policer, and eight behind the queue. With a queue of 5 s on that port, about 50 a run are late or still to come when the run ends, where 92 were.
 A desk that is seconds behind its own socket does not ask: the answer would overtake messages that it can still deliver.

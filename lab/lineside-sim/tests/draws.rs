@@ -310,6 +310,14 @@ fn desks_catch_up_in_time_in_every_draw_once_an_uplink_is_wide_again() {
     assert_nothing_savable_is_lost(include_str!("found/uplink_wide_again.toml"), 7..=400);
 }
 
+/// It misses 58,000 deliveries in each draw.
+#[test]
+fn a_site_behind_a_short_queue_saves_nearly_all_of_a_cut_of_its_publishers() {
+    let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
+    let lost: u64 = draws.map(|(_, report)| report.owed_lost).sum();
+    assert!(lost < 16 * 1000, "it lost {lost} messages");
+}
+
 /// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
 #[should_panic(expected = "it lost nothing in only")]

@@ -73,9 +73,7 @@ fn every_hole_is_mended_within_a_second_after_a_publisher_has_twice_been_deaf() 
     assert_nothing_is_lost("deaf-twice");
 }
 
-/// Beside a feed that goes on, some draws take over a second.
 #[test]
-#[should_panic(expected = "it was not made up in time")]
 fn desks_are_current_within_a_second_after_a_publisher_has_twice_been_deaf() {
     assert_made_up("deaf-twice-running", 1.0);
 }

@@ -147,12 +147,7 @@ impl Delay {
 
     /// How late packets may be with no queue that would yield to anything.
     pub fn jitter(&self) -> Duration {
-        if self.is_narrow { Duration::ZERO } else { self.when_idle() }
-    }
-
-    /// How late packets are while next to nothing is fetched, if only for the lanes' own bursts.
-    pub fn when_idle(&self) -> Duration {
-        if self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
+        if self.is_narrow || self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
     }
 
     pub fn queue(&self) -> Duration {

@@ -53,8 +53,10 @@ impl Feed {
     }
 
     fn uptimes(&self, now: Instant) -> Uptimes {
-        let (now, window) = (self.contact.uptime_at(now), self.liveness.window());
+        let window = self.liveness.window();
         let kept_for = window.saturating_add(self.streams.lateness.most());
-        Uptimes { now, heard: self.contact.uptime(), window, kept_for }
+        let has_only_records = self.liveness.is_silent() && self.liveness.is_within_reach(now);
+        let heard = if has_only_records { self.catch_up.latest } else { self.liveness.beat_uptime };
+        Uptimes { now: self.contact.uptime_at(now), heard, window, kept_for }
     }
 }

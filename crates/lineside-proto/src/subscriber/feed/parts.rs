@@ -106,6 +106,8 @@ pub(in crate::subscriber) struct Feed {
     pub(super) is_cheapest: bool,
     /// The publisher is sending the backlog of a stop.
     pub(super) is_making_up: bool,
+    /// By its last heartbeat, it hears no desk's fetches.
+    pub(super) is_deaf: bool,
     pub(super) vote: Vote,
     /// What this publisher was last told.
     pub(super) width: Width,
@@ -204,6 +206,7 @@ impl Feed {
             came_late: false,
             is_cheapest: false,
             is_making_up: false,
+            is_deaf: false,
             vote: Vote::default(),
             width: Width::default(),
             has_other_groups: beat.groups != desk.groups.limit(),

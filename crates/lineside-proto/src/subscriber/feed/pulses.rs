@@ -89,8 +89,8 @@ impl Feed {
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(beat.is_cheapest, (beat.audience, publishers), self.catch_up.whole_rate);
                 // A full line still passes somebody's fetches. One that passes nobody's is cut, and no ration cures that.
-                let is_deaf = beat.askers == 0 && self.catch_up.is_unanswered(now);
-                if beat.stopped_for.0.is_some() || is_deaf {
+                self.is_deaf = beat.askers == 0 && self.catch_up.is_unanswered(now);
+                if beat.stopped_for.0.is_some() || self.is_deaf {
                     self.contact.way_back.note_stop();
                 }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);

@@ -19,7 +19,7 @@ use crate::{Cause, Epoch, StreamId, TopicKind};
 /// It asks about the uptimes that are multiples of this, which are its *marks*.
 const MARK: Duration = SILENT_AFTER;
 
-/// A question is about the last mark and those that follow within a window, up to so many.
+/// A question is about the last mark and those that follow within half a window, up to so many.
 const MARKS_ASKED: u32 = 10;
 
 #[derive(Debug, Default)]
@@ -34,7 +34,7 @@ pub struct EdgeForecast {
 #[derive(Debug, Clone, Copy)]
 pub struct Uptimes {
     pub now: Duration,
-    /// The latest that it has stated.
+    /// Of the latest news of its messages.
     pub heard: Duration,
     pub window: Duration,
     /// That, and the longest that its messages have lately waited to be sent.
@@ -48,7 +48,7 @@ impl Uptimes {
     }
 
     fn marks(self) -> Range<u32> {
-        mark_at(self.now)..mark_at(self.now) + (mark_at(self.window) + 1).min(MARKS_ASKED)
+        mark_at(self.now)..mark_at(self.now) + (mark_at(self.window / 2) + 1).min(MARKS_ASKED)
     }
 }
 
@@ -118,8 +118,7 @@ impl EdgeForecast {
     fn undated(&self, uptimes: Uptimes, streams: &Streams) -> impl Iterator<Item = StreamId> {
         let Uptimes { now, heard, .. } = uptimes;
         let (ahead, heard) = (uptimes.marks().len() as u32 * 3 / 4, heard.max(self.answered_at));
-        let stuck =
-            streams.stuck_before(heard.clamp(uptimes.edge(0), uptimes.edge(ahead)).saturating_sub(SILENT_AFTER));
+        let stuck = streams.stuck_before(heard.min(uptimes.edge(ahead)).saturating_sub(SILENT_AFTER));
         stuck.filter(move |&stream| !self.oldest.contains_key(&(mark_at(now) + ahead, stream)))
     }
 }
