@@ -329,8 +329,9 @@ impl<'a> Audit<'a> {
             return;
         }
 
-        // No bus can deliver what an impaired publisher has not sent, so that excuses a subscriber's leaving too.
-        let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left));
+        // No bus can deliver what an impaired or tardy publisher has not sent, so that excuses a subscriber's leaving too.
+        let was_unpublished = self.world.published_by(debt.publisher, oldest) > left - MARGIN;
+        let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left) || was_unpublished);
         let is_unknown = !self.record.epochs.contains(&(debt.publisher, debt.life.epoch));
         let never_heard_of = debt.life.span.until < FOREVER && is_unknown && self.may_have_missed(debt);
         let is_unnamed = || self.has_unnamed(debt) && tail.start == debt.owed.start;

@@ -234,6 +234,17 @@ fn a_notice_may_name_what_was_scheduled_before_the_subscription_only_if_it_was_p
 }
 
 #[test]
+fn a_dropped_topic_is_owed_what_was_scheduled_in_time_only_if_it_was_published_in_time() {
+    for (published_at, breaches) in [(4 * SECOND, &[Unsettled][..]), (5 * SECOND, &[])] {
+        let mut bus = Bus::with(&[]);
+        bus.withhold(0, 3.0, 99.0);
+        bus.publishers[0].published(3 * SECOND, published_at, published_at);
+        bus.add(5.0, Event::Unsubscribe(0));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
 fn a_notice_of_history_needs_an_impairment() {
     for (faults, breaches) in [(&[][..], &[WrongRange][..]), (&[DESK_CUT], &[])] {
         let mut bus = Bus::with(faults);
