@@ -39,3 +39,15 @@ No run had a duplicate, a wrong message or a silent gap. In the last two the fau
 
 At a fifth of the rate, a desks' machine with 9 subscribers and 6 cores is half busy, and takes 0.6 to 1.0 Gbit/s. A relay that serves 12 of them with an eighth of the publishers sends 0.8 to 1.5 Gbit/s, which is its limit.
 A publishers' machine sends a copy to each block of relays. So 1,080 subscribers need 120 desks' machines, 20 publishers' machines and 100 relays, in ten stripes, to keep every machine under that limit.
+
+## The losses on 240 machines, sought in the simulator
+
+Healthy desks on 240 machines lost messages at 1% loss. **No simulated world has reproduced that.** Each row is one run of `peak`'s loss, with 2.5 ms on each uplink and a tenth of its packets up to 14 ms later.
+
+| World | Stalls | Lost |
+|---|---|---|
+| `peak` with 1,080 desks at a fifth of the rate, late timers and Linux's sockets, at a3cc20fb | Every 4 s each desk stops for 190 ms and each publisher for 150. Ninety desks stop once for a second | No notice in the 12 s that it ran. It was stopped before its verdict. The backlog peaked in the fourth or fifth second, and did not grow again |
+| Ten desks of 41 publishers, one of which sends 11,000 or 40,000 messages a second. Seven worlds of 24 s | Two desks' requests are delayed by 0.25 or 1 s, or lost, for that long, one to nine times | Nothing. No desk froze for over 0.22 s more than its stall |
+
+The second row tests a lead that came from reading: a desk whose requests are spaced by 2 s can name only 75 holes a second, where 1% loss makes 110. Stalls of up to a second did not bring that about.
+Neither world has relays that are short of cores, or desks that share them, as the real machines had.

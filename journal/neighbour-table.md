@@ -25,3 +25,5 @@ network namespace. The kernel's count of entries was no use for a warning before
 
 **Not done.** The cure is for a publisher not to talk to every desk. Until then, the limit must be raised. A `doctor` on another host can only point at the publisher's.
 The project's tests give the two judgements made-up readings, because the real table belongs to the whole machine.
+
+**Answering fewer desks may not be enough.** This is from knowledge of the kernel, and was not run. A desk's own ARP request makes an entry that cannot be evicted for 5 s, while a group's can be at any time. Only a privileged process can make a group's entry permanent.

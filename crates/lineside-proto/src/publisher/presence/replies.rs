@@ -209,3 +209,17 @@ impl Replies {
         Some(Transmit::unicast(peer, len, Purpose::Control))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_queue_refuses_new_askers_and_still_takes_a_repeat() {
+        let mut replies = Replies::new();
+        let mut ask = |port| replies.push_names(Instant::default(), SocketAddrV4::new([192, 0, 2, 1].into(), port), 0);
+        assert_eq!((0..5000).filter(|&port| ask(port)).count(), MAX_WAITING);
+        assert!(ask(7));
+        assert_eq!(replies.waiting.len(), MAX_WAITING);
+    }
+}

@@ -74,3 +74,26 @@ impl SnapshotStore {
         stored.map(|(&(_, first), it)| first..first + it.addresses.len() as u64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Instant, TopicId};
+
+    #[test]
+    fn a_snapshot_that_is_freed_between_two_others_leaves_a_gap_of_only_its_own_messages() {
+        let (mut store, stream) = (SnapshotStore::default(), StreamId(1));
+        for seq in 10..40 {
+            let entry = Entry { published_at: Instant::default(), topic: TopicId(1), payload: &[seq as u8] };
+            store.append((stream, seq / 10 * 10), entry);
+        }
+        store.free((stream, 20));
+        assert_eq!(
+            [19, 20, 29, 30].map(|seq| store.gap_around(stream, seq, 40)),
+            [None, Some(20..30), Some(20..30), None]
+        );
+        assert_eq!([1, 19, 20, 40].map(|seq| store.stored_from(stream, seq)), [Some(10), Some(19), Some(30), None]);
+        assert_eq!([19, 20, 30].map(|seq| store.get(stream, seq).map(|it| it.payload[0])), [Some(19), None, Some(30)]);
+        assert!(store.bytes() < 1000, "small snapshots took {} bytes", store.bytes());
+    }
+}

@@ -226,3 +226,15 @@ impl EndsRead {
         is_answer
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_life_is_forgotten_when_too_many_have_had_their_notices() {
+        let mut hearsay = Hearsay::default();
+        (0..=MAX_TOLD as u64).for_each(|epoch| hearsay.tell(Epoch(epoch)));
+        assert!((0..=MAX_TOLD as u64).all(|epoch| hearsay.is_told(Epoch(epoch)) == (epoch > 0)));
+    }
+}
