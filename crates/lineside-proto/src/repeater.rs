@@ -24,6 +24,9 @@ const RARE_INTERVAL: Duration = ms(350);
 const SHORTEST_BEACON_INTERVAL: Duration = ms(8);
 const LONGEST_BEACON_INTERVAL: Duration = ms(1000);
 
+/// On a full link, so many bytes of replies may follow each heartbeat. That is about ten welcomes, or one page of names.
+const REPLY_BYTES: usize = 400;
+
 /// What a driver polls in place of its [`Publisher`], on a network whose switches and routers are real.
 #[derive(Debug)]
 pub struct Repeater {
@@ -39,6 +42,8 @@ pub struct Repeater {
     due: Vec<Group>,
     /// Its digests go there too, since one page of a long list says too little.
     was_beat_on_standby: bool,
+    /// What is left of `REPLY_BYTES`.
+    reply_room: usize,
 }
 
 impl Repeater {
@@ -54,6 +59,7 @@ impl Repeater {
             copy: Vec::new(),
             due: Vec::new(),
             was_beat_on_standby: false,
+            reply_room: 0,
         }
     }
 
@@ -72,6 +78,7 @@ impl Repeater {
             buffer[..transmit.len].clone_into(&mut self.copy);
             match Packet::parse(&self.copy).map(|packet| packet.body) {
                 Ok(Body::Heartbeat(_)) => {
+                    self.reply_room = REPLY_BYTES;
                     self.repeat_heartbeat(now, publisher);
                     self.was_beat_on_standby = self.due.contains(&self.standby_group);
                 }
@@ -83,15 +90,20 @@ impl Repeater {
         Some(transmit)
     }
 
-    /// The same for a driver whose link is full: it gives only heartbeats, and what goes with them.
+    /// The same for a driver whose link is full: it gives only heartbeats, what goes with them, and a few replies,
+    /// without which a desk can use none of the messages that fill the link.
     pub fn poll_announcement(
         &mut self,
         now: Instant,
         publisher: &mut Publisher,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
-        (!self.due.is_empty() || publisher.is_announcement_due(now))
-            .then(|| self.poll_transmit(now, publisher, buffer))?
+        if !self.due.is_empty() || publisher.is_announcement_due(now) {
+            return self.poll_transmit(now, publisher, buffer);
+        }
+        let reply = (self.reply_room > 0).then(|| publisher.poll_reply(now, buffer))??;
+        self.reply_room = self.reply_room.saturating_sub(reply.len);
+        Some(reply)
     }
 
     fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -115,5 +127,33 @@ impl Repeater {
         // Its `ttl` may be a mistake. The routed ones then name it to the desks that it does not reach.
         let is_wanted = self.is_routed || publisher.hears_a_routed_publisher(now);
         self.due.extend((is_due && is_wanted).then_some(self.routed_group));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddrV4;
+
+    use super::*;
+    use crate::Subscriber;
+
+    #[test]
+    fn a_publisher_whose_link_is_full_still_answers_a_new_desk() {
+        let (start, buffer, settings) = (Instant::default(), &mut [0; 1472], Settings::default());
+        let (address, mut repeater) = (SocketAddrV4::new([192, 0, 2, 1].into(), 1000), Repeater::new(start, &settings));
+        let mut publisher = Publisher::new(settings.clone(), "feed", [1; 32], start).unwrap();
+        let mut desk = Subscriber::new(settings, [2; 32], start).unwrap();
+        publisher.declare(start, "a").unwrap();
+        desk.subscribe(start, "a", Duration::ZERO).unwrap();
+        for now in (0..500).map(|millis| start + ms(millis)) {
+            while let Some(sent) = repeater.poll_announcement(now, &mut publisher, buffer) {
+                desk.handle_datagram(now, address, &buffer[..sent.len]);
+            }
+            desk.note_drained(now);
+            while let Some(sent) = desk.poll_transmit(now, buffer) {
+                publisher.handle_datagram(now, address, &buffer[..sent.len]);
+            }
+        }
+        assert_eq!(publisher.listeners().count(), 1);
     }
 }

@@ -304,6 +304,7 @@ fn pub_sends_all_of_a_file_though_its_driver_reports_no_departures() {
 fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
     let network = Network::with_hosts(2).unwrap();
     let _spare = network.second_lan().unwrap();
+    network.host(1).shell("ip link del eth1").unwrap();
     let mut publisher = publishing(&network, BOTH);
     let _desk = listening(network.host(1), "news --interface eth0");
     await_judged_lans(&publisher);

@@ -50,6 +50,17 @@ impl Publisher {
         })
     }
 
+    /// A reply for one peer, out of its turn.
+    pub(crate) fn poll_reply(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        if self.replies.has_names_for_all() {
+            return None;
+        }
+        let (buffer, next_beat_at) = (&mut buffer[..self.settings.max_datagram], self.heartbeat_timer.deadline());
+        let reply = self.replies.poll_transmit(now, next_beat_at, self.epoch, &self.catalog, buffer)?;
+        self.counters.count_sent(&reply);
+        Some(reply)
+    }
+
     fn tidy(&mut self, now: Instant) {
         // To a watcher, the whole state is published when it becomes complete.
         let state_needed_until = self.snapshots.completed_at(now).map_or(now, |at| at + self.settings.window);

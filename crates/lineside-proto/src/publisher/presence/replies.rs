@@ -146,8 +146,13 @@ impl Replies {
         (self.first_lacked, self.beat_at, self.is_hushed) = (u32::MAX, now, false);
     }
 
+    /// Whether the next is for the control group.
+    pub fn has_names_for_all(&self) -> bool {
+        self.for_all.1 > 0
+    }
+
     pub fn deadline(&self) -> Instant {
-        let has_any = self.for_all.1 > 0 || !(self.waiting.is_empty() || self.is_hushed);
+        let has_any = self.has_names_for_all() || !(self.waiting.is_empty() || self.is_hushed);
         if has_any { self.budget.ready_at() } else { Instant::NEVER }
     }
 
