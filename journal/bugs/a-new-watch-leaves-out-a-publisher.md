@@ -18,5 +18,6 @@ A closed life that lingers gets its turn at a watcher, so its topics wait for it
 A count can be met by a publisher that the witness does not hear, so a desk that misses one and hears such another is as before.
 
 **It came back,** in one call of 87. The count held a watch for one second only, and on a lossy link the missing publisher may not have been named by then: 2 of 16,000 simulated starts. For its first ten seconds a desk that hears too few is therefore not fresh either.
+In 2 more the witness had itself missed six heartbeats, and counted none. It counts a publisher until it gives that up, so a watch that begins just after a crash waits about a second.
 
 **Tests.** Those of `scenes/new_watches.rs` in lineside-state.

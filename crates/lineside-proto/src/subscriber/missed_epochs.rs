@@ -3,9 +3,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use super::feed::Feed;
 use super::freshness::Notice;
 use super::parts::{Subscriber, is_found};
-use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER};
+use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER, Standing};
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
 use crate::wire::{self, Ends, Heartbeat, LastEnd};
@@ -23,8 +24,10 @@ impl Subscriber {
     /// Whether some publisher hears more publishers of state than the desk does, or it is too early to take the bus for empty.
     pub fn may_miss_a_keeper(&self) -> bool {
         let heard = || self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
+        let has_named_all = |it: &Feed| it.standing == Standing::Current && !it.may_lack_wanted_names();
+        let known = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent() || has_named_all(it));
         match heard().map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max() {
-            Some(keepers) => keepers > heard().filter(|it| it.state_topics > 0).count(),
+            Some(keepers) => keepers > known.filter(|it| it.state_topics > 0).count(),
             None => self.listened < SILENT_AFTER,
         }
     }

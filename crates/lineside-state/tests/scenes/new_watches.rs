@@ -40,6 +40,25 @@ fn a_new_watch_on_a_lossy_link_is_not_complete_without_a_publisher_whose_multica
     }
 }
 
+/// This is when `get` prints.
+#[test]
+fn a_new_watch_on_a_lossy_link_is_never_complete_and_fresh_with_one_publisher_of_two() {
+    crate::members::for_seeds(0..1000, |seed| {
+        let mut bus = Bus::with_defaults(seed);
+        let [_, south] = ["north", "south"].map(|name| start_box(&mut bus, name));
+        bus.run(500);
+        let ((desk, watch), mended_at) = (start_watch(&mut bus, "signal.>"), bus.dice.u64(500..1500));
+        let covered = (0..4000).find_map(|ms| {
+            (bus.loss, bus.nodes[south].is_shut_out) = if ms < mended_at { (0.4, true) } else { (0.0, false) };
+            bus.run(1);
+            let status = bus.status(desk, watch);
+            (status.is_complete && status.is_fresh && !status.publishers.is_empty()).then_some((status.publishers, ms))
+        });
+        let (publishers, ms) = covered.unwrap();
+        assert_eq!(publishers, ["north", "south"], "at {ms}, mended at {mended_at}");
+    });
+}
+
 #[test]
 fn a_new_watch_waits_for_the_successor_of_a_publisher_that_has_closed_and_lingers() {
     let mut bus = Bus::with_defaults(1);

@@ -98,7 +98,7 @@ pub struct Witness {
     forgotten_ends: u64,
     hellos_due: VecDeque<Epoch>,
     first_hellos: Budget,
-    /// How many of the lives that it names have answered and have topics of state, as of the last review.
+    /// How many of the lives that it has not given up have answered and have topics of state, as of the last review.
     pub keepers: u16,
     last_named: Epoch,
     last_greeted: Epoch,
@@ -184,7 +184,8 @@ impl Witness {
             self.hellos_due.push_back(life.ask(now, epoch));
             true
         });
-        let proven = self.lives.values().filter(|it| it.proof.is_some() && it.is_worth_naming(now));
+        // One that has lost a few heartbeats on their way here still counts.
+        let proven = self.lives.values().filter(|it| it.proof.is_some() && it.is_staying());
         self.keepers = proven.filter(|it| it.keeps_state).count() as u16;
         let excess = self.ends.len().saturating_sub(MAX_ENDS);
         self.forgotten_ends += self.ends.drain(..excess).count() as u64;
@@ -310,9 +311,13 @@ impl Life {
         (self.uptime, self.alive_at, self.missed_beats) = (uptime, sent_at.min(now), 0);
     }
 
+    fn is_staying(&self) -> bool {
+        self.closing.is_none_or(|(_, at)| at > self.uptime + LEAST_CLOSE_LINGER)
+    }
+
     fn is_worth_naming(&self, now: Instant) -> bool {
-        let is_staying = self.closing.is_none_or(|(_, at)| at > self.uptime + LEAST_CLOSE_LINGER);
-        is_staying && now - self.alive_at < if self.proof.is_some() { FRESH_FOR + ASKING_TAKES } else { FRESH_FOR }
+        self.is_staying()
+            && now - self.alive_at < if self.proof.is_some() { FRESH_FOR + ASKING_TAKES } else { FRESH_FOR }
     }
 
     fn ask(&mut self, now: Instant, epoch: Epoch) -> Epoch {
