@@ -18,7 +18,7 @@ use super::replica::Value;
 use super::stream::Stream;
 
 /// When a desk's link blinks, its publishers go stale and come back up to a heartbeat apart.
-const STEADY_AFTER: Duration = Duration::from_millis(120);
+pub(super) const STEADY_AFTER: Duration = Duration::from_millis(120);
 
 /// Keys that nobody has any more are forgotten once they outnumber the other contests by this many.
 const MOST_DELETED: usize = 256;
@@ -219,7 +219,15 @@ impl Arbiter {
             contest.given.digest != Put::of(value).digest
                 && agreeing.clone().all(|it| it.date.precedes(contest.given.date))
         };
+        let may_have_moved_on = |other: Word<'_>| {
+            let it = &streams[other.slot];
+            let mut live = agreeing.clone().filter(|it| is_live(&streams[it.slot])).peekable();
+            it.lacks_until.is_some_and(|at| live.peek().is_some() && live.all(|it| it.date.until < at))
+                && !it.is_owed
+                && !is_live(it)
+        };
         contest.is_some_and(is_overtaken)
+            || words.clone().any(may_have_moved_on)
             || words.filter(|it| it.bytes() != Some(&value.bytes)).any(|other| {
                 let it = &streams[other.slot];
                 let is_there = !self.members.gone.contains(&other.slot) || it.is_owed || is_live(it);

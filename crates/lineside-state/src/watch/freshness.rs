@@ -76,6 +76,9 @@ fn stale_from(
 }
 
 pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
+    if now < stream.doubted_until {
+        return false;
+    }
     now < stream.fresh_until
         || vouchers(now, stream).any(|Voucher { source: (epoch, topic), seq, .. }| {
             // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lineside_proto::{Instant, Subscriber};
 use rustc_hash::FxHashMap;
 
+use super::arbiter::STEADY_AFTER;
 use super::freshness::is_live;
 use super::roster::{PATIENCE, is_replaced, is_running, listed_at, stand_ins};
 use super::stream::Stream;
@@ -73,6 +74,7 @@ impl Watches {
             self.merge(now, slot, None, |merge, to| merge.review(now, to));
         }
         self.review_shared_topics(now, subscriber);
+        self.await_standbys(now, subscriber);
         self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
         let is_told = |it: &Stream| it.views.iter().all(View::is_blank) && self.outbox.has_passed(it.told_by);
         self.table.streams.retain(|_, it| it.standing != Standing::Removed || !is_told(it));
@@ -175,6 +177,17 @@ impl Watches {
             self.table.streams[slot].is_owed = parts.any(|it| is_owed(&self.table.streams[it]));
         }
         self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
+    }
+
+    /// After a cut, a stream whose publisher no watch names stays stale until those that began meanwhile have said what they keep.
+    fn await_standbys(&mut self, now: Instant, subscriber: &Subscriber) {
+        let is_cut_off = subscriber.state_sources().all(|it| now - it.heard_at() >= subscriber.behind_after());
+        for (_, stream) in self.table.streams.iter_mut().filter(|it| !it.1.views.is_empty()) {
+            let is_named = || stream.views.iter().any(|it| self.patterns.names_publishers(it.watch));
+            if (is_cut_off || (self.roster.has_strangers && now < stream.doubted_until)) && !is_named() {
+                stream.doubted_until = now + STEADY_AFTER;
+            }
+        }
     }
 
     /// Takes back the room of keys and joins that have been dropped.

@@ -88,7 +88,6 @@ fn a_key_that_passes_to_another_publisher_within_a_cut_is_live_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "an outdated value is live")]
 fn a_value_is_not_live_beside_a_publisher_that_died_before_its_changes_were_fetched() {
     let (mut bus, [moving, _hung], desk) = pair(1, NAMES[0]);
     bus.nodes[desk].is_cut = true;
@@ -101,7 +100,6 @@ fn a_value_is_not_live_beside_a_publisher_that_died_before_its_changes_were_fetc
 }
 
 #[test]
-#[should_panic(expected = "an outdated value is live")]
 fn a_hung_publishers_value_is_never_live_after_a_cut_in_which_a_standby_began() {
     let mut bus = Bus::new(0);
     let (desk, _hung) = (bus.start_desk(Pace::Every), start_feed(&mut bus, "primary", "clear"));
