@@ -10,6 +10,7 @@ use super::alarms::Alarm;
 use super::freshness::is_live;
 use super::merge::{Credit, Merge, Shown};
 use super::roster::is_running;
+use super::stream::Stream;
 use super::update::{Lapse, Pace, WatchId};
 use super::view::Standing;
 use super::{MOST_UNNAMED, Watches};
@@ -140,6 +141,17 @@ impl Watches {
                 forgetting.iter().any(|it| *it == feed.publisher || member::feed_of(it) == Some(&feed.publisher));
             deserted.extend((merge.is_empty() && (is_forgotten || merge.is_tainted)).then_some(slot));
         }
+        // Members have taken over from a plain publisher of their feed's name, and none of them has its topic.
+        let is_left = |it: &Stream| {
+            let mut members =
+                subscriber.state_sources().filter(|from| from.feed() == Some(&it.publisher) && is_running(*from));
+            self.roster.is_succeeded_by_members(&it.publisher)
+                && members.all(|from| from.state_topics_from(0).all(|(_, name)| name != it.topic))
+        };
+        let unfed = self.slots(|it| it.source.is_none() && it.feed.is_none() && it.standing != Standing::Removed);
+        deserted.extend(
+            unfed.into_iter().filter(|it| !self.table.merges.contains_key(it) && is_left(&self.table.streams[*it])),
+        );
         for slot in deserted {
             self.remove_stream(now, slot);
             // A publisher that has the feed's name may have been passed over.

@@ -6,7 +6,7 @@ use super::life::read_until;
 use super::member::{Members, Vitals};
 use super::name::Name;
 use super::scene::Scene;
-use super::track::Place;
+use super::track::{Place, Track};
 use crate::Instant;
 use crate::time::ms;
 
@@ -33,7 +33,8 @@ impl Lag {
             let open = scene.all().filter(|(_, it)| it.generation >= generation || !it.vitals.is_gone);
             open.map(|(slot, member)| (slot, member, life.track_of(slot, tracks)))
         };
-        let is_wanted = members().any(|(.., track)| track.is_some_and(|it| it.reading.is_wanted));
+        let has_more = |it: &Track| it.reading.is_wanted || it.news.first().is_some();
+        let is_wanted = life.is_end_owed || members().any(|(.., track)| track.is_some_and(has_more));
         let is_fed = members().any(|(.., track)| track.is_some_and(|it| life.has(it) && it.reading.lag.is_some()));
         let of_members = members().filter_map(|(slot, member, track)| match track {
             Some(track) if track.place == Place::Unknown => {

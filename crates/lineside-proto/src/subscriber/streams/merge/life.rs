@@ -137,6 +137,11 @@ impl Life {
             self.sequence.withdraw(track.carrier);
         }
         self.sequence.unowed_before = self.sequence.unowed_before.max(news.unowed_before);
+        if let Some(doubt) = news.doubt.filter(|_| track.reached.is_none()) {
+            // The cover may be this member's own, from before it was known to have the topic.
+            self.cover.until = self.cover.until.min(doubt.from);
+            self.cover.unbroken_since = self.cover.unbroken_since.min(self.cover.until);
+        }
         self.cover.add_doubt(news.doubt);
         news.lost.into_iter().for_each(|(lost, arrival)| self.take_lost(lost, arrival, teller));
         for held in news.messages {

@@ -237,7 +237,9 @@ impl Case<'_> {
         let Self { lives, track, member, scene, .. } = *self;
         let (slot, join) = (track.carrier.slot, Verdict::Join(lives.present.index));
         let join_if = |may_join: bool| if may_join || self.is_urgent { join } else { Verdict::Wait };
-        let is_outranked = lives.keeps_state && !self.is_timely && !scene.has_only(slot);
+        let is_outranked = lives.keeps_state
+            && !(self.is_timely && (track.is_retired() || member.is_current(scene.now)))
+            && !scene.has_only(slot);
         if is_outranked || (!(self.is_timely && self.ending.is_some()) && lives.is_denied(self.tracks, scene)) {
             self.past()
         } else if self.follows(&lives.present) {

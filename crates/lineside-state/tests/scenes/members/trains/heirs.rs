@@ -202,3 +202,37 @@ fn messages_come_again_once_a_member_with_a_far_higher_number_is_refused() {
     it.advance(2);
     it.assert_delivered(train, 1..=4);
 }
+
+#[test]
+fn members_that_succeed_a_plain_publisher_remove_a_topic_that_they_lack() {
+    for closes in [false, true] {
+        let mut it = Railway::new(1);
+        let plain = it.bus.start_feed("feed");
+        it.make(STATE, 1);
+        it.bus.put(plain, STATE, "k1", "0.1");
+        it.bus.complete(plain);
+        it.open_desks();
+        it.run(1000);
+        if closes {
+            it.bus.close(plain)
+        } else {
+            it.bus.kill(plain)
+        }
+        it.end(STATE);
+        it.make("s.next", 1);
+        it.start(0, 0);
+        it.run(4000);
+        it.assert_all_is_well();
+    }
+}
+
+#[test]
+fn a_new_watcher_does_not_show_a_topic_that_one_member_has_retired_and_another_keeps() {
+    tell(2, |it| {
+        it.advance(3);
+        it.end(STATE);
+        it.member(1).place += 1;
+        it.run(1500);
+        it.open_desks();
+    });
+}
