@@ -1,6 +1,6 @@
 //! What each process leaves behind. Records are small, and say nothing that depends on another process.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lineside_workload::{MILLISECOND, Nanos, Span, Spans};
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::histogram::{Histogram, Sketch};
 use crate::periods::Score;
 use crate::physics::CpuCosts;
-use crate::usage::{HostTraffic, Usage};
+use crate::usage::{HostTraffic, TICK, Usage};
 use crate::violation::{Breach, Violations};
 
 /// A `publish` that takes this long has waited for something. A busy machine's scheduler explains anything less.
@@ -68,6 +68,8 @@ pub struct PublisherRecord {
     pub(crate) longest_lag: Nanos,
     /// When a message was overdue for publication.
     pub(crate) tardy: Spans,
+    /// For each tick of the schedule that had such a message, the most that any was overdue.
+    lags: BTreeMap<Nanos, Nanos>,
     /// When the last message that this record knows to be published was scheduled.
     pub(crate) last_scheduled: Option<Nanos>,
     pub(crate) waits: Vec<Span>,
@@ -286,6 +288,10 @@ impl PublisherRecord {
     #[inline]
     pub fn published(&mut self, scheduled: Nanos, began: Nanos, returned: Nanos) {
         self.longest_lag = self.longest_lag.max(began - scheduled);
+        if began - scheduled > PUNCTUAL {
+            let lag = self.lags.entry(scheduled / TICK).or_default();
+            *lag = (began - scheduled).max(*lag);
+        }
         self.longest_call = self.longest_call.max(returned - began);
         self.last_scheduled = Some(scheduled);
         if returned - scheduled > PUNCTUAL {
@@ -294,6 +300,11 @@ impl PublisherRecord {
         if returned - began >= LONGEST_PUBLISH {
             self.waits.push(Span { from: began, until: returned });
         }
+    }
+
+    /// The most that it was late with a message that was scheduled at about this time, unless it was punctual.
+    pub(crate) fn lag_at(&self, scheduled: Nanos) -> Option<Nanos> {
+        self.lags.get(&(scheduled / TICK)).copied()
     }
 
     /// The latest at which a message can have been published, if it is known to have been.

@@ -18,29 +18,23 @@ pub(super) struct World<'a> {
     pub has_every_life: Vec<bool>,
     /// By publisher.
     pub impaired: Vec<Spans>,
-    /// By publisher: when a message was overdue for publication, and the most that any was.
-    tardy: Vec<(Spans, Nanos)>,
+    publishers: &'a [PublisherRecord],
 }
 
 impl<'a> World<'a> {
-    pub fn new(plan: &'a Plan, ended: Nanos, publishers: &[PublisherRecord], desks: &[SubscriberRecord]) -> Self {
+    pub fn new(plan: &'a Plan, ended: Nanos, publishers: &'a [PublisherRecord], desks: &[SubscriberRecord]) -> Self {
         let lives = lives::lives(plan, publishers, desks);
         let planned =
             |publisher| plan.lives(Process::Publisher(publisher)).iter().filter(|life| life.from < ended).count();
         let has_every_life =
             lives.iter().enumerate().map(|(publisher, known)| known.len() >= planned(publisher)).collect();
-        let mut tardy = vec![(Spans::default(), 0); plan.publishers.len()];
-        for record in publishers {
-            let (spans, lag) = &mut tardy[record.publisher];
-            (*spans, *lag) = (spans.union(&record.tardy), record.longest_lag.max(*lag));
-        }
-        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment(), tardy }
+        World { plan, ended, lives, has_every_life, impaired: plan.publishers_impairment(), publishers }
     }
 
     /// When a message was scheduled, or if its publisher was behind the schedule, the latest at which it can have been published.
     pub(super) fn published_by(&self, publisher: usize, scheduled: Nanos) -> Nanos {
-        let (spans, lag) = &self.tardy[publisher];
-        spans.around(scheduled).map_or(scheduled, |span| span.until.min(scheduled + lag))
+        let lives = self.publishers.iter().filter(|it| it.publisher == publisher);
+        scheduled + lives.filter_map(|it| it.lag_at(scheduled)).max().unwrap_or(0)
     }
 
     /// When a subscriber held a topic of a living publisher's, and neither was impaired.

@@ -224,7 +224,7 @@ fn a_notice_may_name_what_was_scheduled_before_the_subscription_only_if_it_was_p
     for (published_at, breaches) in [(4 * SECOND, &[WrongRange][..]), (5 * SECOND, &[])] {
         let mut bus = Bus::with(&[]);
         let history = bus.withhold(0, 0.0, 5.0);
-        bus.publishers[0].published(0, published_at, published_at);
+        bus.publishers[0].published(history[0].sent.at, published_at, published_at);
         bus.events.retain(|(_, event)| !matches!(event, Event::Subscribe(0)));
         bus.stall(5.0, 7.5);
         bus.add(5.0, Event::Subscribe(0));
@@ -237,8 +237,10 @@ fn a_notice_may_name_what_was_scheduled_before_the_subscription_only_if_it_was_p
 fn a_dropped_topic_is_owed_what_was_scheduled_in_time_only_if_it_was_published_in_time() {
     for (published_at, breaches) in [(4 * SECOND, &[Unsettled][..]), (5 * SECOND, &[])] {
         let mut bus = Bus::with(&[]);
-        bus.withhold(0, 3.0, 99.0);
-        bus.publishers[0].published(3 * SECOND, published_at, published_at);
+        let tail = bus.withhold(0, 3.0, 99.0);
+        bus.publishers[0].published(tail[0].sent.at, published_at, published_at);
+        // A longer stall that follows at once excuses nothing that was published before it.
+        bus.publishers[0].published(published_at - 1, 9 * SECOND, 9 * SECOND);
         bus.add(5.0, Event::Unsubscribe(0));
         assert_breaches(&bus, breaches);
     }
