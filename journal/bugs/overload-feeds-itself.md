@@ -10,7 +10,7 @@ A publisher could send about 170 a second. A profile was flat, with 40% in the k
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Publishers still sent welcomes at full speed 12 s after the last message | Each repeat of a request had its own answer, in a queue of 4,096. Desks refused those welcomes as stale, and asked again | A repeat takes the place of the answer that waits. An answer that has waited 500 ms is dropped | `a_publisher_that_is_asked_far_more_than_it_can_answer_…` |
-| 107,657 fetches drew not one replay | Those answers always went first | Kinds of answer take turns (`publisher/scheduler.rs`) | |
+| 107,657 fetches drew not one replay | Those answers always went first | Kinds of answer take turns (`publisher/scheduler.rs`) | `a_publisher_that_is_asked_more_than_it_can_answer_…` |
 | Over a third of a publisher's packets were hellos to other publishers | Every starved publisher is unheard for 150 ms | A witness also waits for three of its own heartbeats | `publishers_that_take_turns_on_a_core_…` |
 | Witnesses counted ends of living publishers, and every desk asked every witness about them: 94,000 requests | After one late answer, all of that publisher's heartbeats seemed old, and did not count as signs of life | Any later heartbeat ends the asking | `a_witness_counts_no_end_of_a_life_that_it_hears_…` |
 | Notices for `>` of a living publisher | One that had been heard for 400 ms and had not answered was given up after 400 ms of silence | It gets 2 s, as a newer one does | `a_publisher_that_is_slow_to_answer_and_then_held_up_…` |
@@ -26,7 +26,7 @@ With all the fixes to the bus, and desks that also swapped 20 topics each, 9% wa
 **Still open,** in that run, which waited 30 s longer for its desks.
 
 - A few publishers told a few desks nothing of some streams in 60 s. Their sockets seem to have been seconds deep in requests, since they sent 27,000 more welcomes once the desks had gone.
-- A dropped topic brought messages from after the call, 1,606 times. A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering. The checker leaves those messages out, and so calls four of them silent gaps.
+- A dropped topic brought messages from after the call, 1,606 times. A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering. The checker leaves those messages out, and so calls four of them silent gaps. `a_dropped_topic_brings_nothing_newer_…` shows it, and is expected to fail.
 - Two notices reached 0.3 s before their subscriptions, and 66,000 messages and notices came later than a window and a second.
 - The cores stayed full after the last message, with reports at the limit of their ration. That ration is for the whole bus, so each core has eight times its share of a full-size run.
 

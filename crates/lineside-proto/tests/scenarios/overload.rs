@@ -145,3 +145,33 @@ fn a_publisher_that_keeps_being_held_up_draws_no_knocks_until_its_multicast_real
     bus.run(ms(1000));
     assert!(bus.story(desk).contains(&Unicast(feed)));
 }
+
+#[test]
+fn a_publisher_that_is_asked_more_than_it_can_answer_still_pays_every_desks_debt() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.enlarge_socket(feed);
+    bus.narrow_own_link(feed, 200);
+    bus.run(ms(1000));
+    let desks = Vec::from_iter((0..150).map(|_| bus.start_subscriber("a")));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(11_000));
+    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+}
+
+/// A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering.
+#[test]
+#[should_panic(expected = "came after the call")]
+fn a_dropped_topic_brings_nothing_newer_though_every_request_takes_most_of_a_second() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
+    bus.net.filter(move |it, _| if it.from == desk { Fate::Late(ms(800)) } else { Fate::Arrives });
+    let subscription = bus.subscribe(desk, "a", NOW);
+    bus.keep_publishing(feed, "a", 100, ms(50));
+    bus.run(ms(5010));
+    bus.unsubscribe(desk, subscription);
+    let published = bus.published(feed, "a");
+    bus.run(ms(3000));
+    assert!(bus.settled(desk, feed, "a").end() <= published.end(), "messages came after the call");
+}
