@@ -28,5 +28,5 @@ Two forms harmed desks that were only cut off, whose lanes then gave way for not
 
 **Cost.** Up to 40 short requests a second to each silent publisher, out of the desk's ration, and only near the window's edge. One constant.
 
-**What is left.** Four seeds of 24 still have a late notice or two behind the policer, and eight behind the queue. With a queue of 5 s on that port, about 50 a run are late or still to come when the run ends, where 92 were.
+**What is left.** `no_notice_is_late_in_any_draw_…` is expected to fail. Four seeds of 24 still have a late notice or two behind the policer, and eight behind the queue. With a queue of 5 s on that port, about 50 a run are late or still to come when the run ends, where 92 were.
 A desk that is seconds behind its own socket does not ask: the answer would overtake messages that it can still deliver.

@@ -20,15 +20,26 @@ fn assert_nothing_is_lost(text: &str, charges: Charges) {
 }
 
 /// A desk can date only what a heartbeat has listed, and here seconds pass between those of one publisher.
+const TOO_NARROW_FOR_HEARTBEATS: &str = r#"
+    duration_s = 25
+    feed = [{ name = "position", publishers = 40, racks = [0, 0], topics = 64, rate = 1500, zipf = 1.2 }]
+    desks = [{ name = "hopeless", count = 2, racks = [1, 1], topics = 32 }]
+    fault = [{ kind = "link", on = "hopeless", policer_gbit = 0.0002, at_s = 2 }]
+"#;
+
 #[test]
 fn loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats() {
-    let text = r#"
-        duration_s = 25
-        feed = [{ name = "position", publishers = 40, racks = [0, 0], topics = 64, rate = 1500, zipf = 1.2 }]
-        desks = [{ name = "hopeless", count = 2, racks = [1, 1], topics = 32 }]
-        fault = [{ kind = "link", on = "hopeless", policer_gbit = 0.0002, at_s = 2 }]
-    "#;
-    assert!(judged(text, Charges::default()).kept_promises(), "notices were late");
+    assert!(judged(TOO_NARROW_FOR_HEARTBEATS, Charges::default()).kept_promises(), "notices were late");
+}
+
+/// In about one draw of six, every answer of some publisher is lost for seconds.
+#[test]
+#[should_panic(expected = "notices were late")]
+fn no_notice_is_late_in_any_draw_of_a_port_too_narrow_for_the_heartbeats() {
+    for seed in 1..=100 {
+        let report = judged(&format!("seed = {seed}\n{TOO_NARROW_FOR_HEARTBEATS}"), Charges::default());
+        assert!(report.kept_promises(), "seed {seed}: notices were late");
+    }
 }
 
 #[test]
