@@ -1,6 +1,6 @@
 # Simulated worlds with retired topics and slow readers fail
 
-Status: fixed
+Status: open
 
 **Found by:** the swarm. 16 of 17,896 worlds of `swarm --retiring --promises-only` failed. Seeds below are counted from 4 x 10^15.
 
@@ -18,3 +18,12 @@ Status: fixed
 - A paused publisher sent its overdue messages within 250 ms of a desk's `unsubscribe`, so they were not owed (109027, 128182). The checker excused that only if the desk never subscribed again.
 
 **Cost.** That memory, while names are lacking. The queue keeps 16 bytes for each waiting event, where it kept them for each topic and millisecond.
+
+**What is left.** Of about 52,000 fresh worlds from 500000 on, at 279aa64e, none panicked and 13 failed. Two of those have since been mended (515528, 532983). The rest were not traced to the end:
+
+| How it shows | Seeds | Expected failure |
+|---|---|---|
+| The checker awaits a message that a paused publisher sent 133 ms before an `unsubscribe`. By its trace, the bus is right | 552849 | None |
+| `TooOld` names a young message, after heavy loss or long pauses of the publisher | 508612, 512094, 529971 | `young_messages_are_not_named_too_old_after_heavy_loss` |
+| Healthy desks lose messages. The two that were looked at have a hold of 64 KiB and a `max_age` | 504927, 519367, 524431 | `healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick` |
+| Messages that could have been saved are lost after a fault | 501207, 525188, 539943, 552341, and earlier 3153, 107764, 115464, 159093 | `desks_catch_up_within_the_window_after_a_spell_of_heavy_loss` |

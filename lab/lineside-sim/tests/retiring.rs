@@ -24,3 +24,30 @@ fn a_slow_desk_that_renews_a_retired_name_passes_over_nothing() {
         panic!("{failure}");
     }
 }
+
+#[test]
+#[should_panic(expected = "NotTooOld")]
+fn young_messages_are_not_named_too_old_after_heavy_loss() {
+    if let Err(failure) = trial(include_str!("found/young_messages_are_not_named_too_old_after_heavy_loss.toml")) {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "lost needlessly")]
+fn desks_catch_up_within_the_window_after_a_spell_of_heavy_loss() {
+    if let Err(failure) = trial(include_str!("found/desks_catch_up_within_the_window_after_a_spell_of_heavy_loss.toml"))
+    {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "healthy desks lost")]
+fn healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick() {
+    if let Err(failure) =
+        trial(include_str!("found/healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick.toml"))
+    {
+        panic!("{failure}");
+    }
+}

@@ -75,7 +75,7 @@ fn unsubscribing_looks_only_at_the_young_end_of_a_backlog() {
     pair.run(3000);
     let follow_ups = pair.feed().follow_ups;
     ids[..100].iter().for_each(|&id| assert!(pair.desk.unsubscribe(pair.now, id)));
-    let seen = pair.desk.desk.inbox.events_passed / 100;
+    let seen = pair.desk.desk.inbox.events_passed.get() / 100;
     assert!((1..15_000).contains(&seen), "each call looked at {seen} of 150,000 events");
     assert_eq!(pair.feed().follow_ups, follow_ups, "a call went through the streams");
 }

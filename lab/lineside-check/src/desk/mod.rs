@@ -112,6 +112,11 @@ impl Checker {
             self.ledger.note_nameless(now, notice.epoch);
         } else if notice.stream == UNNAMED {
             self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);
+            // It stands for the next topics of the names that have ended, whose first messages had not been handed over.
+            let visits = if self.retirements.are_any_due() { self.ledger_record().visits } else { Vec::new() };
+            for visit in visits.iter().filter(|it| it.retired && !it.closed && it.epoch == notice.epoch) {
+                self.screen.loss(&self.plan, (visit.stream, visit.epoch, visit.next));
+            }
         } else {
             self.loss_of_stream(now, notice);
         }
@@ -207,11 +212,7 @@ impl Checker {
 
     /// The life so far. A process that may be killed should save one several times a second.
     pub fn record(&self, now: Nanos) -> SubscriberRecord {
-        let mut record = self.ledger.record(&self.slots);
-        for visit in &mut record.visits {
-            let topic = &self.plan.topics[self.plan.streams[visit.stream].topic].name;
-            visit.retired = self.retirements.has_ended_with(topic, visit.epoch, visit.next - 1);
-        }
+        let record = self.ledger_record();
         let is_open = |visit: &&Visit| !visit.closed && record.holdings[visit.holding].span.until == FOREVER;
         let awaited = record.visits.iter().filter(is_open).map(|visit| (visit.stream, visit.epoch, visit.next));
         SubscriberRecord {
@@ -223,5 +224,14 @@ impl Checker {
             paths: self.paths.clone(),
             ..record
         }
+    }
+
+    fn ledger_record(&self) -> SubscriberRecord {
+        let mut record = self.ledger.record(&self.slots);
+        for visit in &mut record.visits {
+            let topic = &self.plan.topics[self.plan.streams[visit.stream].topic].name;
+            visit.retired = self.retirements.has_ended_with(topic, visit.epoch, visit.next - 1);
+        }
+        record
     }
 }

@@ -44,6 +44,10 @@ impl Retirements {
         Self(names.filter(|&(_, every)| every > 0).map(|(topic, every)| (topic, name(every))).collect())
     }
 
+    pub(super) fn are_any_due(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     pub(super) fn hold(&mut self, topic: &str, is_held: bool) {
         if let Some(name) = self.0.get_mut(topic) {
             (name.is_held, name.is_renewed) = (is_held, name.is_renewed || !is_held);

@@ -20,7 +20,7 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
     let (name, mut violations) = (&plan.subscribers[record.subscriber].name, Violations::default());
     for &Claim { breach, at, message: (stream, epoch, seq), not_before } in &record.claims {
         let Some(life) = publishers.iter().find(|life| life.epoch == epoch) else { continue };
-        let is_final = |told| life.ended.is_some_and(|end| (end..=at).contains(&told));
+        let is_final = |told| life.ended.is_some_and(|end| (end..at).contains(&told));
         if breach == Breach::Stale && record.wildcard_notice_of((stream, epoch, seq)).is_some_and(is_final) {
             continue;
         }

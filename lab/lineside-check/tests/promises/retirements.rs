@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lineside_check::{Breach, Checker, Declaration, Notice};
-use lineside_workload::{Plan, Scale, Workload, seconds};
+use lineside_workload::{Plan, Scale, Workload, nanos, seconds};
 
 use self::Told::*;
 use crate::bus::{Bus, Event, epoch_of};
@@ -78,5 +78,12 @@ fn a_notice_for_unnamed_topics_settles_only_what_follows_a_retirement_that_was_t
         }
         noticed_s.into_iter().for_each(|at_s| bus.add(at_s, Event::Unnamed { epoch }));
         assert_breaches(&bus, breaches);
+        if breaches.is_empty() {
+            // Until the notice, the topic must not pass for current.
+            bus.publishers[0].published(nanos(4.99), nanos(4.99), nanos(4.99));
+            bus.add(4.9, Event::Poll);
+            bus.add(7.0, Event::Poll);
+            assert_breaches(&bus, &[Breach::Stale]);
+        }
     }
 }
