@@ -14,3 +14,5 @@ The lost time is made up at that lowered rate, so any share under about a half f
 
 **Tried.** To ignore stops whose messages fit in the bucket gave 398 `fresh-untold` against 1,100,867, in one real run each. But the simulated
 `fits_for_most_of_a_window_behind_a_short_queue_lose_nothing` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link` then lose messages.
+So they do if all stops of under a heartbeat are ignored, and that left 145,009 in a real run. To ignore those only when no long stop is being made up passes the twelve simulated tests of fits and the expected failure.
+It left 483,727, since the scene's worst case is the backlog of a pause of 10.5 s. One run with no change had 67,958, so single runs show little.
