@@ -31,7 +31,7 @@ With all the fixes to the bus, and desks that also swapped 20 topics each, 9% wa
 - The cores stayed full after the last message, with reports at the limit of their ration. That ration is for the whole bus, so each core has eight times its share of a full-size run.
 
 **Tried, and not kept.** A publisher dropped the requests that had waited 250 ms in its socket, or in another run 3 s, while a queue stood there. Every debt was then paid or named, but 43 and 38% were lost, and a third as many welcomes were sent.
-The machine was busier than for the run that lost 9%, and other code had changed, so the harm is likely and not shown.
+Without it, on a machine as busy and with the final form of the turns, 10% was lost, one debt was neither paid nor named, and no living publisher got a notice (one run).
 
 **Cost.** A publisher that crashes after it has been heard for over 400 ms without answering gets its notice after 2 s, and not 0.4. `>` is `Behind` meanwhile. A starved witness tells of an end later. If a starved publisher's multicast fails, copies begin 400 ms later.
 
