@@ -176,8 +176,15 @@ impl Case<'_> {
         } else if let Some(life) = alike.next() {
             let is_only = track.reading.has_ended && alike.next().is_none() && !is_alike(&lives.present);
             if is_only { Verdict::Join(life.index) } else { self.past() }
-        } else if is_alike(&lives.present) && (is_after_all || track.reached > Some(1)) {
+        } else if is_alike(&lives.present)
+            && (is_after_all || track.reached > Some(1))
+            && (is_in_middle || !self.may_be_next_run())
+        {
             Verdict::Join(lives.present.index)
+        } else if present.is_none()
+            && let Some(verdict) = self.consider_as_missed(is_after_all)
+        {
+            verdict
         } else if !is_after_all || (!self.is_timely && track.repeated.is_some()) {
             self.past()
         } else if let Some(dates) = present {
@@ -230,6 +237,37 @@ impl Case<'_> {
         let is_due = self.member.whole_since() + SKEW < dates.kept_until && self.track.declared_after.is_some();
         let kept_until = if is_due { self.track.sworn_open_at } else { self.dates.kept_until };
         ending.is_some_and(|it| it.by + SKEW < kept_until) || (differs && dates.is_no_later_than(self.dates))
+    }
+
+    /// Whether its member began once the present life's had all gone, and has yet to get as far. Two runs may begin alike.
+    fn may_be_next_run(&self) -> bool {
+        let Self { lives: Lives { present: life, .. }, track, tracks, member, scene, .. } = *self;
+        let has_gone = |it: &Track| scene.members[it.carrier.slot].vitals.open_until < member.vitals.born_by;
+        track.reached < Some(life.sequence.next() - 1) && tracks.iter().filter(|it| life.has(it)).all(has_gone)
+    }
+
+    /// A whole life in a backlog, from a time that nobody else covers, of a name that has had others. If it were earlier than
+    /// those, its member would go on to repeat them.
+    fn consider_as_missed(&self, is_after_all: bool) -> Option<Verdict> {
+        let Self { lives, track, tracks, member, .. } = *self;
+        let mut rest =
+            tracks.iter().filter(|it| it.carrier.slot == track.carrier.slot && it.carrier.topic >= track.carrier.topic);
+        let differs = lives.ended.back().is_some_and(|it| track.news.agrees_with(&it.sequence) == Some(false));
+        let is_unproven = if is_after_all { lives.dropped_until >= Some(self.dates.kept_until) } else { differs };
+        let may_be_news = is_unproven
+            && !self.is_timely
+            && !member.vitals.is_gone
+            && !track.news.messages.is_empty()
+            && rest.clone().all(|it| it.repeated.is_none())
+            && self.past() == Verdict::Past { is_missed: true };
+        let is_read = member.vitals.is_live
+            && member.was_level_at(member.vitals.listed_until)
+            && rest.all(|it| it.reading.has_ended || (!it.is_retired() && it.is_timely(member)));
+        if is_read {
+            may_be_news.then_some(Verdict::Join(lives.present.index))
+        } else {
+            (may_be_news && !self.is_urgent).then_some(Verdict::Wait)
+        }
     }
 
     /// No other member has the name now.
@@ -292,7 +330,7 @@ impl Case<'_> {
                 track.reading.has_ended || (lives.keeps_state && (is_best_guess || member.is_current(scene.now)));
             return if has_word { Verdict::TakesOver } else { Verdict::Wait };
         };
-        let (next, differs) = (life.sequence.next(), track.news.agrees_with(&life.sequence).is_some());
+        let (next, differs) = (life.sequence.next(), track.news.agrees_with(&life.sequence) == Some(false));
         let is_level_below =
             member.sworn_until(track.reading.read_until) > Some(life.advanced_at.max(arrival.published_at) + SKEW);
         if first >= next || (!differs && track.reached >= Some(next - 1)) {

@@ -236,3 +236,47 @@ fn a_new_watcher_does_not_show_a_topic_that_one_member_has_retired_and_another_k
         it.open_desks();
     });
 }
+
+#[test]
+fn a_whole_train_in_a_lone_members_backlog_comes_though_its_name_was_used_before() {
+    for wait in [1000, 15_000] {
+        tell(1, |it| {
+            it.advance(3);
+            it.arrive();
+            it.run(wait);
+            it.kill(0);
+            let train = it.make(MESSAGES, 5);
+            it.end(MESSAGES);
+            it.run(1000);
+            it.start(0, 7);
+            it.run(1500);
+            it.assert_delivered(train, 1..=5);
+        });
+    }
+}
+
+#[test]
+fn a_run_that_begins_like_the_last_comes_whole_though_a_spare_had_died() {
+    let mut it = Railway::with_members(1, 2);
+    let first = it.make(MESSAGES, 50);
+    it.run(500);
+    it.kill(1);
+    it.run(5000);
+    it.close(0);
+    it.run(1000);
+    it.source.start_afresh(it.bus.ms);
+    let (member, desk) = (it.start(0, 0).node, it.readers[0].node);
+    it.readers[0].away_until = u64::MAX;
+    for number in 1..=5_u64 {
+        let (now, publisher) = (it.bus.now(), &mut it.bus.feed(member).publisher);
+        let text = if number <= 2 { format!("{first}.{number}") } else { "other".into() };
+        let topic = publisher.declare(now, MESSAGES).unwrap();
+        publisher.publish(now, topic, &[&number.to_le_bytes(), text.as_bytes()].concat()).unwrap();
+        it.run(150);
+    }
+    let now = it.bus.now();
+    let events = it.bus.desk(desk).subscriber.events(now);
+    let numbers =
+        events.filter_map(|it| if let lineside_proto::Event::Message(it) = it { Some(it.seq.0) } else { None });
+    assert_eq!(Vec::from_iter(numbers), [1, 2, 3, 4, 5]);
+}
