@@ -329,3 +329,15 @@ fn pub_fails_if_its_bridges_uplink_is_pulled_while_a_guest_keeps_the_carrier() {
     feed(&mut publisher, "danger\n");
     assert_fails_for("cable", publisher);
 }
+
+#[test]
+fn pub_fails_if_the_only_port_of_its_bridge_is_stuck() {
+    let host = Namespace::new().unwrap();
+    let bridge = "ip link add hub up type bridge mcast_snooping 0 && ip address add 192.0.2.1/24 dev hub && \
+                  ip link add port up master hub type veth peer name desk && ip link set desk up && \
+                  tc qdisc add dev port root tbf rate 8bit burst 100k limit 1500000";
+    host.shell(bridge).unwrap();
+    await_up(&host, "hub");
+    let arguments = format!("pub news {} --count 120 --interface hub --set window=2s", "x".repeat(1000));
+    assert_fails_for("queue is stuck", start_with_log(&host, &arguments, Stdio::piped()));
+}
