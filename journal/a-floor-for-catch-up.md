@@ -2,7 +2,7 @@
 
 **The problem.** Behind a queue of three packets, three publishers' bursts overflow a link that is only 70% full. Desks cut their speed for that loss, and fetched at 0.55 of the feed where the link had room for 1.3 and the deadline needed 0.7. They had no fault, and lost messages.
 
-**What was chosen.** If late packets show a link with room, and the debt can be paid in time within 0.8 of that room, the speed stays at what would pay it with a quarter of the window to spare. Heavy loss lifts the floor, and so does a publisher that is sending the backlog of a stop.
+**What was chosen.** If late packets show a link with room, and the debt can be paid in time within 0.8 of that room, the speed stays at what would pay it with a quarter of the window to spare. Heavy loss lifts the floor.
 It replaces the rule by which such a desk [let the lanes' bursts stand](jitter-or-queue.md).
 
 Messages lost by desks with no fault, over all draws (simulated):
@@ -22,6 +22,7 @@ Messages lost by desks with no fault, over all draws (simulated):
 
 All figures are simulated.
 
+- **No floor while a publisher sends the backlog of a stop.** That was a wrong guess, made on one draw of one test. Beside a publisher that runs in fits, desks then lost messages in 6 seeds of 24, and with the floor in none.
 - **No minority holds back the backlog of a stop.** After a pause of 7 s, wide desks are current in 1.9 s and not 13. But the two narrow desks, which lost nothing, then lose 9,600 messages a run though nothing crashes. With twice today's limit it is 6.2 s, and they lose in two runs of four.
 - **Copies with no trial, which go on through delay that shows no link, and jitter believed at once.** Desks without multicast lose 7,000 messages of a publisher that crashes after a second, and not 24,700. The rest is what they missed before they found it, and fetch at a tenth of the feed. It was not run against the tests of tight links.
 - **Brief caution after brief trouble** (a1b740eb). It shortens the median freeze from 620 to 570 ms in `strained/parting` (24 seeds), and from 371 to 346 ms for two hundred thin desks (12). It saves no message, and adds two constants.

@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**Found by:** outside tests of the core, on real processes (`desk-with-peers-slows-anothers-catch-up`), and a run of 181 starved desks.
+**Found by:** outside tests of the core, on real processes, and a run of 181 starved desks.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -26,4 +26,5 @@ The fake network's narrow link counted datagrams for each call and not for each 
 
 **Cost.** On a full link, new messages can slow to half while an old backlog is paid, and to a quarter if everything is asked for at once.
 
-**What is left.** Beside desks with multicast, a link that stays full for over a window has room for the copies of only one desk without it, and for the fetches of another.
+**What is left.** `desk-with-peers-slows-anothers-catch-up` was put down to this cause, and its simulated copy with a slow core is mended. But one real run still lost 115,808 messages, so it has another cause, which is not traced.
+Beside desks with multicast, a link that stays full for over a window has room for the copies of only one desk without it, and for the fetches of another.

@@ -318,9 +318,7 @@ fn a_site_behind_a_short_queue_saves_nearly_all_of_a_cut_of_its_publishers() {
     assert!(lost < 16 * 1000, "it lost {lost} messages");
 }
 
-/// It did in one draw of sixteen, and in eight while one feed's backlog could outgrow the others.
 #[test]
-#[should_panic(expected = "it lost nothing in only")]
 fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
     let draws = draws(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=16, None);
     let spared = draws.filter(|(_, report)| report.kept_promises() && loses_nothing(report)).count();

@@ -48,9 +48,7 @@ impl Feed {
             self.calm.forget_depth();
         }
         let debt = self.backlog as f64 * self.message_bytes;
-        // The backlog of a stop takes whatever room there is.
-        let room = desk.width.bottleneck.room().map(|room| if self.is_making_up { 0.0 } else { room });
-        self.catch_up.note_room(now, room, debt);
+        self.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
         self.catch_up.depth = self.calm.depth();
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
