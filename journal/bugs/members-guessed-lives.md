@@ -17,12 +17,13 @@ Status: partly fixed
 | Nothing came after a stray with a high number was refused | The cursor stayed | A new epoch begins at the others' numbers |
 | A loss on a dropped topic, and `TooOld` for a patient subscription | A spare's stream was still owed, and a gap took the latest `max_age` | Another member's parting settles it, and a message carries its own `max_age` |
 
-An outside test of that change found two losses that it had caused:
+An outside test of that change found three losses that it had caused:
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | A spare died and the other member closed. The next run began with the same two messages, and all of it was dropped | Two equal messages passed for a replay | A member that follows all the others must be alike up to the cursor |
 | A whole topic in a lone member's backlog got a notice, if its name had been used before | No time proved that it was the later | It is delivered once its member is level, unless that has gone on to repeat a known life |
+| A topic that a restarted lone member retired in its backlog never ended | The same | A level member's last topic of a name ends it |
 
 **Cost.** In a feed that retires topics, a lone member that restarts with a gap has its backlog held until it is level. A quiet topic's first message can wait 100 ms. A feed that closes with a dead spare gives an open notice.
 

@@ -289,7 +289,10 @@ impl Case<'_> {
         } else if let Some(ending) = self.ending {
             // A whole life in a backlog. It is news only if it can be from a time that nobody has brought.
             let last_end = lives.ended.back().and_then(|it| it.ending).map(|it| it.by).unwrap_or_default();
-            if track.news.first().is_none() || !track.reading.has_ended || scene.has_stand_in(slot, last_end, ending.by)
+            let ends_last_run = track.is_end_owed && self.is_last_to_end() && lives.present.sequence.told_before > 0;
+            if (track.news.first().is_none() && !ends_last_run)
+                || !track.reading.has_ended
+                || scene.has_stand_in(slot, last_end, ending.by)
             {
                 return self.past();
             }
@@ -309,8 +312,10 @@ impl Case<'_> {
             && !scene.history.has_retirements
             && (is_urgent || dates.kept_until == Instant::default());
         let has_next_number = self.has_next_number() && self.ending.is_none_or(|it| dates.kept_until < it.by + SKEW);
-        if !dates.is_no_later_than(self.dates) && !has_next_number && !is_best_guess {
-            return self.past();
+        let may_end_it = self.is_last_to_end() && self.ending.is_some_and(|it| dates.kept_until < it.by + SKEW);
+        let ends_it = may_end_it && member.was_level_at(member.vitals.listed_until);
+        if !dates.is_no_later_than(self.dates) && !has_next_number && !is_best_guess && !ends_it {
+            return if may_end_it && !is_urgent { Verdict::Wait } else { self.past() };
         }
         // Those that have the life may yet say how it went on.
         let goes_on =
@@ -340,6 +345,13 @@ impl Case<'_> {
         } else {
             self.past()
         }
+    }
+
+    /// Whether its member has retired it and declared no other. Once that is level, no life of the name is left.
+    fn is_last_to_end(&self) -> bool {
+        let Self { lives, track, tracks, member, .. } = *self;
+        let is_later = |it: &Track| it.carrier.slot == track.carrier.slot && it.carrier.topic > track.carrier.topic;
+        !lives.keeps_state && track.reading.has_ended && !member.vitals.is_gone && !tracks.iter().any(is_later)
     }
 
     /// Whether its member had the life before this one.

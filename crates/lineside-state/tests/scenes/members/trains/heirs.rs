@@ -280,3 +280,28 @@ fn a_run_that_begins_like_the_last_comes_whole_though_a_spare_had_died() {
         events.filter_map(|it| if let lineside_proto::Event::Message(it) = it { Some(it.seq.0) } else { None });
     assert_eq!(Vec::from_iter(numbers), [1, 2, 3, 4, 5]);
 }
+
+#[test]
+fn a_train_that_ends_in_a_lone_members_backlog_is_retired() {
+    for closes in [false, true] {
+        tell(1, |it| {
+            let train = it.advance(5);
+            if closes {
+                it.close(0)
+            } else {
+                it.kill(0)
+            }
+            it.make(MESSAGES, if closes { 0 } else { 4 });
+            it.end(MESSAGES);
+            it.run(700);
+            it.readers[0].away_until = it.bus.ms + 1501;
+            it.start(0, if closes { 1 } else { 4 });
+            it.run(1500);
+            let now = it.bus.now();
+            let mut events = it.bus.desk(it.readers[0].node).subscriber.events(now);
+            assert!(events.any(|it| matches!(it, lineside_proto::Event::Retired(_))), "closes: {closes}");
+            it.run(10);
+            it.assert_delivered(train, (1..=5).chain((7..=9).filter(|_| !closes)));
+        });
+    }
+}
