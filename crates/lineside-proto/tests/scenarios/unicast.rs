@@ -984,6 +984,21 @@ fn a_desk_that_is_paused_for_half_a_window_keeps_its_copies_from_a_later_one() {
 }
 
 #[test]
+fn the_desks_of_one_host_keep_their_copies_when_the_feed_grows_past_its_share() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 4 << 20;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.net.host = 2;
+    let desks = Vec::from_iter((0..6).map(|_| start_peer(&mut bus, &[feed])));
+    bus.run(ms(2000));
+    bus.keep_publishing(feed, "a", 950, ms(2));
+    bus.run(ms(4000));
+    assert!(desks.iter().all(|&desk| !notices(&bus, desk).contains(&OverBudget(feed))));
+}
+
+#[test]
 fn many_desks_of_one_host_leave_room_in_the_budget_for_another_host() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
