@@ -1,6 +1,7 @@
 //! Messages that wait in their publisher for `max_rate`. Their windows begin only when they are sent.
 
 use lineside_proto::Event;
+use lineside_proto::wire::{Body, Packet};
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Node, ms};
@@ -144,4 +145,29 @@ fn a_successor_that_has_closed_and_left_before_its_turn_is_not_called_silent() {
     bus.run(ms(25_000));
     let story = bus.story_of(desk, successor);
     assert!(matches!(story[..], [NewEpoch(_), Got(..), Closed(_)]), "{story:?}");
+}
+
+#[test]
+fn every_heartbeat_of_a_close_lists_the_last_messages_though_their_packets_still_wait() {
+    let topics = Vec::from_iter((0..30).map(|it| format!("t{it}")));
+    for phase in 0..16 {
+        let mut bus = Bus::new();
+        bus.settings.max_rate = Some(200_000 << (phase % 8));
+        let feed = bus.start_publisher("feed");
+        for topic in &topics {
+            bus.start_subscriber(topic);
+            bus.try_publish(feed, topic, 10).unwrap();
+        }
+        bus.run(ms(3000) + ms(3 * phase));
+        let tape = bus.net.record(move |it| it.from == feed);
+        (0..300).for_each(|_| _ = bus.try_publish(feed, "t0", 1000).unwrap());
+        topics.iter().for_each(|topic| _ = bus.try_publish(feed, topic, 1000).unwrap());
+        bus.close(feed);
+        bus.run(ms(4000));
+        let listed = Vec::from_iter(tape.take().iter().filter_map(|it| match Packet::parse(&it.bytes).ok()?.body {
+            Body::Heartbeat(beat) if beat.leaving_in.is_some() => Some(beat.streams.map(|it| it.newest).sum::<u64>()),
+            _ => None,
+        }));
+        assert!(!listed.is_empty() && listed.iter().all(|&it| it == 360), "phase {phase}: {listed:?}");
+    }
 }
