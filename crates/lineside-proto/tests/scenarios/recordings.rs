@@ -333,9 +333,7 @@ fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_ran_at
     assert_a_crash_with_a_slow_clock_is_named(ms(121_000), false);
 }
 
-/// The desk gets the same bytes at the same times as from an old recording, which must bring no notice.
 #[test]
-#[should_panic(expected = "taken for a recording")]
 fn under_a_key_a_deaf_publisher_whose_slow_clock_dates_it_before_a_desks_start_is_named() {
     assert_a_crash_with_a_slow_clock_is_named(ms(100), false);
 }

@@ -16,13 +16,13 @@ const TOLERANCE: Duration = Duration::from_secs(60);
 pub struct Dates {
     /// When the subscriber began, by both of its clocks. Absent with no key, where anyone could write any date.
     began: Option<(Instant, Duration)>,
-    /// The most by which the clock of a publisher that has answered is behind ours.
-    worst_skew: Duration,
+    /// The most by which the clock of a publisher that has answered is behind ours. Until one has, ours may be the wrong one.
+    worst_skew: Option<Duration>,
 }
 
 impl Dates {
     pub fn new(now: Instant, settings: &Settings) -> Self {
-        Self { began: settings.is_keyed.then(|| (now, settings.wall_time(now))), worst_skew: Duration::ZERO }
+        Self { began: settings.is_keyed.then(|| (now, settings.wall_time(now))), worst_skew: None }
     }
 
     /// How long before `came_after` a heartbeat says that it was sent.
@@ -34,12 +34,12 @@ impl Dates {
 
     /// A life whose first heartbeat seemed so old has answered.
     pub fn note_answer(&mut self, apparent_age: Duration) {
-        self.worst_skew = self.worst_skew.max(apparent_age);
+        self.worst_skew = self.worst_skew.max(Some(apparent_age));
     }
 
     /// Whether a life whose first heartbeat seemed so old, and whose last came at this time, is owed no notice.
     pub fn is_recording(&self, apparent_age: Duration, came_at: Instant, was_followed: bool) -> bool {
-        apparent_age.saturating_sub(self.worst_skew) > TOLERANCE
+        self.worst_skew.is_some_and(|skew| apparent_age.saturating_sub(skew) > TOLERANCE)
             && (was_followed || self.began.is_some_and(|(began_at, _)| apparent_age > came_at - began_at))
     }
 }
