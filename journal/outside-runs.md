@@ -703,3 +703,16 @@ No message came twice, out of order or changed, no map was wrong, and no gap was
 None.
 
 All that healthy desks lost (expired/gone), with what a publisher's fault excuses: `dealt-medley` 335012/28436, `dealt-unicast` 238/0, `pubs-past-the-window` 55065/0, `twins` 9/0.
+
+## Wire format 8
+
+Real, at a3cc20fb, with `STRICT=1`, once each, on six cores of a busy machine. In the first minutes other work shared them. 110 of the 134 scenes ran, and 62 passed, among them all the selftests.
+
+| Verdict | Scenes |
+|---|---|
+| Broke only `healthy-p99.9` | 16, `control` among them |
+| Broke only rules on delay | `cuts-on-copies`, `crowd-start`, `churn`, `multicast-fails`, `naks-shared`, `rack-1.5x-hopeless`, `rack-1.7x-big-crowd`, `tight-multicast-lost`, `tight-cut-in-turn`, `tight-crash-loop`, `over-budget` |
+| Broke others too | `dealt-old-screens`, `languages`, `churn-faults`, `narrow-1.5x-hopeless`, `rack-2x-hopeless`, `tight-small-holds`, `long-pause-busy`, `lans-fail-in-turn`, `dealt-medley`, `dealt-tight-crowd`, `dealt-catch-up`, `dealt-medley-key`, `dealt-crowd-key`, `dealt-tight-crowd-key`, `dealt-catch-up-key`, `dealt-unicast-key` |
+| Starved | `deaf-rack`, `dealt-unicast`, `dealt-state`, `desk-faults-key`, `dealt-crowd` |
+
+`languages`, `lans-fail-in-turn`, `dealt-old-screens` and `cuts-on-copies` have passed since, after fixes.

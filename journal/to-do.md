@@ -3,13 +3,13 @@
 In order. [The known issues](../README.md#known-issues) have each open bug and its test.
 
 Any change to which packets go when gives the simulator's tests new draws. `lab/lineside-sim/compare-draws` runs a test on other draws for two builds.
+One pass of the real-process tests [proves little](unsteady-tests.md).
 
-1. **Wrong answers:** the first table of the known issues. Members come first, where no member is level for a time. The rows with no test need one.
-2. **Security:** the second table. Paths of two-LAN processes are not challenged.
-3. **Size and overload.** The losses on 240 machines and with [1,080 desks on one](many-desks.md) are not traced. A publisher's multicast stops at 1,024 neighbours. No simulated run at full size has been as long as a window.
-4. **Recovery:** the third and fourth tables. 9db83fd2, a1b740eb and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md), which were taken out because two `strained` tests failed.
-5. **The judges.** `make outside`, `make soak`, `make test-networks` and the fuzzers have not run on wire format 8. `outside/check.c` allows a notice for a replayed recording only if that is under a minute old, and the bus now gives one at any age.
-   Four of [the eight arguments](what-a-desk-cannot-know.md) are no proofs.
-6. **Figures.** docs/performance.md has not been measured on wire format 8.
-
-8a05c4b4 has an untested cure for [namesakes that end out of order](bugs/forgotten-namesakes-end-out-of-order.md). It was taken out again, since no test shows the bug.
+1. **Wrong answers:** the first table of the known issues. Members come first, and nobody has checked [the argument](proving-lives.md) that some of their cases are undecidable. The rows with no test need one.
+2. **The pacer** holds a strained publisher below its feed when its wake-ups are late. a8f073fb is the last of three cures that failed.
+3. **Size and overload.** The collapse of a desk with a stock buffer, the neighbour table, stalled applications and routed starts have had no attempt. The losses on 240 machines are not reproduced.
+   No simulated run at full size and rate has been as long as a window.
+4. **Recovery:** the third and fourth tables. 9db83fd2 and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md) that are still to be judged.
+5. **The judges.** [The last outside run](outside-runs.md#wire-format-8) left many scenes failing, and the `dealt-*` need more than six cores. `make soak`, `make test-networks`, `outside/probe` and the fuzzers have not run on wire format 8.
+   Four of [the eight arguments](what-a-desk-cannot-know.md) are no proofs. Over half of the promises were not tested in [the last check](promise-check-a3cc20fb.md).
+6. **Figures.** docs/performance.md has not been measured on wire format 8, but for the control centre scaled down.

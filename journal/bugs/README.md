@@ -6,27 +6,29 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
-- [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [A desk without multicast takes a starved publisher for a queue, and loses messages](a-starved-publisher-passes-for-a-queue.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [Two forgotten topics of one name end in the wrong order](forgotten-namesakes-end-out-of-order.md)
+- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
+- [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
 ## Partly fixed
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
+- [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
 - [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
+- [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
@@ -34,21 +36,30 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
+- [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
+- [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
+- [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
+- [Loss notices are late on a port that is too narrow for the heartbeats](late-notices-where-heartbeats-do-not-fit.md)
+- [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
+- [After several faults a feed repeats, reorders or skips messages](members-guessed-lives.md)
+- [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
+- [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
+- [Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting](successors-wait-behind-a-closed-backlog.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 
 ## Limits
@@ -81,17 +92,20 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large message that only waits for its turn passes for a hole](a-deferred-message-passes-for-a-hole.md)
 - [A desk loses its place in `unicast_budget`](a-desk-loses-its-place-in-the-budget.md)
 - [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
+- [A publisher that has lost its address passes for live, or does not notice](a-displaced-publisher-passes-for-live.md)
 - [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
 - [A feed's numbers are skipped, repeated or misnamed](a-feeds-numbers-are-skipped-repeated-or-misnamed.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
+- [With no key, a label that is forged as from a desk takes its answers](a-forged-label-takes-a-desks-answers.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
 - [A desk that is short of room calls a hung feed's topics current](a-forgotten-feed-is-called-current.md)
 - [A forked child inherits its parent's locks and counts](a-forked-child-inherits-its-parents-counts.md)
 - [A forked worker crashes on its own handles](a-forked-worker-crashes-on-its-own-handles.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
+- [Publishers that share a very slow link never welcome a desk](a-full-link-starves-welcomes.md)
 - [After a first hello that waited for ARP, live messages seem 2 s old](a-hello-that-waited-for-arp.md)
 - [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
 - [A Java watcher runs out of heap, and then skips changes](a-java-watcher-runs-out-of-heap.md)
@@ -107,6 +121,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
 - [A member stands in for a time that it never knew](a-member-stands-in-for-a-time-that-it-never-knew.md)
+- [A reused name's messages came before the end of its last topic](a-namesake-overtakes-a-forgotten-retirement.md)
 - [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A new subscription's first hole is given up as too old](a-new-subscriptions-hole-seems-old.md)
@@ -114,26 +129,35 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
 - [A poll sleeps through a signal](a-poll-sleeps-through-a-signal.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
+- [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [After a publisher has been deaf, desks ration their requests for seconds](a-ration-outlasts-a-publishers-deafness.md)
 - [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
+- [A topic that was retired while refused stays behind for good](a-refused-topic-stays-behind-after-its-retired.md)
 - [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
+- [A rewind after `unsubscribe` tells a living topic `Retired`](a-renewed-rewind-retires-a-living-topic.md)
 - [A publisher that has retired its state slows every new watch](a-retired-topic-slows-every-new-watch.md)
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
+- [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
+- [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A slow reader panics as its queue expires](a-slow-reader-panics-as-its-queue-expires.md)
+- [A slow screen drew an old topic as live, and was told of a silence that had ended](a-slow-screen-reads-notices-that-are-out-of-date.md)
+- [A slow screen's batch outlasts its events](a-slow-screens-batch-outlasts-its-events.md)
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
+- [A spare LAN stops the healthy one, or makes a publisher overrun it](a-spare-lan-does-harm.md)
 - [A stale topic is called current as its publisher closes](a-stale-topic-is-current-at-a-close.md)
 - [A desk that started behind deep queues skipped a number with no notice](a-start-behind-deep-queues-skips-a-number.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [A subscription that is renewed within a batch misses its `Behind`](a-subscription-renewed-in-a-loop-misses-behind.md)
 - [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A topic of state is taken for the retired one whose name or stream it has](a-topic-is-taken-for-a-retired-one.md)
 - [A process on two LANs is known by its first address](a-two-lan-process-is-known-by-its-first-address.md)
@@ -152,6 +176,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An error quotes the bus key](an-error-quotes-the-key.md)
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
 - [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
+- [A rewind that gets no answer names messages from long before its start](an-unanswered-rewind-names-the-whole-window.md)
 - [Ending one watch put off `Stale` in another](an-unwatch-puts-off-stale.md)
 - [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
@@ -172,9 +197,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks whose cores are busy take seconds to get over a short pause](busy-desks-catch-up-slowly.md)
 - [On real processes, a desk on a wide link can catch up far too slowly](catch-up-crawls-on-a-busy-machine.md)
 - [Desks lose messages after a narrow uplink has become wide again](catch-up-lags-a-widened-uplink.md)
+- [Desks take a second to be current after a publisher has been deaf](caution-outlasts-a-publishers-deafness.md)
+- [A desk without multicast that lost packets by chance fell behind for good](chance-loss-stops-a-desks-copies.md)
 - [A screen that seldom asks for changes stays seconds behind](changes-gives-a-part.md)
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
+- [`close` succeeds though a desk was out of reach, and fails after cuts that lost nothing](close-misjudges-what-left.md)
 - [On a busy host, a successor that opens just after `close` is taken for a twin](close-takes-effect-late.md)
 - [A quiet publisher with very many topics closes cleanly, and desks get open notices](close-too-short-for-many-streams.md)
 - [A publisher whose address had changed took ten seconds to close](close-waits-with-no-address.md)
@@ -190,7 +218,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
-- [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
+- [With thousands of topics late, `Behind` is early and `Current` seconds late](current-is-late-with-many-topics.md)
+- [Topics pass for current while the network shuts out a new publisher](current-while-a-newborn-is-shut-out.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
@@ -201,6 +230,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After its address changes, a desk misses every new publisher, and is called current](desk-address-changes.md)
 - [A desk on the publishers' network makes far desks lose messages, in sparse mode](desk-on-the-publishers-network.md)
 - [A desk that polls once for each frame of its screen catches up at a crawl, and loses messages](desk-that-polls-by-frames.md)
+- [Desks fetched messages that were only waiting their turn](desks-fetch-what-max-rate-holds-back.md)
+- [The cures for a publisher's link forgot the desks on its own host](desks-on-the-publishers-own-host.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
 - [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
 - [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
@@ -208,6 +239,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` and `ls` pass a desk that cannot reach one of its `peers`](doctor-passes-an-unreachable-peer.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
+- [`doctor` gave 0 behind another machine's firewall](doctor-passes-behind-another-machines-firewall.md)
 - [`doctor` passed broken hosts, and blamed sound parts](doctor-passes-or-blames-wrongly.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
@@ -234,6 +266,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that its switch has forgotten stays without multicast, if a paused desk shares its host](forgotten-beside-a-paused-desk.md)
 - [A switch that forgot only the control group still made a sparse publisher silent](forgotten-control-group-and-a-sparse-feed.md)
 - [A switch that forgets only the control group makes a healthy publisher silent](forgotten-control-group-called-silent.md)
+- [Two forgotten topics of one name end in the wrong order](forgotten-namesakes-end-out-of-order.md)
 - [Forgotten topics count against the limit](forgotten-topics-count-against-the-limit.md)
 - [Four faults of the rewritten merge](four-faults-of-the-rewritten-merge.md)
 - [After a cut, a watch is complete and fresh without a publisher that began in it](fresh-just-after-a-cut.md)
@@ -288,7 +321,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With many `peers`, a new desk that rewinds over a restart loses the earlier life](many-peers-hide-an-elder.md)
 - [`max_age` holds for the wrong messages, and counts them wrongly](max-age-is-todays.md)
 - [`max_age` takes a patient topic's messages](max-age-takes-a-patient-topics-messages.md)
+- [Members that succeed a plain publisher do not remove its topics](members-keep-a-plain-publishers-topic.md)
 - [A member whose first messages differ waits for the other's next sign of life](members-that-differ-at-first-wait-for-a-sign-of-life.md)
+- [Members that have never been level are never found to disagree](members-that-were-never-level-never-disagree.md)
 - [Messages come again from a publisher that was given up, before its unknown topics are called behind](messages-return-before-the-warning.md)
 - [Messages that were sent late are skipped, given up, or hold up a successor](messages-that-were-sent-late.md)
 - [A desk with `peers` was told that there was no publisher, when that had missed a rotation of the key](missed-rotation-taken-for-no-publisher.md)
@@ -308,11 +343,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
 - [One entry in `peers` hides another publisher's restart](one-entry-in-peers-hides-a-restart.md)
 - [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
+- [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
 - [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
 - [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [A catalog that named one topic of state twice panicked every watcher](one-name-twice-panics-a-watcher.md)
 - [A screen that draws after each batch gets one notice for each frame](one-notice-for-each-frame.md)
+- [An entry in `peers` with one port misses a restart on another](one-port-in-peers-misses-a-restart.md)
 - [One slow application keeps a whole rack from catching up](one-slow-desk-holds-every-backlog.md)
 - [One slow desk slowed a crowd that was catching up](one-slow-member-slows-a-crowd.md)
 - [One desk behind a tunnel had long packets split for everybody](one-tunnel-splits-everybodys-packets.md)
@@ -376,7 +413,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay keeps a publisher stale for good, if it came back after a standby had taken its name](replay-keeps-a-twin-stale.md)
 - [After a failover and back, a replay serves the old state as live](replay-keeps-the-state-from-before-a-failover.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
-- [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
+- [`replay --onto` left out some open notices](replay-onto-leaves-out-open-notices.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
 - [A fast replay of short jobs runs out of descriptors](replay-runs-out-of-descriptors.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
@@ -398,6 +435,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A second topic of a stream delivers messages that nobody asked for](second-topic-brings-history.md)
 - [An application that reads less than once a second never finds a publisher](seldom-polled.md)
 - [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
+- [A slow application gets `Silent` after the publisher is back](silent-comes-after-the-publisher-is-back.md)
 - [A desk that is finding a tunnel calls a healthy publisher silent](silent-while-a-tunnel-is-found.md)
 - [Desks whose ports drop long packets flood their rack's link with size probes](size-probes-flood-a-link.md)
 - [An application that was slow is told late that a publisher has died](slow-application-delays-an-open-notice.md)
@@ -434,12 +472,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
 - [The dissector can crash tshark](the-dissector-crashes-tshark.md)
+- [The dissector failed on every other start of Wireshark](the-dissector-fails-on-every-other-start.md)
 - [The largest `held_bytes` panics a desk](the-largest-held-bytes-panics.md)
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
+- [`top` and the alerts missed some troubles of a desk](top-and-alerts-miss-three-troubles.md)
 - [`top` shows a desk without multicast as ever further behind](top-calls-a-detoured-desk-behind.md)
 - [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
 - [`top` shows a dead desk as well for good, and a restart as twins](top-keeps-old-answers.md)
@@ -450,6 +490,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks behind a tunnel lose messages while they wait for answers to their probes](tunnel-before-many-desks.md)
 - [A tunnel is found seconds late, or never, if the path also loses packets](tunnel-found-late.md)
 - [A twin, even a dead one, deletes keys and leaves the watch complete](twin-deletes-keys.md)
+- [Two hosts that have gone keep the whole bus slow for an hour](two-hosts-slow-the-bus-for-an-hour.md)
 - [After quick restarts, a desk that seldom polls falls a window behind](two-polls-for-each-closed-life.md)
 - [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
@@ -459,6 +500,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
+- [`watch` and `ls` gave 0 with something left out](watch-and-ls-give-0-with-something-left-out.md)
 - [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
 - [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
 - [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)

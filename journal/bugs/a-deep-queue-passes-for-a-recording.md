@@ -1,5 +1,7 @@
 # A publisher behind a deep queue is taken for a recording
 
+Status: fixed
+
 **Found by** an outside test of slow links, where `dropped_stale` was 2,720.
 
 **How it showed.** On the fake clock, a path that is suddenly 2.5 s long brought the desk 49 of 1,050 messages, though it lost no packet.

@@ -1,5 +1,7 @@
 # A desk loses its place in `unicast_budget`
 
+Status: fixed
+
 **Found by** an outside test of networks, on real processes, 3 runs of 3 each.
 
 **How it showed.** A desk that was paused for 5 s lost its copies to a later one for good. Desks whose NAT gave them new ports were charged twice, and told `OverBudget` for 3.5 s.

@@ -1,5 +1,7 @@
 # `doctor` blames a switch for a desk with `peers`
 
+Status: fixed
+
 **Found by** an outside test of the operator's tools: 6 runs of 8, behind a line that was 60% full.
 
 **How it showed.** A desk that had never had multicast reported silent lanes, so `top` and `doctor` failed the check of the switch's table.

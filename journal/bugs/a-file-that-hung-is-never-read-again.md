@@ -1,5 +1,7 @@
 # A key file that hung once is never read again
 
+Status: fixed
+
 **Found by** an outside test of the operator's tools.
 
 **How it showed.** For 3 s a named pipe stood in the key file's place. The desk warned, and then missed a rotation and was deaf for good. A retired key would have stayed good there. `publishers_file` had the same reader.

@@ -1,5 +1,7 @@
 # One blip brings a false `Silent` at every IGMP query
 
+Status: fixed
+
 **Found by** an outside check of clients' records, on a Linux bridge that snoops IGMPv3, with two desks on each host.
 
 **How it showed.** A publisher was cut off once, for a second. At every later query some desks called it `Silent`, and its quiet topic `Behind`.

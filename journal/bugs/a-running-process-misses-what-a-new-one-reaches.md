@@ -1,5 +1,7 @@
 # A running process does not reach what a new one would
 
+Status: fixed
+
 **Found by** an outside test of networks, on real processes, 3 runs of 3 each.
 
 | How it showed | Cause | Fix | Test |

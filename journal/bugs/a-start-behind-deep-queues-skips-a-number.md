@@ -1,5 +1,7 @@
 # A desk that started behind deep queues skipped a number with no notice
 
+Status: fixed
+
 **Status:** mended. The product was wrong, and the judge right.
 
 **How it showed.** With a window of 1 s, desks started while both their ports and their publishers' were far too narrow. About a window later the lab found a `SilentGap`.

@@ -1,5 +1,7 @@
 # A process on two LANs is known by its first address
 
+Status: fixed
+
 **Found by** an outside test of networks, on real processes, 3 runs of 3 each.
 
 | How it showed | Fix | Test |

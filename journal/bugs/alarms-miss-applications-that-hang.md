@@ -1,5 +1,7 @@
 # Alarms missed processes that ran and were of no use, and paged for a spare
 
+Status: fixed
+
 Found by two outside tests of the operator's tools, on real processes with `promtool`.
 
 | How it showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # An error quotes the bus key
 
+Status: fixed
+
 **Found by** an outside test of networks and keys.
 
 **How it showed.** `lineside sub t --config bus.key` printed the secret, and so did `LINESIDE_KEY_FILE` when it held the key's text in place of a path. Either puts the key in a service's log.

@@ -1,5 +1,7 @@
 # Commands at a hang-up, and input that was read as something else
 
+Status: fixed
+
 Found by outside tests of the operator's tools, the last three as leads.
 
 | How it showed | Cause | Fix | Test |

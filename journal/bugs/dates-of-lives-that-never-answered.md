@@ -1,5 +1,7 @@
 # A replayed close makes a topic current, and a slow clock hides a crash
 
+Status: partly fixed
+
 **Found by** an outside test of networks and keys.
 
 **How they showed.** With no key, the recorded close of an earlier life was played to a desk whose publisher was cut off, and its topic became `Current`.

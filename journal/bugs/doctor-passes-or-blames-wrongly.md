@@ -1,5 +1,7 @@
 # `doctor` passed broken hosts, and blamed sound parts
 
+Status: fixed
+
 Found by outside tests of the operator's tools. The MTU's case was found by reading.
 
 | How it showed | Cause | Fix | Test |

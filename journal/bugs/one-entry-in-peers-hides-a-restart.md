@@ -1,5 +1,7 @@
 # One entry in `peers` hides another publisher's restart
 
+Status: fixed
+
 **Found by** an outside test of networks.
 
 **How it showed.** A desk had multicast, and one distant feed in `peers`. Its multicast failed, and a local feed was restarted. The desk got 0 of 1,200 messages, with no notice, and stayed `Current` (real, 3 runs of 3).

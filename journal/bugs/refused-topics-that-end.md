@@ -1,5 +1,7 @@
 # A refused topic stays behind for good, or its notice names delivered messages
 
+Status: fixed
+
 **Found by** an outside check of clients' records, on real processes.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # `replay --onto` gave desks another history than the recorder's
 
+Status: partly fixed
+
 Found by two outside tests of the operator's tools, on real processes.
 
 | How it showed | Cause |
