@@ -88,12 +88,12 @@ pub struct Stream {
     /// Where its open notice began, unless its epoch has been back or has listed it since.
     left_open_at: Option<u64>,
     id: StreamId,
+    /// The record at `next` is held, and waits only for the next turn.
+    is_deferred: bool,
     /// The message at `next`, if that is large and has begun to come.
     assembly: Option<Box<Assembly>>,
     /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
     parked_for: Option<u32>,
-    /// The record at `next` is held, and waits only for the next turn.
-    is_deferred: bool,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     dropped_until: Position,
     /// An uptime of the publisher's before which the stream had no messages.
