@@ -6,6 +6,7 @@ Any change to which packets go when gives the simulator's tests new draws. `lab/
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first table of the known issues. Members come first, and nobody has checked [the argument](proving-lives.md) that some of their cases are undecidable. The rows with no test need one.
+   Some fixes [narrowed a promise](changed-tests-after-a3cc20fb.md), and need a form that does not.
 2. **The pacer** holds a strained publisher below its feed when its wake-ups are late. a8f073fb is the last of three cures that failed.
 3. **Size and overload.** The collapse of a desk with a stock buffer, the neighbour table, stalled applications and routed starts have had no attempt. The losses on 240 machines are not reproduced.
    No simulated run at full size and rate has been as long as a window.

@@ -238,7 +238,7 @@ def test_a_list_keeps_its_messages_however_slowly_it_is_read(subscriber: Subscri
 
 
 def test_a_slow_loop_ends_once_the_events_that_waited_are_gone(subscriber: Subscriber) -> None:
-    with Publisher("north", window="1s") as publisher:
+    with Publisher("north", window="4s") as publisher:
         last = let_arrive(subscriber, 4000, lambda: publisher.publish("signal.17", b""))
         for event in subscriber.poll(20):
             assert not isinstance(event, Message) or event.seq <= last

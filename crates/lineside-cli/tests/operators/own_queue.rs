@@ -308,8 +308,16 @@ fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
     let mut publisher = publishing(&network, BOTH);
     let _desk = listening(network.host(1), "news --interface eth0");
     await_judged_lans(&publisher);
+    // The publisher soon forgets a desk that it does not hear, and this thread may be late.
+    let (mut input, (pulling, pulled)) = (publisher.stdin.take().unwrap(), std::sync::mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        while pulled.recv_timeout(std::time::Duration::from_millis(50)).is_err()
+            && input.write_all(b"caution\n").is_ok()
+        {}
+        input.write_all(b"danger\n")
+    });
     pull_cable(&network, "eth0");
-    feed(&mut publisher, "danger\n");
+    pulling.send(()).unwrap();
     assert_fails_for("cable", publisher);
 }
 

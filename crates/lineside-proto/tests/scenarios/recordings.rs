@@ -323,6 +323,26 @@ fn assert_a_crash_with_a_slow_clock_is_named(desks_age: Duration, is_paused: boo
     assert_eq!(bus.story(desk), [unnamed(feed)], "it was taken for a recording");
 }
 
+/// The desk gets the same bytes at the same times as from an old recording, which must bring no notice.
+#[test]
+#[should_panic(expected = "taken for a recording")]
+fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_has_known_a_sounder_one() {
+    let mut bus = Bus::new();
+    bus.settings.is_keyed = true;
+    let (desk, sound) = (bus.start_subscriber("a"), bus.start_publisher("sound"));
+    bus.run(ms(1000));
+    bus.close(sound);
+    bus.run(ms(2000));
+    bus.net.lose(move |it| it.from == desk);
+    bus.wall_clock -= ms(120_000);
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1500));
+    bus.crash(feed);
+    bus.run(ms(5000));
+    assert!(bus.story(desk).contains(&unnamed(feed)), "it was taken for a recording");
+}
+
 #[test]
 fn under_a_key_a_publisher_with_a_slow_clock_that_crashes_while_a_desk_is_paused_is_named() {
     assert_a_crash_with_a_slow_clock_is_named(ms(100), true);

@@ -227,6 +227,23 @@ fn members_that_succeed_a_plain_publisher_remove_a_topic_that_they_lack() {
 }
 
 #[test]
+fn a_plain_publisher_that_is_briefly_unheard_beside_a_member_keeps_its_topic() {
+    let mut it = Railway::new(1);
+    let plain = it.bus.start_feed("feed");
+    it.bus.put(plain, "other", "k", "v");
+    it.bus.complete(plain);
+    let desk = it.bus.start_desk(lineside_state::Pace::Latest);
+    it.bus.watch(desk, "other", &["feed"]);
+    it.run(1000);
+    it.make(STATE, 1);
+    it.start(0, 0);
+    it.run(1500);
+    it.bus.kill(plain);
+    it.run(900);
+    assert_eq!(it.bus.get(desk, "other", "k"), Some(("v".to_owned(), false)));
+}
+
+#[test]
 fn a_new_watcher_does_not_show_a_topic_that_one_member_has_retired_and_another_keeps() {
     tell(2, |it| {
         it.advance(3);
