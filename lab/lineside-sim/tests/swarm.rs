@@ -172,7 +172,6 @@ fn a_backlog_is_paid_quickly_on_an_empty_path_at_a_desk_that_started_on_a_strain
 }
 
 #[test]
-#[should_panic(expected = "could have been saved")]
 fn a_backlog_of_large_messages_is_always_paid_in_time_through_loss_once_uplinks_are_wide_again() {
     try_draws(include_str!("found/large_messages_after_narrow_uplinks.toml"), 200);
 }

@@ -14,9 +14,6 @@ const DRIFT: i64 = 2000;
 const LEVEL_PACKETS: u8 = 3;
 const LEVEL_FOR: Duration = Duration::from_millis(8);
 
-/// No cut empties a queue in one step that has been losing this much.
-const SWAMPED: f64 = 0.4;
-
 /// A smaller rise and fall may be a short queue that is full.
 const LEAST_SWING: Duration = Duration::from_millis(32);
 
@@ -176,10 +173,10 @@ impl Delay {
         self.delay =
             Duration::from_nanos(std::mem::replace(&mut self.least, i64::MAX).saturating_sub(self.base) as u64);
         // A reading may catch a long queue half gone. Had it drained at the link's speed, its loss would be forgotten.
-        let was_swamped = (before > STANDING_QUEUE && controller.loss.recent() > SWAMPED)
+        let was_swamped = (before > STANDING_QUEUE && controller.loss.recent() > HEAVY_LOSS)
             || (self.peak > USUAL_AFTER && controller.loss.recent() > HOPELESS_LOSS);
         self.peak = if self.delay < EMPTY_QUEUE { Duration::ZERO } else { self.peak.max(self.delay) };
-        self.has_widened |= self.delay < EMPTY_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
+        self.has_widened |= self.delay < STANDING_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
         let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
         self.usual = self.usual.max(detour).min(self.delay);
