@@ -1,12 +1,12 @@
 # One host can spend all of `unicast_budget`
 
-Status: fixed for admission
+Status: open
 
 **Found by** reading, and then shown on the fake clock: ten desks of one host kept a desk of another out.
 
 **Cause.** Desks were served in the order of their asking, wherever they were.
 
-**Fix.** The desks of one address are admitted as far as three quarters of the budget, where all together get nine tenths. An address's first desk is not held to that.
+**A fix that was undone.** The desks of one address are admitted as far as three quarters of the budget, where all together get nine tenths. An address's first desk is not held to that.
 
 **Option rejected.** Equal shares by host would waste nothing, but would take copies from desks that have them, against the promise that the first comers keep theirs.
 
@@ -15,3 +15,5 @@ Status: fixed for admission
 **Test.** `many_desks_of_one_host_leave_room_in_the_budget_for_another_host`.
 
 **Cost.** A site behind one NAT that filled the budget alone has room for a sixth fewer desks. One who has two addresses, or whose desks want more once they are admitted, can still spend it all.
+
+**Why it was undone.** Four desks behind one NAT, which used half of the budget, were told `OverBudget` with nobody else asking. To take a place from them only when another host asks would break the promise that those who came first keep their copies.

@@ -984,7 +984,7 @@ fn a_desk_that_is_paused_for_half_a_window_keeps_its_copies_from_a_later_one() {
 }
 
 #[test]
-fn the_desks_of_one_host_keep_their_copies_when_the_feed_grows_past_its_share() {
+fn the_desks_of_one_host_keep_their_copies_when_they_take_most_of_the_budget() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
     bus.net.lose(|it| it.is_multicast);
@@ -999,6 +999,7 @@ fn the_desks_of_one_host_keep_their_copies_when_the_feed_grows_past_its_share() 
 }
 
 #[test]
+#[should_panic(expected = "one host has spent the whole budget")]
 fn many_desks_of_one_host_leave_room_in_the_budget_for_another_host() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
