@@ -78,6 +78,10 @@ impl Publisher {
         self.snapshots.expire(now - window::GRACE, &mut self.window);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
+        self.is_all_unicast = self
+            .audience
+            .listeners()
+            .all(|(peer, _)| self.roster.service(peer, wire::Needs::default()) == wire::Service::Unicast);
         self.roster.begin_beat(now - self.born_at, &self.window);
         self.published.observe(now - self.born_at, self.counters.messages_published);
         let load = [self.published.per_second(), self.window.snapshot_bytes() as f64];

@@ -65,6 +65,8 @@ pub struct Publisher {
     pub(super) roster: Roster,
     pub(super) copies: Copies,
     pub(super) scheduler: Scheduler,
+    /// Whether every listener was sent copies, at the last heartbeat.
+    pub(super) is_all_unicast: bool,
     pub(super) max_rate: MaxRate,
     pub(super) roll_call: RollCall,
     /// Which host the next Inquiry is told of. Publishers begin at different ones.
@@ -130,6 +132,7 @@ impl Publisher {
             roster: Roster::new(&settings),
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::default(),
+            is_all_unicast: true,
             max_rate: MaxRate::new(settings.max_rate),
             roll_call: RollCall::default(),
             witness: Witness::new(now, epoch, rng.random()),

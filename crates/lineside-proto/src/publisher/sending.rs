@@ -101,8 +101,7 @@ impl Publisher {
     #[inline]
     fn schedule(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         let mut scheduler = self.scheduler;
-        let is_all_unicast =
-            scheduler.are_lanes_busy() && self.roster.takers(Group::CONTROL).len() >= self.audience.size();
+        let is_all_unicast = scheduler.are_lanes_busy() && self.is_all_unicast;
         let transmit = scheduler.offer(is_all_unicast, |turn| self.take_turn(now, turn, buffer));
         self.scheduler = scheduler;
         transmit

@@ -43,3 +43,18 @@ fn a_desk_without_multicast_loses_nothing_of_a_publisher_with_a_full_link() {
     flood(&mut bus, feed, ms(16_000));
     assert_eq!(bus.subscriber(desk).0.counters().loss_notices, 0, "messages were lost");
 }
+
+#[test]
+fn copies_do_not_hold_back_a_desk_with_multicast_because_another_desk_wants_nothing() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.net.lose(move |it| it.is_multicast && it.to != desk);
+    for topic in ["a", "a", "a", "unused"] {
+        let other = bus.start_subscriber(topic);
+        bus.subscriber(other).0.set_peers(&[feed.address()]);
+    }
+    bus.run(ms(2000));
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(3) / 2);
+    bus.run(ms(8000));
+    assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
+}
