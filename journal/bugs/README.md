@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
+- [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
@@ -35,6 +36,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
+- [Large messages expire after a publisher's narrow link is wide again](a-wider-uplink-goes-unnoticed.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
 - [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
@@ -343,7 +345,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
 - [One entry in `peers` hides another publisher's restart](one-entry-in-peers-hides-a-restart.md)
 - [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
-- [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
 - [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
 - [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)

@@ -1,8 +1,8 @@
 # Large messages expire after a publisher's narrow link is wide again
 
-Status: open
+Status: partly fixed
 
-**Found by:** `a_backlog_of_large_messages_is_always_paid_in_time_…`, which is expected to fail. All figures are simulated.
+**Found by:** `a_backlog_of_large_messages_is_always_paid_in_time_…`. All figures are simulated.
 
 **How it shows.** Its world lost savable messages in 8 seeds of 800. Since a witness waits for three of its own beats before it asks after a life, it does so in 27.
 
@@ -18,4 +18,4 @@ Status: open
 | A queue under 4 ms counts as gone | 14 |
 | Both of those | 10 |
 
-The last would change how every narrow link is judged, and has not been run against the other tests.
+The last was taken. It changes how every narrow link is judged. All the simulated tests pass with it, this one unchanged, but their other draws were not compared.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::parts::{Life, Publisher};
 use super::scheduler::Turn;
 use crate::time::ms;
-use crate::{Destination, Group, Instant, Transmit};
+use crate::{Destination, Instant, Transmit};
 
 /// A heartbeat this late means that the process was not running.
 const STOPPED: Duration = ms(100);
