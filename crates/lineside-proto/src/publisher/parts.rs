@@ -11,7 +11,7 @@ use super::live::Lanes;
 use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::presence::{
-    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
+    Announcer, Arrears, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
 use super::scheduler::Scheduler;
@@ -60,6 +60,7 @@ pub struct Publisher {
     pub(super) audience: Audience,
     pub(super) status: StatusCache,
     pub(super) rate_limiter: RateLimiter,
+    pub(super) arrears: Arrears,
     pub(super) replies: Replies,
     pub(super) catch_up: CatchUp,
     pub(super) roster: Roster,
@@ -125,6 +126,7 @@ impl Publisher {
             audience: Audience::new(rng.random()),
             status: StatusCache::new(),
             rate_limiter: RateLimiter::new(),
+            arrears: Arrears::default(),
             replies: Replies::new(),
             catch_up: CatchUp::new(now, epoch, &settings),
             roster: Roster::new(&settings),

@@ -175,3 +175,20 @@ fn a_dropped_topic_brings_nothing_newer_though_every_request_takes_most_of_a_sec
     bus.run(ms(3000));
     assert!(bus.settled(desk, feed, "a").end() <= published.end(), "messages came after the call");
 }
+
+#[test]
+fn a_publisher_that_stays_behind_its_socket_answers_only_recent_requests() {
+    let mut bus = Bus::new();
+    let hellos = bus.net.record(is_hello);
+    let (mut bus, feed, _) = bus.with_pair();
+    let (hello, (publisher, start), buffer) = (hellos.take().remove(0), bus.publisher(feed), &mut [0; 1472]);
+    let mut is_answered = |millis: u64, waited| {
+        let (now, from) = (start + ms(millis), std::net::SocketAddrV4::new([192, 0, 2, 200].into(), millis as u16));
+        publisher.handle_waiting_datagram(now, ms(waited), from, &hello.bytes);
+        let sent = std::iter::from_fn(|| publisher.poll_transmit(now, buffer));
+        sent.filter(|it| it.to == lineside_proto::Destination::Peer(from)).count() == 1
+    };
+    assert!((5000..7950).all(|millis| is_answered(millis, 4000)), "a stop alone costs no request");
+    assert_eq!((7950..9000).filter(|&millis| is_answered(millis, 4000)).count(), 50);
+    assert!(is_answered(9000, 2000));
+}

@@ -1,6 +1,7 @@
 //! How a publisher makes itself known: heartbeats, the names of its topics, and answers to those who ask about either.
 
 mod announcer;
+mod arrears;
 mod catalog;
 mod digest;
 mod heartbeat_timer;
@@ -12,6 +13,7 @@ mod status;
 mod witness;
 
 pub(super) use self::announcer::Announcer;
+pub(super) use self::arrears::Arrears;
 pub(super) use self::catalog::{Catalog, LiveTopic};
 pub(super) use self::digest::Digest;
 pub(super) use self::heartbeat_timer::HeartbeatTimer;

@@ -158,9 +158,9 @@ impl Process {
         let now = self.clock(bus_time);
         match &mut self.role {
             Role::Publisher(publisher) => {
-                self.socket
-                    .drain(..self.socket.len().min(BATCH))
-                    .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                self.socket.drain(..self.socket.len().min(BATCH)).for_each(|(came_at, datagram)| {
+                    publisher.handle_waiting_datagram(now, bus_time - came_at, datagram.from.address(), &datagram.bytes)
+                });
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
                     if bus_time >= self.flight.0 {

@@ -107,7 +107,9 @@ impl Multicast {
 
     /// The same, at a port where subscribers without multicast will look.
     pub fn open_for_publisher(config: &Config) -> Result<Self> {
-        Self::open_with(config, Peer::look_up, Some(config.publisher_ports()), config.max_datagram)
+        let sockets = Self::open_with(config, Peer::look_up, Some(config.publisher_ports()), config.max_datagram)?;
+        _ = setsockopt(&*sockets.peers, sockopt::ReceiveTimestampns, &true);
+        Ok(sockets)
     }
 
     /// The same, for a process whose own datagrams are short, and which may therefore be at the end of a tunnel.
