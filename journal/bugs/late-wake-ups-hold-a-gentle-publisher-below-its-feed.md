@@ -1,6 +1,6 @@
 # At the cheapest price, late wake-ups hold a publisher below its own feed
 
-Status: open
+Status: partly fixed
 
 **Found by:** the scene `dealt-state` of `outside/`, on six cores of a busy machine.
 
@@ -10,7 +10,11 @@ A publisher with no fault, on a core that was half idle, sent 0.6 of its feed to
 **Cause.** Desks with full cores make the lanes cheapest. Wake-ups that are 5 to 30 ms late then count as fits, and the pacer's rate becomes the usual one times the share of time that it runs: 100 kB/s for a feed of 355.
 The lost time is made up at that lowered rate, so any share under about a half falls behind, by up to a window.
 
-**Test.** `a_gentle_publisher_whose_wake_ups_are_all_a_little_late_keeps_up` is expected to fail.
+**Test.** `a_gentle_publisher_whose_wake_ups_are_all_a_little_late_keeps_up`, which failed without the fix.
+
+**Fix.** Stops of under a heartbeat are not fits, unless the backlog of a long stop is being sent. That case is still open.
+
+**Cost.** A full link may get bursts of up to 50 ms of a feed.
 
 **Tried.** To ignore stops whose messages fit in the bucket gave 398 `fresh-untold` against 1,100,867, in one real run each. But the simulated
-`fits_for_most_of_a_window_behind_a_short_queue_lose_nothing` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link` then lose messages.
+`fits_for_most_of_a_window_behind_a_short_queue_lose_nothing` and `a_publisher_that_runs_in_fits_does_not_overflow_a_minoritys_link` then lose messages. So they do if all stops of under a heartbeat are ignored.

@@ -16,7 +16,7 @@ pub(super) struct Fits {
     until: Instant,
     ran: Duration,
     lost: Duration,
-    longest_stop: Duration,
+    pub longest_stop: Duration,
     arrears: Duration,
     /// Of the time.
     lost_share: f64,
