@@ -133,6 +133,7 @@ impl Publisher {
                 .replies
                 .push(from, self.witness.recall(&recall, self.settings.max_datagram.min(wire::BASE_DATAGRAM))),
             Body::Locate(locate) if locate.token == token => {
+                self.note_unsent(now);
                 self.replies.push(from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
             }
             // Its source may be forged, so it buys few searches, and an answer no longer than itself.

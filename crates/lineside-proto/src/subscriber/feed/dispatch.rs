@@ -17,6 +17,9 @@ impl Feed {
         if matches!(body, Body::Greeting(_)) && self.contact.token().is_some() {
             return self.report_needs(now);
         }
+        if matches!(&body, Body::Located(located) if self.hear_forecast(now, located)) {
+            return;
+        }
         if self.liveness.is_silent() {
             (self.has_stirred, self.wake_at) = (true, now);
             if Liveness::could_be_recorded(now, &body, &self.contact) {

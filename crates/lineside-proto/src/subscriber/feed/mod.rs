@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod dispatch;
+mod expiry;
 mod life;
 mod live;
 mod maps;

@@ -15,7 +15,7 @@ use crate::subscriber::path::Path;
 use crate::subscriber::presence::{
     Contact, Directory, EarlyNames, Elders, EndsRead, Liveness, NameLookup, RequestTimeout, Retry, Standing,
 };
-use crate::subscriber::streams::{EpochNotices, Locator, SnapshotRequests, Stalls, Streams, Survey};
+use crate::subscriber::streams::{EdgeForecast, EpochNotices, Locator, SnapshotRequests, Stalls, Streams, Survey};
 use crate::wire::{Heartbeat, StateSummary, Tag, Width};
 use crate::{Epoch, Instant, Source};
 
@@ -126,6 +126,8 @@ pub(in crate::subscriber) struct Feed {
     pub(super) request_timeout: RequestTimeout,
     pub(super) lookup: NameLookup,
     pub(super) locator: Locator,
+    pub(super) edge_forecast: EdgeForecast,
+    pub(super) forecast_due_at: Instant,
     /// The desk's ration has had no room for one of its repeats, and the next try is then.
     pub(super) repeats_from: Instant,
     pub(super) fetched_at: Instant,
@@ -192,6 +194,8 @@ impl Feed {
             early_names: EarlyNames::default(),
             streams: Streams::new(slot),
             stalls: Stalls::default(),
+            edge_forecast: EdgeForecast::default(),
+            forecast_due_at: Instant::NEVER,
             repeats: Repeats::default(),
             lanes: Lanes::new(*address.ip()),
             silent_lanes: SilentLanes::default(),
@@ -254,7 +258,7 @@ impl Feed {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.wake_at
+        self.wake_at.min(self.forecast_due_at)
     }
 
     /// About how many desks follow it. One that has not answered may be forged, and has none.

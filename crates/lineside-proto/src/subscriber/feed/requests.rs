@@ -49,7 +49,10 @@ impl Feed {
                 Purpose::Control,
             ));
         }
-        // Asking a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
+        if let Some(question) = self.poll_forecast(now, desk, buffer) {
+            return Some(question);
+        }
+        // Asking more of a publisher that cannot be heard is pointless, and its next heartbeat wakes the feed.
         self.wake_at = Instant::NEVER;
         let has_stirred = std::mem::take(&mut self.has_stirred);
         if self.is_over()

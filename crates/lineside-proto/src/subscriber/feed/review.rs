@@ -6,7 +6,7 @@ use super::parts::{CLOCK_HELLOS, Feed};
 use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
-use crate::subscriber::presence::{Listened, SILENT_AFTER, Standing};
+use crate::subscriber::presence::{Listened, Standing};
 use crate::tuning::{STANDING_QUEUE, STEP};
 
 impl Feed {
@@ -59,11 +59,7 @@ impl Feed {
                 self.shadows.leave_all(&mut desk.groups);
             }
         } else if self.standing == Standing::Current {
-            // What was sent before its first answer cannot be waiting in the socket, since we were on none of its lanes.
-            let kept_for = self.liveness.window().saturating_add(self.streams.lateness.most());
-            let edge = self.contact.uptime_at(now).saturating_sub(kept_for);
-            let edge = if is_silent { Some(edge) } else { self.liveness.answered_ahead_at().map(|it| it.min(edge)) };
-            edge.into_iter().for_each(|edge| self.streams.expire_before(edge, &mut desk.sink()));
+            self.expire_by_own_clock(now, desk);
             let (lacks_names, (subscriptions, _, mut sink)) = (self.may_lack_wanted_names(), desk.for_names());
             self.streams.give_up_old_holes(
                 now,
@@ -100,14 +96,14 @@ impl Feed {
         }
     }
 
-    /// Only heartbeats say what has expired. If a full path crowds out any page of them, its lanes give way for a few
+    /// Heartbeats say what has expired. If a full path crowds out any page of them, its lanes give way for a few
     /// beats. Once notices may soon be due, so do those of the other feeds.
     fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
         let is_full = desk.controller.loss.is_hopeless(now)
             || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.loss.is_heavy());
-        let is_unlisted = || self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER;
-        let is_crowded_out = is_full && is_unlisted() && self.is_being_heard(now);
-        if is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2 {
+        let is_crowded_out = is_full && self.is_unlisted() && self.is_being_heard(now);
+        let lacks_forecast = is_full && self.is_unlisted() && self.forecast_due_at != Instant::NEVER;
+        if lacks_forecast || (is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2) {
             desk.makes_room_until = now + STEP * 2;
         }
         if is_crowded_out || now < desk.makes_room_until {
