@@ -1,4 +1,4 @@
-//! Losses and late notices that recovery does not yet avoid. Each test is expected to fail.
+//! Full ports, full cores and crashes, where losses and late notices are hardest to avoid.
 
 use std::sync::Arc;
 
@@ -21,7 +21,6 @@ fn assert_nothing_is_lost(text: &str, charges: Charges) {
 
 /// A desk can date only what a heartbeat has listed, and here seconds pass between those of one publisher.
 #[test]
-#[should_panic(expected = "notices were late")]
 fn loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats() {
     let text = r#"
         duration_s = 25
@@ -49,9 +48,7 @@ fn two_narrow_ports_do_not_keep_a_long_stops_backlog_unsent_until_its_publisher_
     assert!(report.faults[2].catch_up_s.is_some_and(|it| it < 3.0), "it lost what it had held back");
 }
 
-/// While its lanes are never idle, backlogs get one packet in sixteen.
 #[test]
-#[should_panic(expected = "it lost")]
 fn a_desk_gets_over_a_cut_though_its_publishers_core_is_full() {
     let text = r#"
         duration_s = 18

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::parts::{Life, Publisher};
-use super::scheduler::Answer;
+use super::scheduler::Turn;
 use crate::time::ms;
-use crate::{Destination, Instant, Transmit};
+use crate::{Destination, Group, Instant, Transmit};
 
 /// A heartbeat this late means that the process was not running.
 const STOPPED: Duration = ms(100);
@@ -100,26 +100,29 @@ impl Publisher {
     /// Live data or an answer.
     #[inline]
     fn schedule(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        (self.scheduler.before_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
-            .or_else(|| self.max_rate.admit(now, || self.lanes.poll_transmit(now, &self.window, buffer)))
-            .or_else(|| self.scheduler.after_lanes().iter().find_map(|&kind| self.answer(now, kind, buffer)))
+        let mut scheduler = self.scheduler;
+        let is_all_unicast =
+            scheduler.are_lanes_busy() && self.roster.takers(Group::CONTROL).len() >= self.audience.size();
+        let transmit = scheduler.offer(is_all_unicast, |turn| self.take_turn(now, turn, buffer));
+        self.scheduler = scheduler;
+        transmit
     }
 
     #[inline]
-    fn answer(&mut self, now: Instant, kind: Answer, buffer: &mut [u8]) -> Option<Transmit> {
-        match kind {
-            Answer::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
-            Answer::Reply => (self.witness.poll_transmit(now, buffer)).or_else(|| {
+    fn take_turn(&mut self, now: Instant, turn: Turn, buffer: &mut [u8]) -> Option<Transmit> {
+        match turn {
+            Turn::Lanes => {
+                let is_busy = self.scheduler.are_lanes_busy();
+                self.max_rate.admit(now, || self.lanes.poll_transmit(now, is_busy, &self.window, buffer))
+            }
+            Turn::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
+            Turn::Reply => (self.witness.poll_transmit(now, buffer)).or_else(|| {
                 self.replies.poll_transmit(now, self.heartbeat_timer.deadline(), self.epoch, &self.catalog, buffer)
             }),
-            Answer::Copy => self.copies.poll_transmit(&self.roster, buffer),
-            Answer::CatchUp => self.catch_up.poll_transmit(
-                now,
-                self.scheduler.admits_backlogs(),
-                &self.window,
-                &mut self.lanes,
-                buffer,
-            ),
+            Turn::Copy => self.copies.poll_transmit(&self.roster, buffer),
+            Turn::CatchUp | Turn::UrgentCatchUp => {
+                self.catch_up.poll_transmit(now, turn == Turn::CatchUp, &self.window, &mut self.lanes, buffer)
+            }
         }
     }
 

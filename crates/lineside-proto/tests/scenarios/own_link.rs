@@ -24,7 +24,6 @@ fn a_publisher_that_begins_to_fill_a_slow_link_repairs_a_loss_within_half_a_seco
 }
 
 #[test]
-#[should_panic(expected = "messages were lost")]
 fn a_desk_that_is_cut_off_for_two_seconds_from_a_publisher_with_a_full_link_loses_nothing() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.narrow_own_link(feed, 2000);
@@ -37,7 +36,6 @@ fn a_desk_that_is_cut_off_for_two_seconds_from_a_publisher_with_a_full_link_lose
 }
 
 #[test]
-#[should_panic(expected = "messages were lost")]
 fn a_desk_without_multicast_loses_nothing_of_a_publisher_with_a_full_link() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.narrow_own_link(feed, 2000);

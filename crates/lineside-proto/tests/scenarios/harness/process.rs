@@ -40,6 +40,8 @@ pub struct Process {
     pub socket_datagrams: usize,
     /// How many datagrams a publisher's own link takes in a flight.
     pub flight_datagrams: usize,
+    /// When the present flight ends, and how many it has taken.
+    flight: (Duration, usize),
     pub time_per_message: Duration,
     /// If not zero, its application polls with no timeout, and sleeps this long after an empty batch.
     pub sleep: Duration,
@@ -74,6 +76,7 @@ impl Process {
             is_starved: false,
             socket_datagrams: SOCKET_DATAGRAMS,
             flight_datagrams: usize::MAX,
+            flight: Default::default(),
             time_per_message,
             sleep: Duration::ZERO,
             busy_until,
@@ -160,14 +163,16 @@ impl Process {
                     .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
-                    let mut count = 0;
+                    if bus_time >= self.flight.0 {
+                        self.flight = (bus_time + FLIGHT, 0);
+                    }
                     while let Some(sent) = match net.has_igmp_v2 {
                         true => self.repeater.poll_transmit(now, publisher, &mut self.buffer),
                         false => publisher.poll_transmit(now, &mut self.buffer),
                     } {
                         net.send(bus_time, self.node, sent.to, sent.purpose, &self.buffer[..sent.len]);
-                        count += 1;
-                        if count == self.flight_datagrams {
+                        self.flight.1 += 1;
+                        if self.flight.1 == self.flight_datagrams {
                             publisher.note_full_link(now);
                             self.busy_until = bus_time + FLIGHT;
                             break;
