@@ -32,17 +32,17 @@ pub(crate) struct Outbox {
 
 /// Either end of the protocol.
 pub(super) trait Endpoint {
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]);
+    fn handle_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]);
     fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit>;
     fn coded_bytes(&self) -> u64;
 }
 
 macro_rules! impl_endpoint {
-    ($end:ty) => {
+    ($end:ty, $handle:expr) => {
         impl Endpoint for $end {
             #[inline]
-            fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
-                <$end>::handle_datagram(self, now, from, bytes);
+            fn handle_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
+                $handle(self, now, if lineside_proto::knob!("KW") { waited } else { Duration::ZERO }, from, bytes);
             }
 
             #[inline]
@@ -57,8 +57,8 @@ macro_rules! impl_endpoint {
         }
     };
 }
-impl_endpoint!(Publisher);
-impl_endpoint!(Subscriber);
+impl_endpoint!(Publisher, |it, now, _, from, bytes| Publisher::handle_datagram(it, now, from, bytes));
+impl_endpoint!(Subscriber, Subscriber::handle_waiting_datagram);
 
 /// What a process can reach during one turn of its loop.
 pub(super) struct Io<'a> {
@@ -98,18 +98,18 @@ impl Io<'_> {
                     on_nak(nak);
                 };
                 let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
+                let waited = Duration::from_nanos((self.cpu.now - came_at) as u64);
                 if let Some(lans) = &mut self.lans {
-                    let arrived_at = now - Duration::from_nanos((self.cpu.now - came_at) as u64);
-                    if let Some(arrival) = lans.screen(arrived_at, copy.lan.into(), datagram.from, &datagram.bytes) {
+                    if let Some(arrival) = lans.screen(now - waited, copy.lan.into(), datagram.from, &datagram.bytes) {
                         is_nak.then(|| hear_nak(arrival.contents));
                         if lans.admit(now, &arrival, arrival.contents) {
-                            endpoint.handle_datagram(now, arrival.from, arrival.contents);
+                            endpoint.handle_datagram(now, waited, arrival.from, arrival.contents);
                         }
                     }
                     hand_over_held(now, lans, endpoint);
                 } else {
                     is_nak.then(|| hear_nak(&datagram.bytes));
-                    endpoint.handle_datagram(now, datagram.from, &datagram.bytes);
+                    endpoint.handle_datagram(now, waited, datagram.from, &datagram.bytes);
                 }
                 self.cpu.charge_coding(endpoint.coded_bytes());
             }
@@ -173,6 +173,6 @@ impl Io<'_> {
 
 fn hand_over_held(now: Instant, lans: &mut Lans, endpoint: &mut impl Endpoint) {
     while let Some(held) = lans.poll_held() {
-        endpoint.handle_datagram(now, held.from, &held.contents);
+        endpoint.handle_datagram(now, Duration::ZERO, held.from, &held.contents);
     }
 }

@@ -71,6 +71,7 @@ pub struct Delay {
     jitter: Jitter,
     /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
     pub is_narrow: bool,
+    pub is_ample: bool,
     is_overflowing: bool,
     pub delay: Duration,
     route: Route,
@@ -106,6 +107,7 @@ impl Delay {
             most: i64::MIN,
             jitter: Jitter::default(),
             is_narrow: false,
+            is_ample: false,
             is_overflowing: false,
             delay: Duration::ZERO,
             route: Route { length: i64::MIN, last: i64::MAX, jump: 0, level: None },
@@ -152,7 +154,7 @@ impl Delay {
 
     /// How late packets are while next to nothing is fetched, if only for the lanes' own bursts.
     pub fn when_idle(&self) -> Duration {
-        if self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
+        if self.is_overflowing { Duration::ZERO } else if self.is_ample { self.jitter.early() } else { self.jitter.get() }
     }
 
     pub fn queue(&self) -> Duration {

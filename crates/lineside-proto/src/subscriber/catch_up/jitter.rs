@@ -32,6 +32,8 @@ pub(super) struct Jitter {
     /// What each of the last periods showed.
     peaks: [Duration; 4],
     height: Duration,
+    periods: usize,
+    first: Duration,
 }
 
 impl Jitter {
@@ -39,11 +41,14 @@ impl Jitter {
         self.height
     }
 
+    pub fn early(&self) -> Duration { if self.periods < 3 { self.first } else { self.height } }
+
     /// Ends a step.
     pub fn review(&mut self, now: Instant, step: Spread) {
         let (before, ends_at) = self.period.take().unwrap_or((step, now + USUAL_AFTER));
         let (least, most) = (before.least.min(step.least), before.most.max(step.most));
         let (sudden, was_idle) = (before.sudden.max(step.sudden), before.was_idle && step.was_idle);
+        self.first = self.first.max(most.min(USUAL_AFTER) * 5 / 4);
         if now < ends_at {
             return self.period = Some((Spread { least, most, sudden, was_idle }, ends_at));
         }
@@ -53,6 +58,7 @@ impl Jitter {
             true => with_margin((most - least).saturating_mul(LEAST_VARIATION)),
             false => with_margin(sudden).max(self.height),
         };
+        self.periods += 1;
         self.peaks.rotate_right(1);
         self.peaks[0] = with_margin(most).min(credible);
         // One stall is no habit.

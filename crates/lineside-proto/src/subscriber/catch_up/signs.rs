@@ -31,6 +31,8 @@ pub struct Signs {
     pub carried: f64,
     /// What the publisher divides the speed by, because others are sent replays too.
     pub divisor: f64,
+    /// The speed that would pay a debt in time, if its link is known to have room for well over that.
+    pub floor: f64,
     /// The speed of desks that may share its link, and can see more of it.
     pub ceiling: Option<f64>,
 }

@@ -49,6 +49,7 @@ impl Feed {
         }
         let debt = self.backlog as f64 * self.message_bytes;
         self.catch_up.note_room(now, desk.width.bottleneck.room(), debt, &desk.controller);
+        self.catch_up.delay.is_ample = crate::knob!("KJ") && desk.width.bottleneck.is_ample();
         self.catch_up.depth = self.calm.depth();
         self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.catch_up.review_delay(now, &desk.controller, signs) {
@@ -196,6 +197,9 @@ impl Feed {
         let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
         fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
+        if crate::knob!("KC") && self.path.needs().lacks_multicast && desk.width.bottleneck.room().is_none() && desk.controller.loss.is_usual() {
+            fetch.is_congested = false;
+        }
         if desk.controller.runs_in_fits() {
             (fetch.can_share, fetch.interval) = (false, self.catch_up.interval_in_fits);
         }

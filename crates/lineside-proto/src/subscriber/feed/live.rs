@@ -89,6 +89,8 @@ impl Feed {
     #[inline]
     pub(super) fn hear_time(&mut self, now: Instant, sent_at: Duration, channel: Channel, desk: &mut Desk) {
         if !matches!(channel, Channel::Unicast) {
+            let silence = sent_at.saturating_sub(self.multicast_echo);
+            self.backoff.unbroken = if silence < Duration::from_micros(500) { self.backoff.unbroken + silence } else { Duration::ZERO };
             self.multicast_echo = self.multicast_echo.max(sent_at);
         }
         if self.catch_up.hear(now - desk.idle_wait, sent_at, channel) {

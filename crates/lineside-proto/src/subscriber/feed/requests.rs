@@ -133,7 +133,7 @@ impl Feed {
         if std::mem::take(&mut self.lanes.is_unanswered) {
             self.contact.try_way_back(now);
             // Unicast repair may itself be filling a link that gives no other sign for a while.
-            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders {
+            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders && !(crate::knob!("KA") && !self.backoff.for_parity.is_zero()) {
                 self.calm.note_trouble(now, &mut desk.rng);
             }
         }

@@ -32,6 +32,7 @@ pub struct Bottleneck {
     sample: Option<f64>,
     /// Counts the samples of late packets that were quick, but not ample. One that was ample outweighs several.
     paced: usize,
+    clumped: usize,
     /// Their median.
     speed: f64,
 }
@@ -59,7 +60,7 @@ impl Bottleneck {
     #[inline]
     pub fn note_wait(&mut self) {
         match self.sample.take() {
-            Some(speed) if speed > self.ample() => self.paced = self.paced.saturating_sub(QUICKEST),
+            Some(speed) if speed > self.ample() => { self.paced = self.paced.saturating_sub(QUICKEST); self.clumped = if self.paced == 0 && self.bus > 0.0 { self.clumped + 1 } else { self.clumped / 2 }; }
             Some(speed) if speed > self.ample() / AMPLE / 2.0 => {
                 self.paced = (self.paced + 1).min(PROOF * 2);
                 self.speed = match self.paced < PROOF {
@@ -76,6 +77,8 @@ impl Bottleneck {
         let width = self.speed / self.bus.max(IDLE);
         (self.paced >= PROOF).then_some(if width >= LEAST_WITH_ROOM { width - BARE } else { 0.0 })
     }
+
+    pub fn is_ample(&self) -> bool { self.clumped >= PROOF / 2 && self.paced < PROOF / 2 }
 
     /// The bus could build no queue at this speed.
     #[inline]
