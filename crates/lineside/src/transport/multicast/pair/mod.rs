@@ -200,6 +200,10 @@ impl Transport for Pair {
         self.refusals.note_missed_request();
     }
 
+    fn note_open_request(&mut self) {
+        self.refusals.note_missed_request();
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(clock::now(), closing_for).or_else(|| self.undrained().find_map(Multicast::why_undrained))
     }

@@ -292,6 +292,7 @@ mod tests {
         pair.refusals.window = Duration::from_secs(3600);
         pair.send(&[Datagram { to: Destination::Group(Group(1)), purpose: Purpose::Data, bytes: b"message" }]);
         pair.drain();
+        pair.note_open_request();
         assert_eq!(pair.why_unsent(Duration::ZERO), None);
         pair.note_missed_request();
         assert!(pair.why_unsent(Duration::ZERO).is_some_and(|it| it.contains("eth1 has dropped")));
