@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 
-use super::*;
+use super::Stream;
 use crate::subscriber::presence::Directory;
-use crate::subscriber::streams::QueuedEvent;
-use crate::subscriber::streams::{Inbox, Sink};
-use crate::wire::CatalogEntry;
-use crate::{Instant, Settings, TopicId};
+use crate::subscriber::streams::sink::Outlet;
+use crate::subscriber::streams::{Hold, Inbox, JoinPoint, QueuedEvent, Sink};
+use crate::wire::{CatalogEntry, Record};
+use crate::{Cause, Instant, Position, Settings, StreamId, TopicId};
 
 const MESSAGES: u64 = 12;
 
