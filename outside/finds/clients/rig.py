@@ -129,6 +129,18 @@ class Rig:
         library = f"-Dlineside.library={self.lib / 'liblineside_jni.so'}"
         return ["java", "-XX:-UsePerfData", library, "-cp", self.folder / "classes", name]
 
+    def rust(self, source):
+        """Compiles a program with the build's crate, and returns its path. PROGRAM names one that is compiled already."""
+        if program := os.environ.get("PROGRAM"):
+            return program
+        program, deps = self.folder / Path(source).stem, self.lib / "deps"
+        crate = max(deps.glob("liblineside-*.rlib"), key=os.path.getmtime, default=None)
+        need(crate, f"{deps} has no crate; give a folder that cargo has built into")
+        self.run(
+            *"rustc --edition 2024 -O -C lto=thin -L".split(), deps, f"--extern=lineside={crate}", "-o", program, source
+        )
+        return program
+
 
 def verdict(expected, came, is_wrong):
     print(f"expected: {expected}\ncame:     {came}\n{'THE BUG SHOWED' if is_wrong else 'the bus behaved'}")
