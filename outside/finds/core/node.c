@@ -85,7 +85,7 @@ static void must(int status) {
     if (status) say(now(), "FAIL %d %s", status, lineside_last_error()), exit(8);
 }
 
-static struct topic { char name[64]; uint32_t id; int is_state; double rate; u64 origin, n, last; } topics[8192];
+static struct topic { char name[64]; uint32_t id; int is_state; double rate; u64 origin, n, last, life; } topics[8192];
 static int topic_count, is_member;
 static u64 life;
 static lineside_publisher *publisher;
@@ -98,7 +98,7 @@ static struct topic *find(const char *name) {
 static int key_of(u64 n) { return mix(n) % KEYS; }
 static int deletes(u64 n) { return mix(n) / KEYS % 6 == 0; }
 static int change(struct topic *t, u64 number, const char *key, u64 value, u64 *seq) {
-    size_t size = fill(t->name, strlen(t->name), value, life);
+    size_t size = fill(t->name, strlen(t->name), value, t->life ?: life);
     if (!value) return is_member ? lineside_delete_numbered(publisher, t->id, number, key) : lineside_delete(publisher, t->id, key, seq);
     return is_member ? lineside_put_numbered(publisher, t->id, number, key, buffer, size) : lineside_put(publisher, t->id, key, buffer, size, seq);
 }
@@ -106,10 +106,10 @@ static void emit(struct topic *t, u64 n) {
     u64 seq = 0, before = now();
     char key[16];
     int status;
-    say(before, "P %s %lu", t->name, n);
+    say(before, "P %s %lu %lu", t->name, n, t->life);
     if (t->is_state) sprintf(key, "k%d", key_of(n)), status = change(t, n, key, deletes(n) ? 0 : n, &seq);
     else {
-        size_t size = fill(t->name, strlen(t->name), n, life);
+        size_t size = fill(t->name, strlen(t->name), n, t->life ?: life);
         status = is_member ? lineside_publish_numbered(publisher, t->id, n, buffer, size) : lineside_publish(publisher, t->id, buffer, size, &seq);
     }
     say(now(), "p %d %lu", status, seq);
@@ -139,9 +139,9 @@ static void publish(char **v) {
             }
             if (IS("pub")) for (u64 n = N(2); n <= (w[3] ? N(3) : N(2)); n++) emit(find(w[1]), n);
             if (IS("put")) must(change(find(w[1]), N(2), w[3], N(4), 0)), say(t0, "put %s %s %s %s", w[1], w[2], w[3], w[4]);
-            if (IS("flow")) { /* TOPIC RATE ORIGIN [BACK [LAST]]: number n is due at ORIGIN + n / RATE. It begins BACK microseconds ago. */
+            if (IS("flow")) { /* TOPIC RATE ORIGIN [BACK [LAST [LIFE]]]: number n is due at ORIGIN + n / RATE. It begins BACK microseconds ago. */
                 struct topic *t = find(w[1]);
-                t->rate = atof(w[2]) / 1e6, t->origin = N(3), t->last = w[5] ? N(5) : -1;
+                t->rate = atof(w[2]) / 1e6, t->origin = N(3), t->last = w[5] ? N(5) : -1, t->life = N(6);
                 t->n = t0 > t->origin + lag + N(4) ? (t0 - lag - N(4) - t->origin) * t->rate : 0;
                 u64 values[KEYS] = {0}, seq = 0;
                 char key[16];
