@@ -9,7 +9,9 @@ from rig import hear, say
 
 
 def member(name):
-    """Takes lines like `TOPIC FIRST LAST BYTES`, and then retires the topic if the line ends in `retire`."""
+    """Takes lines like `TOPIC FIRST LAST BYTES`, and then retires the topic if the line ends in `retire`.
+
+    A line with no numbers in its range only declares the topic."""
     import lineside
 
     publisher = lineside.Publisher("trains", member=name, alive_within=0.5)
@@ -19,6 +21,8 @@ def member(name):
         while not select.select([sys.stdin], [], [], 0.02)[0]:
             publisher.alive()
         topic, first, last, size, *retires = (hear() or os._exit(0)).split()
+        if int(first) > int(last):
+            publisher.declare_stream(topic, [topic])
         for number in range(int(first), int(last) + 1):
             publisher.publish(topic, bytes(int(size)), number=number)
         if retires:
