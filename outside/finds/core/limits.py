@@ -13,7 +13,7 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from rig import HERE, Host, Node, lan, main, sh, work
+from rig import HERE, Host, Node, lan, main, work
 
 wrong = []
 
