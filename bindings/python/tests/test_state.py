@@ -160,3 +160,23 @@ def test_a_refused_first_use_of_a_topic_does_not_declare_it() -> None:
         with pytest.raises(ValueError):
             publisher.publish("signal.north", bytes(2 << 20))
         assert not publisher.retire("signal.north")
+
+
+def test_other_tasks_run_while_a_coroutine_reads_a_large_state() -> None:
+    async def longest_turn(watcher: Watcher) -> int:
+        other, turns = asyncio.create_task(asyncio.sleep(0)), [0]
+        async for update in watcher:
+            if other.done():
+                other = asyncio.create_task(asyncio.sleep(0))
+                turns.append(0)
+            turns[-1] += isinstance(update, Put)
+            if sum(turns) == 5000:
+                break
+        return max(turns)
+
+    with Publisher("planner") as publisher:
+        for key in range(5000):
+            publisher.put("timetable", str(key), b"")
+        publisher.mark_complete()
+        with Watcher("timetable") as watcher:
+            assert asyncio.run(longest_turn(watcher)) < 1000

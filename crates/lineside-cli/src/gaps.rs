@@ -39,6 +39,7 @@ impl Gaps {
         if let StateLine::Synced { pattern, .. } = line {
             self.patterns.iter_mut().for_each(|it| it.1 |= it.0 == *pattern);
         }
+        self.has_any |= matches!(line, StateLine::Unreadable { .. });
         let Some(stream) = line.stream() else { return Ok(()) };
         let (place, epoch) = ((stream.publisher.clone(), stream.topic.clone()), stream.epoch()?);
         match line {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
 use crate::lines::Lines;
-use crate::state_output::StateLine;
+use crate::state_output::{self, StateLine};
 
 pub const FORMAT: &str = "lineside-recording-1";
 
@@ -40,6 +40,15 @@ pub enum Recorded<'a> {
 }
 
 impl<'a> Recorded<'a> {
+    /// Whether it says that something was, or may have been, missed for good.
+    pub fn is_loss(self) -> bool {
+        matches!(
+            self,
+            Self::Event(Event::Loss(_) | Event::OtherFormat(_))
+                | Self::State(StateLine::OutOfDate { cause: state_output::Cause::Loss, .. })
+        )
+    }
+
     /// The life that it is of, if it is a change of state, a message or the end of a topic, or tells of a life's coming or going.
     pub fn source(self) -> Option<Source<'a>> {
         match self {

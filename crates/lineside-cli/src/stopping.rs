@@ -1,13 +1,14 @@
-//! Stopping a subscriber with the truth. A gap gets its notice only after a window, and a command may be gone by then.
+//! Stopping a subscriber or a watcher with the truth. A gap gets its notice only after a window, and a command may be gone by then.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use lineside::Subscriber;
+use lineside::{Subscriber, Watcher};
 use signal_hook::consts::SIGHUP;
 
 use crate::interrupt::Interrupt;
+use crate::state_output::Patterns;
 
 /// How long a command that has been told to stop goes on, for what was published before that.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -16,6 +17,43 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub const STOPPED_BEHIND: &str = "stopped while BEHIND, so the last messages may be missing";
+
+/// What a command reads the bus with.
+pub trait Reader {
+    /// Looks for publishers that have just begun.
+    fn look_again(&mut self);
+
+    /// The age of the oldest thing that may be missing.
+    fn lag(&self) -> Option<Duration>;
+}
+
+impl Reader for Subscriber {
+    fn look_again(&mut self) {
+        Subscriber::look_again(self);
+    }
+
+    fn lag(&self) -> Option<Duration> {
+        Subscriber::lag(self)
+    }
+}
+
+/// A watcher and its watches.
+pub struct Watching<'a>(pub &'a mut Watcher, pub &'a Patterns);
+
+impl Reader for Watching<'_> {
+    fn look_again(&mut self) {
+        self.0.look_again();
+    }
+
+    /// Until the command has a stream's state, what it lacks may be of any age.
+    fn lag(&self) -> Option<Duration> {
+        let Self(watcher, patterns) = self;
+        let lags = patterns.0.iter().filter_map(|&(watch, _)| {
+            Some(if watcher.has_all_state(watch) { watcher.status(watch)?.lag } else { Duration::MAX })
+        });
+        if watcher.has_unread() { Some(Duration::MAX) } else { lags.max() }
+    }
+}
 
 /// Says when to stop, after Ctrl-C or a timeout.
 pub struct Stopping {
@@ -51,25 +89,19 @@ impl Stopping {
         Ok(self)
     }
 
-    /// How long the next poll may wait, or `None` if it is time to stop. `lag` is the age of the oldest thing that may be
-    /// missing, beside the subscriber's. It is told whether the stop has only just been asked for.
-    pub fn next_wait(
-        &mut self,
-        subscriber: &mut Subscriber,
-        lag: impl FnOnce(bool) -> Option<Duration>,
-    ) -> Option<Duration> {
+    /// How long the next poll may wait, or `None` if it is time to stop.
+    pub fn next_wait(&mut self, readers: &mut [&mut dyn Reader]) -> Option<Duration> {
         if let Some(left) = self.timeout.checked_sub(self.started.elapsed())
             && !self.interrupt.is_requested()
             && !self.has_hung_up.load(Relaxed)
         {
             return Some(left.min(Interrupt::CHECK_INTERVAL));
         }
-        let is_first = self.asked_at.is_none();
-        if is_first {
-            subscriber.look_again();
+        if self.asked_at.is_none() {
+            readers.iter_mut().for_each(|it| it.look_again());
         }
         let waited = self.asked_at.get_or_insert_with(Instant::now).elapsed();
-        subscriber.lag().max(lag(is_first)).filter(|&lag| lag > waited)?;
+        readers.iter().filter_map(|it| it.lag()).find(|&lag| lag > waited)?;
         self.has_given_up = waited >= PATIENCE;
         (!self.has_given_up).then_some(LOOK_INTERVAL)
     }

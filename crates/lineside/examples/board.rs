@@ -24,6 +24,7 @@ impl Board {
             Event::Message(message) => self.set(message.topic, message.source.publisher, message.payload),
             Event::Loss(loss) => self.doubt(loss.source.publisher, loss.stream),
             Event::NewEpoch(source) | Event::Closed(source) => self.doubt(source.publisher, Loss::UNNAMED),
+            Event::Retired(retired) => drop(self.aspects.remove(retired.topic)),
             Event::Behind(behind) => drop(self.behind.insert(behind.topic.to_owned())),
             Event::Current(current) => drop(self.behind.remove(current.topic)),
             notice => eprintln!("{notice:?}"),
@@ -63,4 +64,12 @@ fn main() -> lineside::Result<()> {
             shown = picture;
         }
     }
+}
+
+#[test]
+fn a_retired_signal_leaves_the_board() {
+    let (mut board, source) = (Board::default(), lineside::Source { publisher: "box", epoch: lineside::Epoch(1) });
+    ["signal.17", "signal.19"].into_iter().for_each(|topic| board.set(topic, "box", b"clear"));
+    board.handle(Event::Retired(lineside::Retired::new(source, "signal.17")));
+    assert_eq!(board.draw(), "signal.19: clear\n");
 }

@@ -78,7 +78,7 @@ fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding)
         tell(host::buffers(config))?;
         if tell(host::sockets(pinned, &interface))? {
             tell(host::groups(config))?;
-            host::publishers_file(pinned).map(&mut tell).transpose()?;
+            host::files(pinned).try_for_each(|finding| tell(finding).map(drop))?;
             host::flooded_groups(config).map(&mut tell).transpose()?;
             let table = NeighbourTable::read();
             let traffic = link::Traffic::read(&interface.name);

@@ -16,13 +16,12 @@ use crate::picture::Picture;
 use crate::recording::{Cue, End, Recorded, Recording};
 use crate::restaging::{Bus, Restaging};
 use crate::shared_topics::{Disputes, Keepers};
-use crate::state_output::{Cause, StateLine};
 use crate::stopping::STOPPED_BEHIND;
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
-includes a loss notice, or the end of a recording that stopped while behind or was cut short. \
+includes a notice of a loss or of another wire format, or the end of a recording that stopped while behind or was cut short. \
 With --from it begins with the state as it was then.
 
 With --onto it publishes instead, for real desks to show. Each recorded epoch becomes a new epoch of the same publisher, \
@@ -112,10 +111,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         if !await_time(cue.at, &mut past, &mut output)? {
             return Ok(false);
         }
-        saw_loss |= matches!(
-            recorded,
-            Recorded::Event(Event::Loss(_)) | Recorded::State(StateLine::OutOfDate { cause: Cause::Loss, .. })
-        );
+        saw_loss |= recorded.is_loss();
         output.play(cue, recorded).map(|()| true)
     });
     if let Ok(End::Whole(at) | End::Behind(at) | End::CutOff(at)) = outcome {

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lineside::{Config, LiveMap, Update, Watcher};
@@ -11,12 +11,14 @@ use crate::gaps::Gaps;
 use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Patterns, StateLine};
+use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
-in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, the exit code \
-is 3 if it missed any changes, or may have, as when a publisher crashes.
+in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, it waits \
+up to 2 s after Ctrl-C or --timeout for what was changed before, and the exit code is 3 if it missed any changes, or \
+may have, as when a publisher crashes.
 
 Examples:
   lineside watch 'signal.>' --expect north-box,south-box
@@ -43,6 +45,7 @@ pub struct Arguments {
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    let mut stopping = Stopping::new(Interrupt::watch()?, arguments.timeout);
     let expected = Vec::from_iter(arguments.expect.iter().map(String::as_str));
     let (mut patterns, mut disputes) = (Patterns(Vec::new()), Disputes::default());
     if arguments.latest {
@@ -50,30 +53,36 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         for pattern in &arguments.patterns {
             patterns.0.push((map.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        follow(&arguments, |wait| {
+        follow(&arguments, || {
+            let Some(wait) = stopping.next_wait(&mut []) else { return Ok(None) };
             let lines = lines(&patterns, map.changes(wait).iter());
             disputes.report(
                 &lines,
                 |topic, key| map.get(topic, key).is_some_and(|it| it.is_disputed),
                 |topic| map.entries(topic).into_iter().find(|it| it.is_disputed).map(|it| it.key.to_string()),
             );
-            Ok(lines)
+            Ok(Some(lines))
         })
     } else {
         let mut watcher = Watcher::open(config)?;
         for pattern in &arguments.patterns {
             patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        let code = follow(&arguments, |wait| {
+        let code = follow(&arguments, || {
+            let Some(wait) = stopping.next_wait(&mut [&mut Watching(&mut watcher, &patterns)]) else { return Ok(None) };
             let lines = lines(&patterns, watcher.poll(wait)?);
             disputes.report(
                 &lines,
                 |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed),
                 |topic| watcher.entries(topic).find(|it| it.is_disputed).map(|it| it.key.to_owned()),
             );
-            Ok(lines)
+            Ok(Some(lines))
         })?;
-        Ok(if watcher.counters().state_losses > 0 { ExitCode::from(super::EXIT_LOSS) } else { code })
+        if stopping.has_given_up() {
+            crate::say(format_args!("# {STOPPED_BEHIND}"));
+        }
+        let may_lack_any = stopping.has_given_up() || watcher.counters().state_losses > 0;
+        Ok(if may_lack_any { ExitCode::from(super::EXIT_LOSS) } else { code })
     }
 }
 
@@ -81,14 +90,10 @@ fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> 
     updates.filter_map(|update| patterns.line(update)).collect()
 }
 
-fn follow(arguments: &Arguments, mut next: impl FnMut(Duration) -> Result<Vec<StateLine>>) -> Result<ExitCode> {
-    let (interrupt, started) = (Interrupt::watch()?, Instant::now());
+fn follow(arguments: &Arguments, mut next: impl FnMut() -> Result<Option<Vec<StateLine>>>) -> Result<ExitCode> {
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     let (mut keepers, mut gaps) = (Keepers::default(), Gaps::new(&arguments.patterns));
-    while !interrupt.is_requested()
-        && let Some(left) = arguments.timeout.unwrap_or(Duration::MAX).checked_sub(started.elapsed())
-    {
-        let lines = next(left.min(Interrupt::CHECK_INTERVAL))?;
+    while let Some(lines) = next()? {
         lines.iter().filter(|_| !arguments.latest).try_for_each(|line| gaps.note(line))?;
         match lines.iter().try_for_each(|line| keepers.write(line, arguments.json, &mut out)).and_then(|()| out.flush())
         {

@@ -78,14 +78,26 @@ pub fn sockets(config: &Config, interface: &Interface) -> Finding {
     }
 }
 
-/// Opening a subscriber is what reads the file. Other checks say why else one might not open.
-pub fn publishers_file(config: &Config) -> Option<Finding> {
-    let (check, path) = (Check("rights"), config.publishers_file.as_ref()?);
-    match lineside::Subscriber::open(config) {
-        Ok(_) => Some(check.ok(format!("{} can be used", path.display()))),
-        Err(error) => matches!(&error, Error::BadSetting { key, .. } if key == "publishers_file")
-            .then(|| check.failure(error, "mend the file, or `publishers_file`: no desk can start without it")),
-    }
+/// Opening a subscriber is what reads the files that the settings name. Other checks say why else one might not open.
+pub fn files(config: &Config) -> impl Iterator<Item = Finding> {
+    let files = [
+        ("key", "key_file", &config.key_file, "copy the bus's key file here, readable by this user"),
+        (
+            "rights",
+            "publishers_file",
+            &config.publishers_file,
+            "mend the file, or `publishers_file`: no desk can start without it",
+        ),
+    ];
+    files.into_iter().filter_map(|(check, setting, path, cure)| {
+        let (check, path) = (Check(check), path.as_ref()?);
+        match lineside::Subscriber::open(config) {
+            Ok(_) => Some(check.ok(format!("{} can be used", path.display()))),
+            Err(error) => {
+                matches!(&error, Error::BadSetting { key, .. } if key == setting).then(|| check.failure(error, cure))
+            }
+        }
+    })
 }
 
 /// Judged by the limit rather than by trying, since root may exceed it and the desks may not.

@@ -4,8 +4,8 @@ use std::net::{SocketAddrV4, UdpSocket};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use lineside::Config;
 use lineside::observer::{Observer, Sighting};
-use lineside::{Config, Error};
 
 use super::{Check, Finding, arp, firewall, paths, some_of};
 
@@ -21,10 +21,7 @@ const TIME_TO_LOSE: Duration = Duration::from_secs(6);
 pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
     let mut observer = match Observer::open(config) {
         Ok(observer) => observer,
-        Err(error @ Error::BadSetting { .. }) => {
-            return Ok(vec![Check("key").failure(error, "copy the bus's key file here, readable by this user")]);
-        }
-        // The check on groups has given the cure.
+        // The check on groups or on the key has given the cure.
         Err(error) => return Ok(vec![Check("bus").failure(error, "see above")]),
     };
     let started = Instant::now();

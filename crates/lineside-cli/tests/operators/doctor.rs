@@ -201,7 +201,9 @@ fn keys_that_differ() {
     drop(publisher);
     let _publisher = start(&host, "pub signal.17 --interface lo");
     listen(&host, &ours).expect("key", "failure", "were not sealed");
-    examine(&host, "--set key_file=/no/such/file").expect("key", "failure", "/no/such/file");
+    for probe in ["", "--probe 192.0.2.9"] {
+        examine(&host, &format!("--set key_file=/no/such/file {probe}")).expect("key", "failure", "/no/such/file");
+    }
 }
 
 #[test]

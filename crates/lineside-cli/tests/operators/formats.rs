@@ -59,6 +59,28 @@ fn every_command_tells_of_a_publisher_in_another_format_with_or_without_a_key() 
 }
 
 #[test]
+fn a_life_in_another_format_counts_as_a_loss_though_it_is_long_over() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let (file, options) = (directory.path().join("recording"), "--timeout 60s --interface lo --set window=2s");
+    let old = start_old_box(&host, "127.0.0.1", None);
+    let _new = start(&host, "put signal.north N17=danger --name box --interface lo");
+    let recorder = start(&host, &format!("record {} signal.> {options}", file.display()));
+    let mut desks = ["sub", "watch"].map(|it| start(&host, &format!("{it} signal.> --json {options}")));
+    let [mut events, mut updates] = desks.each_mut().map(follow);
+    let since_notice = || Some(std::fs::read_to_string(&file).ok()?.split_once("unreadable")?.1.to_owned());
+    assert!(events.any(|it| it["event"] == "other_format") && updates.any(|it| it["event"] == "unreadable"));
+    eventually("it is recorded", since_notice);
+    drop(old);
+    assert!(updates.any(|it| it["event"] == "synced"));
+    eventually("it is forgotten", || since_notice().filter(|it| it.contains(r#""synced""#)));
+    for mut command in desks.into_iter().chain([recorder]) {
+        command.terminate().unwrap();
+        assert_eq!(command.wait().unwrap().code(), Some(3));
+    }
+    assert_eq!(run(&host, &format!("replay {} --speed max", file.display())).0, 3);
+}
+
+#[test]
 fn the_library_logs_a_publisher_in_another_format() {
     let (host, log) = (Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let _old = start_old_box(&host, "127.0.0.1", None);

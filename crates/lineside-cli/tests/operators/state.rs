@@ -194,3 +194,19 @@ fn watch_gives_3_if_a_new_publishers_first_state_hides_a_change() {
     desk.terminate().unwrap();
     assert_eq!((&keys["N17"], desk.wait().unwrap().code()), (&json!("caution"), Some(3)));
 }
+
+#[test]
+fn watch_gives_3_if_it_is_stopped_while_cut_off_and_0_if_not() {
+    for (is_cut_off, code) in [(true, 3), (false, 0)] {
+        let network = Network::with_hosts(2).unwrap();
+        let _signal_box = start(network.host(0), "put signal.north N17=danger --name box");
+        let mut desk = start(network.host(1), "watch signal.> --expect box --json --timeout 60s");
+        let mut updates = follow(&mut desk);
+        until("synced", &mut updates, &mut BTreeMap::new());
+        if is_cut_off {
+            network.cut(Link::Host(1)).unwrap();
+        }
+        desk.terminate().unwrap();
+        assert_eq!(desk.wait().unwrap().code(), Some(code));
+    }
+}
