@@ -12,7 +12,8 @@ The machine had a load of 70 to 600 on 32 cores, so little here can judge a time
 | `fuzz_load.py` | 4 | 16 million | Two members at 60,000 to 100,000 a second, with `max_age` and `peers`. Nothing was lost |
 | `fuzz_lans.py`, `fuzz_lines.py` | 6 each | | Narrow LANs that fail, and lines with delay, jitter and loss |
 | `limits.py` | 1 | | Limits, settings, and what goes on the wire |
-| `outside/run` | 12 scenes | | Only `desk-moves` passed. Seven broke only `healthy-p99.9` or `poll-late`. Four fell seconds behind on full cores |
+| `outside/run` | 12 scenes | | Only `desk-moves` passed. Seven broke only `healthy-p99.9` or `poll-late`. Four fell seconds behind on full cores, and were run again on six of their own. `lives-in-cut` then passed, `pub-faults` broke `poll-late` by 8 ms, `multicast-fails` broke `slow-recovery` with 1.1 s, and `deaf-rack` was starved |
+| Earlier bugs' scripts | 97 | | 90 behaved on full cores. Four showed their bug there and three could not judge. Those seven behaved on cores of their own |
 | `outside/probe` | 33 probes | | 28 passed. Four failed under a load of 600, and passed on cores of their own. `java-closes` fails |
 
 `java-closes` is wrong, and not the bus. It expects the collector to close forgotten publishers, which 1d4371ef took out on purpose. It has not been changed.
@@ -27,7 +28,7 @@ The machine had a load of 70 to 600 on 32 cores, so little here can judge a time
 | 26, 43, 47 | `a-clean-restart-in-a-short-cut-freezes-a-feeds-state`, `a-loading-member-freezes-a-plain-publishers-picture` | 26,000 plain pictures were exact |
 | 28, 37, 71 | `a-topic-stays-behind-after-a-move-to-members` | No number came twice or out of order |
 | 108 | A rule for `feed` lets in the plain publisher `feed/test`. Seen once | The probe `who-may-publish` |
-| 3, 12, 19, 25, 29, 39, 79, 82 | Only on full cores, as is known: publishers fell up to 11 s behind. Messages were lost or came from before a subscription, and ends were late | All 165,000 repairable numbers in `fuzz_members.py` came, and 157 closes succeeded |
+| 3, 12, 19, 25, 29, 39, 79, 82 | On full cores, much as is known: publishers fell up to 11 s behind. Messages were lost or came from before a subscription, and ends were late. One run ended with 246 untold. The three worst seeds behaved under less load, and the rest were not traced | All 165,000 repairable numbers in `fuzz_members.py` came, and 157 closes succeeded |
 | 140 | The scripts above were not among the known issues | |
 
 ## Held
@@ -64,5 +65,5 @@ The machine had a load of 70 to 600 on 32 cores, so little here can judge a time
 - Beside twins, one of them cut off, a watch was briefly complete without a topic. That was in `fuzz.py` 912 and 916, with `list=0 wild=1 twins=1 forget=1`.
 - A watch with `peers` was not fresh for 1.6 s after a spare restarted, in `fuzz_trains.py` 15 and 19.
 - A starved desk with `max_age` got five open `TooOld` notices a second for a feed's new topic, and no exact one.
-- In `fuzz_members.py` 902 and 903, a desk with `max_age` and `peers` was a second late with no `Behind`. Its cores were full.
+- In `fuzz_members.py` 902, a topic was `Current` for 0.1 s while 0.8 s late, as a list let a member in. The check at a3cc20fb saw that too. A scene with a quiet topic did not repeat it.
 - In `fuzz_trains.py` 25, number 1 of a topic first came 9 s late in a restarted member's backlog, and one desk was told nothing of it.
