@@ -11,11 +11,13 @@ Status: open
 | Healthy desks fell behind at 5% loss, and lost that backlog in a crash | 6302 | Only 32 KiB of messages could wait for their topics' names. A feed of 2 MB/s that kept declaring topics was mostly fetched | Up to 4 MiB wait for each epoch, and all but those 32 KiB within a 32nd of `held_bytes`. Charging all of it, up to half, crowded a hold of 64 KiB (532983) | `a_burst_that_comes_before_its_topics_name_needs_no_fetch` |
 | Young messages were named `TooOld` under heavy loss | 132954, 162149, 172774, 177696 | Pieces of a message that had been given up were dropped with their stamps, so the next hole seemed as old as the last | Their stamps count | `a_young_hole_is_not_given_up_because_an_incomplete_message_before_it_was` |
 
-**Three were the checker's mistakes.**
+**Five were the checker's mistakes.**
 
 - A name's last known topic had its `Retired`, and the publisher died before the next one's name came (5284, 5716, 13739). The notice for `>` names such messages, but the checker took it only for an epoch that the desk never met. It now takes it too for what follows a `Retired` that came in its right place, if the epoch had ended and the notice is on time. Without the first condition, runs ended early after a mere cut (121808). The messages still count as lost.
 - A topic's own warning ended and began again while `>` was behind (8735). The checker then dated both from the warning for `>`, and called the time before that current.
 - A paused publisher sent its overdue messages within 250 ms of a desk's `unsubscribe`, so they were not owed (109027, 128182). The checker excused that only if the desk never subscribed again.
+- It also went on awaiting such a message if nothing followed it (552849).
+- At a notice for `>`, it awaited the message after each subscription's last `Retired`, though a later subscription had had it or had begun after it (1004141, and 11 more of 64,000). Only a stream's latest subscription now counts there. What lies between two is judged as before.
 
 **Cost.** That memory, while names are lacking. The queue keeps 16 bytes for each waiting event, where it kept them for each topic and millisecond.
 
@@ -23,7 +25,5 @@ Status: open
 
 | How it shows | Seeds | Expected failure |
 |---|---|---|
-| The checker awaits a message that a paused publisher sent 133 ms before an `unsubscribe`. By its trace, the bus is right | 552849 | None |
-| `TooOld` names a young message, after heavy loss or long pauses of the publisher | 508612, 512094, 529971 | `young_messages_are_not_named_too_old_after_heavy_loss` |
 | Healthy desks lose messages. The two that were looked at have a hold of 64 KiB and a `max_age` | 504927, 519367, 524431 | `healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick` |
 | Messages that could have been saved are lost after a fault | 501207, 525188, 539943, 552341, and earlier 3153, 107764, 115464, 159093 | `desks_catch_up_within_the_window_after_a_spell_of_heavy_loss` |

@@ -26,7 +26,33 @@ fn a_slow_desk_that_renews_a_retired_name_passes_over_nothing() {
 }
 
 #[test]
+fn a_message_of_a_renewed_subscription_is_not_awaited_by_the_last() {
+    if let Err(failure) =
+        trial(include_str!("found/a_message_of_a_renewed_subscription_is_not_awaited_by_the_last.toml"))
+    {
+        panic!("{failure}");
+    }
+}
+
+#[test]
+fn a_message_that_a_pause_put_off_until_a_break_is_not_awaited() {
+    if let Err(failure) = trial(include_str!("found/a_message_that_a_pause_put_off_until_a_break_is_not_awaited.toml"))
+    {
+        panic!("{failure}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "NotTooOld")]
+fn young_messages_are_not_named_too_old_if_every_hello_has_waited() {
+    if let Err(failure) =
+        trial(include_str!("found/young_messages_are_not_named_too_old_if_every_hello_has_waited.toml"))
+    {
+        panic!("{failure}");
+    }
+}
+
+#[test]
 fn young_messages_are_not_named_too_old_after_heavy_loss() {
     if let Err(failure) = trial(include_str!("found/young_messages_are_not_named_too_old_after_heavy_loss.toml")) {
         panic!("{failure}");

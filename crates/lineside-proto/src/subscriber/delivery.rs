@@ -67,6 +67,7 @@ impl Subscriber {
 
     #[inline]
     pub(super) fn promote(&mut self, now: Instant) {
+        self.desk.inbox.promote_ended_silences(now);
         if self.promotion.is_due(now) {
             let (authors, limit) = (Epochs { feeds: &self.feeds, departed: &self.departed }, self.monitor.limit());
             self.promotion.promote(now, (limit, self.window), &mut self.desk.inbox, &authors);

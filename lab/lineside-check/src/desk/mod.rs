@@ -11,6 +11,7 @@ mod seen;
 mod slot;
 mod stopwatch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lineside_workload::{FOREVER, Nanos, Plan, Stamp};
@@ -114,7 +115,9 @@ impl Checker {
             self.ledger.note(now, notice.publisher, notice.epoch, |record| &mut record.unnamed);
             // It stands for the next topics of the names that have ended, whose first messages had not been handed over.
             let visits = if self.retirements.are_any_due() { self.ledger_record().visits } else { Vec::new() };
-            for visit in visits.iter().filter(|it| it.retired && !it.closed && it.epoch == notice.epoch) {
+            let latest =
+                BTreeMap::from_iter(visits.iter().filter(|it| it.epoch == notice.epoch).map(|it| (it.stream, it)));
+            for visit in latest.values().filter(|it| it.retired && !it.closed) {
                 self.screen.loss(&self.plan, (visit.stream, visit.epoch, visit.next));
             }
         } else {

@@ -31,7 +31,7 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
             breach == Breach::Stale && latest.is_some_and(|it| it.next == seq)
         };
         let index = base.saturating_add(seq - 1);
-        let index = if is_awaited() { past_breaks(plan, record, stream, index) } else { index };
+        let index = if is_awaited() { past_breaks(world, record, stream, index) } else { index };
         let (seq, scheduled) = (index - base + 1, timetable.time_of(index));
         if let Some(by) = life.published_by(scheduled).filter(|by| by + record.clock_error < not_before) {
             let (stream, old, said) = (stream_name(plan, stream), seconds(at - by), seconds(at - not_before));
@@ -82,12 +82,15 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
 }
 
 /// The first message from this one on that is not between two subscriptions to its topic, and so is worth waiting for.
-fn past_breaks(plan: &Plan, record: &SubscriberRecord, stream: usize, index: u64) -> u64 {
-    let timetable = plan.timetable(stream);
+fn past_breaks(world: &World, record: &SubscriberRecord, stream: usize, index: u64) -> u64 {
+    let (plan, timetable) = (world.plan, world.plan.timetable(stream));
+    let published = |index| world.published_by(plan.streams[stream].publisher, timetable.time_of(index));
     let spans = record.holdings.iter().filter(|it| it.topic == plan.streams[stream].topic).map(|it| it.span);
     spans.clone().zip(spans.skip(1)).fold(index, |index, (earlier, later)| {
         let between = timetable.count_before(earlier.until - MARGIN)..timetable.count_before(later.from);
-        if between.contains(&index) { between.end } else { index }
+        // A tardy publisher may have published in the break what was scheduled before it.
+        let was_put_off = || index < between.end && (earlier.until - MARGIN..later.from).contains(&published(index));
+        if between.contains(&index) || was_put_off() { between.end } else { index }
     })
 }
 

@@ -1,6 +1,7 @@
 //! Tells the application how one epoch is doing: each change once, and before the messages that follow from it.
 
 use super::chunk::QueuedEvent;
+use super::ended_silences::Silence;
 use super::inbox::Inbox;
 use crate::Cause;
 use crate::wire::Service;
@@ -19,6 +20,8 @@ pub struct EpochNotices {
     told_of_silence: bool,
     /// The number of its `Silent` in the inbox, for as long as no open notice has followed that.
     silence: Option<u64>,
+    /// The number after that of its last notice that keeps its place.
+    news_end: u64,
     told_of_service: Service,
 }
 
@@ -33,6 +36,7 @@ impl EpochNotices {
             told_of_twin: false,
             told_of_silence: false,
             silence: None,
+            news_end: 0,
             told_of_service: Service::Multicast,
         }
     }
@@ -57,7 +61,7 @@ impl EpochNotices {
     pub fn tell_of_unnamed(&mut self, inbox: &mut Inbox) -> bool {
         let is_news = !std::mem::replace(&mut self.has_told_of_unnamed, true);
         if is_news {
-            inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::PublisherGone));
+            self.push(QueuedEvent::LossOfUnnamed(Cause::PublisherGone), inbox);
         }
         is_news
     }
@@ -69,27 +73,32 @@ impl EpochNotices {
                 return;
             }
             self.told_of_epoch = true;
-            inbox.push(self.slot, QueuedEvent::NewEpoch);
+            self.push(QueuedEvent::NewEpoch, inbox);
         }
         if self.has_twin && !self.told_of_twin {
             self.told_of_twin = true;
-            inbox.push(self.slot, QueuedEvent::NameConflict);
+            self.push(QueuedEvent::NameConflict, inbox);
         }
         if std::mem::replace(&mut self.told_of_service, service) != service {
-            inbox.push(self.slot, QueuedEvent::Served(service));
+            self.push(QueuedEvent::Served(service), inbox);
         }
         if std::mem::replace(&mut self.told_of_silence, is_silent) == is_silent {
             return;
         }
-        // A silence that ends before the application has heard of it would be a false alarm.
         if is_silent {
             self.silence = Some(inbox.end());
             inbox.push(self.slot, QueuedEvent::Silent);
-        } else if let Some(number) = self.silence.take() {
-            inbox.end_silence(self.slot, number);
-        } else {
+        } else if let Some(silent) = self.silence.take() {
+            inbox.ended_silences.add(Silence { follows: self.news_end, silent, back: inbox.end() });
             inbox.push(self.slot, QueuedEvent::Back);
+        } else {
+            self.push(QueuedEvent::Back, inbox);
         }
+    }
+
+    fn push(&mut self, event: QueuedEvent, inbox: &mut Inbox) {
+        inbox.push(self.slot, event);
+        self.news_end = inbox.end();
     }
 
     /// Its streams are given open notices, which only `Back` can lift.

@@ -14,6 +14,7 @@ mod chunk;
 mod deadline;
 mod early_starts;
 mod edge;
+mod ended_silences;
 mod endings;
 mod epoch_notices;
 mod expiry;

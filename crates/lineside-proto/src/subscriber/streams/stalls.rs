@@ -9,9 +9,14 @@ use crate::subscriber::freshness::PublisherClock;
 use crate::wire::Stamp;
 use crate::{Cause, Instant, StreamId, TopicId};
 
-/// Since when each of an epoch's streams that have a `max_age` has lacked something.
+/// Of an epoch's streams that have a `max_age`.
 #[derive(Debug, Default)]
-pub struct Stalls(BTreeMap<StreamId, Instant>);
+pub struct Stalls {
+    /// Since when each has lacked something.
+    since: BTreeMap<StreamId, Instant>,
+    /// Where a notice has left one, and until when that message may be young. The one before it never came to date it.
+    undated: BTreeMap<StreamId, (u64, Instant)>,
+}
 
 impl Streams {
     /// Gives a topic that has just been named or let in the limits of the live subscriptions, and of these ended ones.
@@ -54,12 +59,16 @@ impl Streams {
         if self.directory.max_ages.is_empty() {
             return;
         }
-        let before = std::mem::take(&mut stalls.0);
+        let before = std::mem::take(&mut stalls.since);
+        stalls.undated.retain(|id, &mut (seq, until)| now < until && self.streams[id.index()].next().seq == seq);
         for id in Vec::from_iter(self.awake().filter(|(_, it)| it.lacks_a_message()).map(|it| it.0)) {
             let stream = &self.all()[id.index()];
             let max_age = self.directory.max_age_of_stream(id, stream.progress.owed_from(stream.next().seq));
             let since = before.get(&id).copied().unwrap_or(now);
-            if max_age < Duration::MAX && now - since >= Subscriptions::patience(max_age) {
+            if max_age < Duration::MAX
+                && now - since >= Subscriptions::patience(max_age)
+                && !stalls.undated.contains_key(&id)
+            {
                 let is_too_old = |uptime| clock.age(now, uptime) > max_age;
                 // A hole may have messages of a new topic, which a more patient subscription selects.
                 let until = match (subscriptions.longest_max_age() > max_age, lacks_names) {
@@ -67,9 +76,13 @@ impl Streams {
                     (true, false) => self.listings.of(id).1 + 1,
                     (true, true) => 0,
                 };
-                self.with_stream(id, sink, |stream, outlet| stream.give_up_holes_while(is_too_old, until, outlet));
+                self.with_stream(id, sink, |stream, outlet| {
+                    if stream.give_up_holes_while(is_too_old, until, outlet) {
+                        stalls.undated.insert(id, (stream.next().seq, now + max_age));
+                    }
+                });
             }
-            stalls.0.extend(self.all()[id.index()].lacks_a_message().then_some((id, since)));
+            stalls.since.extend(self.all()[id.index()].lacks_a_message().then_some((id, since)));
         }
     }
 

@@ -169,6 +169,32 @@ fn an_application_at_half_the_feeds_speed_gets_messages_between_its_too_old_noti
 }
 
 #[test]
+fn a_young_hole_is_not_given_up_because_the_hole_before_it_was() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    bus.unsubscribe(reader.desk, SubscriptionId(1));
+    within(&mut bus, reader.desk, "a");
+    bus.publish(feed, "a", 1);
+    bus.run(ms(2000));
+    reader.poll_all(&mut bus);
+    reader.lost.clear();
+    // All that comes of two messages is a piece from the middle of the second.
+    bus.net.lose(|it| match it.body() {
+        Body::Data(mut data) => !data.records.any(|record| record.position.piece == 2),
+        _ => true,
+    });
+    bus.run(ms(400));
+    [100, 5000].into_iter().for_each(|bytes| _ = bus.try_publish(feed, "a", bytes).unwrap());
+    bus.run(ms(200));
+    bus.net.lose(|it| !matches!(it.body(), Body::Data(_)));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(200));
+    bus.net.heal();
+    bus.run(ms(60));
+    reader.poll_all(&mut bus);
+    assert_eq!(Vec::from_iter(reader.lost.iter().map(|it| (it.first, it.last))), [(2, Some(2))]);
+}
+
+#[test]
 fn a_young_hole_is_not_given_up_because_an_incomplete_message_before_it_was() {
     let (mut bus, feed, mut reader) = feed_and_reader();
     // Beside a patient subscription, a hole would wait for a heartbeat.
@@ -195,4 +221,30 @@ fn a_young_hole_is_not_given_up_because_an_incomplete_message_before_it_was() {
     });
     reader.poll_all(&mut bus);
     assert_eq!(Vec::from_iter(reader.lost.iter().map(|it| (it.first, it.last))), [(first, Some(first + 1))]);
+}
+
+#[test]
+fn each_topic_of_a_stream_lags_by_a_notice_that_has_been_put_back() {
+    let (mut bus, feed, mut reader) = feed_and_reader();
+    within(&mut bus, reader.desk, ">");
+    bus.declare(feed, "shared", &["a", "b"]);
+    let others = (0..20).map(|n| format!("other.{n}"));
+    for topic in ["a".to_owned(), "b".to_owned()].into_iter().chain(others) {
+        bus.keep_publishing(feed, &topic, 100, ms(10));
+    }
+    let mut published = Vec::new();
+    for _ in 0..400 {
+        published.push((*bus.published(feed, "shared").end(), bus.now()));
+        bus.run(ms(10));
+        reader.poll(&mut bus, 1);
+        let named = reader.lost.iter().filter(|it| it.stream == "shared").filter_map(|it| it.last);
+        let told = named.chain(reader.got.iter().filter(|it| it.topic.len() == 1).map(|it| it.seq)).max();
+        let Some(&(_, since)) = published.iter().find(|it| it.0 >= told.unwrap_or(0) + 2) else { continue };
+        let (least, (subscriber, now)) = (bus.now() - since, bus.subscriber(reader.desk));
+        subscriber.refresh(now);
+        for topic in ["a", "b"] {
+            let lag = subscriber.freshness(now, topic).unwrap().lag;
+            assert!(lag >= least, "{topic} lags by {least:?}, and not {lag:?}");
+        }
+    }
 }

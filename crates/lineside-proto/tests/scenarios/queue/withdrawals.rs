@@ -24,8 +24,8 @@ fn unsubscribing_leaves_no_gap_before_a_notice_that_waits() {
 }
 
 #[test]
-fn a_silence_that_has_ended_before_a_slow_application_reaches_it_is_told_only_with_an_open_notice() {
-    for (cut_ms, expected) in [(1000, &[][..]), (11_000, &["silent", "back"])] {
+fn a_silence_that_has_ended_before_a_slow_application_reaches_it_is_told() {
+    for cut_ms in [1000, 11_000] {
         let (mut bus, _, desk) = Bus::pair();
         bus.set_away(desk, true);
         bus.net.cut(desk);
@@ -38,7 +38,7 @@ fn a_silence_that_has_ended_before_a_slow_application_reaches_it_is_told_only_wi
             Event::Back(_) => Some("back"),
             _ => None,
         });
-        assert_eq!(Vec::from_iter(told), expected);
+        assert_eq!(Vec::from_iter(told), ["silent", "back"]);
     }
 }
 
@@ -60,18 +60,43 @@ fn a_withdrawn_message_does_not_put_its_topic_behind_once_that_is_subscribed_to_
 }
 
 #[test]
-fn a_silence_that_ends_while_its_notice_is_lent_and_unread_is_not_told() {
-    let (mut bus, _, desk) = Bus::pair();
-    bus.set_away(desk, true);
-    bus.net.cut(desk);
-    bus.run(ms(1000));
-    let (mut loan, (subscriber, now)) = (Loan::default(), bus.subscriber(desk));
-    subscriber.lend(now, usize::MAX, &mut loan);
-    bus.net.heal();
-    bus.run(ms(1000));
-    let (subscriber, now) = bus.subscriber(desk);
-    subscriber.end_loan(now, &mut loan, 0);
-    assert!(!subscriber.events(now).any(|event| matches!(event, Event::Silent(_) | Event::Back(_))));
+fn silences_that_end_behind_a_backlog_are_told_at_the_next_poll_but_after_the_start_of_their_epoch() {
+    for has_read_start in [true, false] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+        bus.set_away(desk, !has_read_start);
+        bus.keep_publishing(feed, "a", 100, ms(10));
+        bus.run(ms(1000));
+        bus.set_away(desk, true);
+        bus.run(ms(1000));
+        let (mut loan, (subscriber, now)) = (Loan::default(), bus.subscriber(desk));
+        subscriber.lend(now, usize::MAX, &mut loan);
+        for _ in 0..2 {
+            bus.pause(feed);
+            bus.run(ms(1000));
+            bus.resume(feed);
+            bus.run(ms(500));
+        }
+        bus.stop_publishing();
+        bus.crash(feed);
+        bus.run(ms(1000));
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.end_loan(now, &mut loan, 0);
+        subscriber.check_freshness(now);
+        let mut told = Vec::from_iter(subscriber.events(now).filter_map(|event| match event {
+            Event::NewEpoch(_) => Some("start"),
+            Event::Message(_) => Some("messages"),
+            Event::Silent(_) => Some("silent"),
+            Event::Back(_) => Some("back"),
+            _ => None,
+        }));
+        told.dedup();
+        let expected = match has_read_start {
+            true => "silent back silent back messages silent",
+            false => "start messages silent back messages silent back messages silent",
+        };
+        assert_eq!(told.join(" "), expected);
+    }
 }
 
 /// An application that takes a few events and then draws would otherwise draw an old topic as live.

@@ -45,16 +45,25 @@ impl Stream {
     }
 
     /// Gives up one hole after another before message `until`, while the earliest uptime at which it can have been
-    /// published fails the test.
-    pub fn give_up_holes_while(&mut self, is_too_old: impl Fn(Duration) -> bool, until: u64, outlet: &mut Outlet<'_>) {
+    /// published fails the test. Says whether it has given up one that nothing has followed.
+    pub fn give_up_holes_while(
+        &mut self,
+        is_too_old: impl Fn(Duration) -> bool,
+        until: u64,
+        outlet: &mut Outlet<'_>,
+    ) -> bool {
         while self.lacks_a_message()
             && self.next.seq < until
             && is_too_old(self.progress.owed_from(self.next.seq).uptime())
             && !self.has_parted(outlet)
         {
-            let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq);
-            self.settle_before(end.min(until), Cause::TooOld, outlet);
+            let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq).min(until);
+            self.settle_before(end, Cause::TooOld, outlet);
+            if self.next == Position::start_of(end) {
+                return true;
+            }
         }
+        false
     }
 
     /// Gives up on all that is known to be missing, because the publisher has been silent for a whole window.
