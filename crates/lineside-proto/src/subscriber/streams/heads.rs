@@ -93,8 +93,14 @@ impl Heads {
     }
 
     /// An event has been moved back to this number.
-    pub fn postpone(&mut self, position: u64, number: u64, author: Author, event: &QueuedEvent) {
-        for (subject, _) in subjects(event) {
+    pub fn postpone(&mut self, position: u64, number: u64, entry: &Entry, authors: &dyn Authors) {
+        let author = entry.author;
+        // A notice that was made of a stream's messages is still in the lines of their topics.
+        let topics = match entry.event {
+            QueuedEvent::Loss { scope: Scope::SharedStream(id), .. } => authors.of(author).topics_of(id),
+            _ => Vec::new(),
+        };
+        for subject in subjects(&entry.event).map(|it| it.0).chain(topics.into_iter().map(Subject::Topic)) {
             self.line_mut(author, subject).into_iter().for_each(|line| line.runs.merge(position..=number));
         }
         self.backlogs.get_mut(&author).into_iter().for_each(|backlog| backlog.all.merge(position..=number));

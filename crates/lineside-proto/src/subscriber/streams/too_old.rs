@@ -79,7 +79,7 @@ impl TooOld {
                     .entries
                     .iter()
                     .filter(|it| is_notice(it))
-                    .for_each(|it| inbox.postpone(position, chunk.number_of(it), it));
+                    .for_each(|it| inbox.postpone(position, chunk.number_of(it), it, authors));
             }
         }
         inbox.put_back(start, sieve);

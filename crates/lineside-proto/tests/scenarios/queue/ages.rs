@@ -177,15 +177,14 @@ fn a_young_hole_is_not_given_up_because_the_hole_before_it_was() {
     bus.run(ms(2000));
     reader.poll_all(&mut bus);
     reader.lost.clear();
-    // All that comes of two messages is a piece from the middle of the second.
+    // All that comes of two messages is a piece from the middle of the second. The next message comes whole.
     bus.net.lose(|it| match it.body() {
-        Body::Data(mut data) => !data.records.any(|record| record.position.piece == 2),
+        Body::Data(mut data) => !data.records.any(|record| record.position.piece == 2 || record.position.seq == 4),
         _ => true,
     });
     bus.run(ms(400));
     [100, 5000].into_iter().for_each(|bytes| _ = bus.try_publish(feed, "a", bytes).unwrap());
     bus.run(ms(200));
-    bus.net.lose(|it| !matches!(it.body(), Body::Data(_)));
     bus.publish(feed, "a", 1);
     bus.run(ms(200));
     bus.net.heal();
@@ -228,12 +227,10 @@ fn each_topic_of_a_stream_lags_by_a_notice_that_has_been_put_back() {
     let (mut bus, feed, mut reader) = feed_and_reader();
     within(&mut bus, reader.desk, ">");
     bus.declare(feed, "shared", &["a", "b"]);
-    let others = (0..20).map(|n| format!("other.{n}"));
-    for topic in ["a".to_owned(), "b".to_owned()].into_iter().chain(others) {
-        bus.keep_publishing(feed, &topic, 100, ms(10));
-    }
+    (0..20).for_each(|n| bus.keep_publishing(feed, &format!("other.{n}"), 100, ms(10)));
     let mut published = Vec::new();
-    for _ in 0..400 {
+    for round in 0..400 {
+        ["a", "b"].into_iter().for_each(|topic| bus.publish(feed, topic, usize::from(round % 70 == 0)));
         published.push((*bus.published(feed, "shared").end(), bus.now()));
         bus.run(ms(10));
         reader.poll(&mut bus, 1);
