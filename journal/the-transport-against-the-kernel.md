@@ -27,6 +27,6 @@ Where those are silent, the source of Debian's Linux 6.1 decided. Rows marked �
 | Only a lost carrier is an outage | A lost address gives `ENETUNREACH` with the carrier up † | [Mended](bugs/close-misjudges-what-left.md) |
 | Refusals suffice where there are no timestamps | Timestamps "require driver support", and such a queue refuses no more than any other | [Mended](bugs/links-that-give-no-reports.md) |
 | A bridge passes on its port's refusals | It does not † | [Mended](bugs/links-that-give-no-reports.md) for one port |
-| `IFF_RUNNING` is the carrier | It is the operational state, and a physical card's loss of carrier is not an urgent change of that (`dev_get_flags`, `linkwatch_urgent_event`). A veth's is, so the tests do not see the delay | Open. Packets of that second count as dropped if they get no timestamp. A driver that stamps and then discards them hides the loss of a publisher's last messages from `close` |
-| A timestamp shows that a packet has left | The driver makes it before it hands the packet to the card | Open, for the same reason |
+| `IFF_RUNNING` is the carrier | It is the operational state, and a physical card's loss of carrier is not an urgent change of that (`dev_get_flags`, `linkwatch_urgent_event`). A veth's is, so the tests do not see the delay | [Mended](bugs/close-overlooks-a-bridge-a-card-and-a-firewall.md) |
+| A timestamp shows that a packet has left | The driver makes it before it hands the packet to the card | Mended with it |
 | An error is of the datagram in hand | While the link is full the socket for peers has `IP_RECVERR`, and so can get another peer's ICMP error (udp(7)) | Harmless: one datagram is lost and asked for again, and it takes three refusals running to blame a peer |

@@ -321,9 +321,7 @@ fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
     assert_fails_for("cable", publisher);
 }
 
-/// Nothing says which of a bridge's ports leads to the desks.
 #[test]
-#[should_panic(expected = "Some(0)")]
 fn pub_fails_if_its_bridges_uplink_is_pulled_while_a_guest_keeps_the_carrier() {
     let network = Network::with_hosts(1).unwrap();
     let bridge = "ip address flush dev eth0 && ip link add hub up type bridge mcast_snooping 0 && \
@@ -348,4 +346,71 @@ fn pub_fails_if_the_only_port_of_its_bridge_is_stuck() {
     await_up(&host, "hub");
     let arguments = format!("pub news {} --count 120 --interface hub --set window=2s", "x".repeat(1000));
     assert_fails_for("queue is stuck", start_with_log(&host, &arguments, Stdio::piped()));
+}
+
+/// The publisher's address is on a bridge. An idle guest has its first port, which is the one that reports departures.
+fn behind_a_bridge_with_a_guest() -> Network {
+    let network = Network::with_hosts(2).unwrap();
+    let bridge = "ip address flush dev eth0 && ip link add hub up type bridge mcast_snooping 0 && \
+                  ip link add port up master hub type veth peer name guest && ip link set guest up && \
+                  ip link set eth0 master hub && ip address add dev hub";
+    network.host(0).shell(&format!("{bridge} {}/16", network.host(0).address())).unwrap();
+    await_up(network.host(0), "hub");
+    network.host(1).shell("ip neighbour flush all nud permanent").unwrap();
+    network
+}
+
+#[test]
+fn pub_does_not_fail_for_a_guest_of_its_bridge_that_has_stopped() {
+    let network = behind_a_bridge_with_a_guest();
+    let mut publisher = publishing(&network, "--interface hub");
+    let _desk = listening(network.host(1), "news");
+    await_judged_lans(&publisher);
+    network.host(0).shell("ip link set guest down").unwrap();
+    feed(&mut publisher, "clear\n");
+    let (code, log) = code_and_log(publisher);
+    assert_eq!(code, Some(0), "{log}");
+}
+
+/// The exit code, and whether the desk has had every message.
+fn flood_a_bridges_uplink() -> (Option<i32>, bool) {
+    let network = behind_a_bridge_with_a_guest();
+    shape(&network, "eth0", "2mbit", "pfifo limit 20");
+    let mut publisher = publishing(&network, "--interface hub --set window=4s");
+    let desk = listening(network.host(1), "news");
+    await_judged_lans(&publisher);
+    feed(&mut publisher, kilobytes(3000));
+    (code_and_log(publisher).0, counter(&desk, "messages_delivered") >= 3000)
+}
+
+#[test]
+fn pub_fails_if_a_desk_misses_what_its_bridges_uplink_has_dropped() {
+    let outcome = flood_a_bridges_uplink();
+    assert!(matches!(outcome, (Some(1), _) | (Some(0), true)), "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "the uplink was overrun")]
+fn pub_sends_all_of_a_file_through_the_uplink_of_a_bridge_that_has_a_guest() {
+    assert_eq!(flood_a_bridges_uplink(), (Some(0), true), "the uplink was overrun");
+}
+
+#[test]
+fn pub_fails_if_its_firewall_kept_a_new_desk_unanswered_until_its_messages_had_expired() {
+    let network = Network::with_hosts(2).unwrap();
+    refuse(&network, &format!("ip daddr {}", network.host(1).address()));
+    let mut publisher = publishing(&network, "--set window=1s");
+    let _desk = start(network.host(1), "sub news");
+    let await_more = |publisher: &Process, name| {
+        let before = counter(publisher, name);
+        eventually(name, || (counter(publisher, name) > before + 2).then_some(()));
+    };
+    await_more(&publisher, "socket_send_failures");
+    feed(&mut publisher, "danger\n");
+    eventually("it has been sent", || (counter(&publisher, "data_sent") > 1).then_some(()));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    await_more(&publisher, "socket_send_failures");
+    network.host(0).shell("nft flush ruleset").unwrap();
+    await_judged_lans(&publisher);
+    assert_fails_for("firewall", publisher);
 }

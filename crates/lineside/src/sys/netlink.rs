@@ -1,16 +1,18 @@
 //! Asking the kernel about this network namespace's interfaces, addresses, routes and neighbours, by rtnetlink(7).
 
+use std::collections::HashMap;
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
 
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
-use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkInfo, LinkMessage};
+use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
 use netlink_packet_route::neighbour_table::{NeighbourTableAttribute, NeighbourTableMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage};
+use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
-use nix::net::if_::if_indextoname;
+use nix::net::if_::{if_indextoname, if_nametoindex};
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Domain, Socket, Type};
 
@@ -54,52 +56,113 @@ pub(crate) fn device_name(index: u32) -> Option<String> {
     if_indextoname(index).ok()?.into_string().ok()
 }
 
-/// A software switch, by its ports.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Switch {
-    OneCard,
-    /// A veth or a tap, which may lead to a container or a virtual machine.
-    OneGuest,
-    Several,
+/// What an interface is, or rests on as a VLAN does.
+#[derive(Default)]
+pub(crate) enum Footing {
+    /// A veth or the loopback interface.
+    #[default]
+    Software,
+    Card,
+    Bridge(Vec<Port>),
+    /// A software switch whose ports are not known.
+    OtherSwitch,
 }
 
-/// The switch that an interface is, or rests on as a VLAN does. This waits for a lock that the whole machine shares.
-pub(crate) fn switch_under(index: u32) -> Option<Switch> {
-    let mut request = LinkMessage::default();
-    request.header.index = index;
-    match kind_and_lower(ask(Message::GetLink(request), 0).ok()?.pop()?)? {
-        (InfoKind::Bridge, _) => {
-            let mut request = LinkMessage::default();
-            request.attributes.push(LinkAttribute::Controller(index));
-            let ports = ask(Message::GetLink(request), NLM_F_DUMP).ok().filter(|it| it.len() <= 1);
-            Some(match ports.map(|mut it| it.pop().and_then(kind_and_lower)) {
-                Some(Some((InfoKind::Veth | InfoKind::Tun, _))) => Switch::OneGuest,
-                Some(_) => Switch::OneCard,
-                None => Switch::Several,
-            })
+impl Footing {
+    pub(crate) fn has_card(&self) -> bool {
+        match self {
+            Self::Bridge(ports) => ports.iter().any(|it| it.kind == PortKind::Card),
+            other => matches!(other, Self::Card),
         }
-        (kind, _) if kind.to_string() == "openvswitch" => Some(Switch::Several),
-        // Its link is its other end.
-        (InfoKind::Veth, _) => None,
-        (_, lower) => switch_under(lower?),
     }
 }
 
+#[derive(Clone)]
+pub(crate) struct Port {
+    pub(crate) index: u32,
+    pub(crate) name: String,
+    pub(crate) kind: PortKind,
+    /// How many packets its queue has dropped.
+    pub(crate) drops: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PortKind {
+    /// Or anything else that leads off the machine, such as a bond or a tunnel.
+    Card,
+    Veth,
+    Tap,
+}
+
+/// This waits for a lock that the whole machine shares.
+pub(crate) fn footing_of(index: u32) -> io::Result<Footing> {
+    let mut request = LinkMessage::default();
+    request.header.index = index;
+    let link = links(request, 0)?.pop().ok_or(io::ErrorKind::InvalidData)?;
+    match kind_and_lower(&link) {
+        (Some(InfoKind::Bridge), _) => ports_of(index).map(Footing::Bridge),
+        (Some(kind), _) if kind.to_string() == "openvswitch" => Ok(Footing::OtherSwitch),
+        // Its link is its other end.
+        (Some(InfoKind::Veth), _) => Ok(Footing::Software),
+        (Some(_), Some(lower)) => footing_of(lower),
+        _ if link.header.flags.contains(LinkFlags::Loopback) => Ok(Footing::Software),
+        _ => Ok(Footing::Card),
+    }
+}
+
+fn ports_of(bridge: u32) -> io::Result<Vec<Port>> {
+    let mut request = LinkMessage::default();
+    request.attributes.push(LinkAttribute::Controller(bridge));
+    let drops = queue_drops().unwrap_or_default();
+    let read = |link: LinkMessage| {
+        let kind = match kind_and_lower(&link).0 {
+            Some(InfoKind::Veth) => PortKind::Veth,
+            Some(InfoKind::Tun) => PortKind::Tap,
+            _ => PortKind::Card,
+        };
+        let index = link.header.index;
+        Some(Port { index, name: device_name(index)?, kind, drops: drops.get(&index).copied().unwrap_or(0) })
+    };
+    Ok(links(request, NLM_F_DUMP)?.into_iter().filter_map(read).collect())
+}
+
+/// By the index of the interface.
+fn queue_drops() -> io::Result<HashMap<u32, u32>> {
+    let read = |answer| {
+        let Message::NewQdisc(TcMessage { header, attributes, .. }) = answer else { return None };
+        let drops =
+            attributes.iter().find_map(|it| if let TcAttribute::Stats(it) = it { Some(it.drops) } else { None });
+        (header.parent == TcHandle::ROOT).then_some((header.index as u32, drops?))
+    };
+    Ok(ask(Message::GetQdisc(TcMessage::default()), NLM_F_DUMP)?.into_iter().filter_map(read).collect())
+}
+
+/// The driver's own word, which can take a second to reach the interface's other flags. This waits for the same lock.
+pub(crate) fn has_carrier(name: &str) -> io::Result<bool> {
+    let mut request = LinkMessage::default();
+    request.header.index = if_nametoindex(name)?;
+    Ok(links(request, 0)?.iter().all(|it| it.header.flags.contains(LinkFlags::LowerUp)))
+}
+
+fn links(request: LinkMessage, flags: u16) -> io::Result<Vec<LinkMessage>> {
+    let answers = ask(Message::GetLink(request), flags)?.into_iter();
+    Ok(answers.filter_map(|it| if let Message::NewLink(link) = it { Some(link) } else { None }).collect())
+}
+
 /// Of a virtual interface: its kind, and the interface of this namespace that it is linked to.
-fn kind_and_lower(answer: Message) -> Option<(InfoKind, Option<u32>)> {
-    let Message::NewLink(link) = answer else { return None };
+fn kind_and_lower(link: &LinkMessage) -> (Option<&InfoKind>, Option<u32>) {
     let (mut kind, mut lower, mut is_lower_elsewhere) = (None, None, false);
-    for attribute in link.attributes {
+    for attribute in &link.attributes {
         match attribute {
             LinkAttribute::LinkInfo(info) => {
-                kind = info.into_iter().find_map(|it| if let LinkInfo::Kind(kind) = it { Some(kind) } else { None });
+                kind = info.iter().find_map(|it| if let LinkInfo::Kind(kind) = it { Some(kind) } else { None });
             }
-            LinkAttribute::Link(other) if other != link.header.index => lower = Some(other),
+            &LinkAttribute::Link(other) if other != link.header.index => lower = Some(other),
             LinkAttribute::LinkNetNsId(_) => is_lower_elsewhere = true,
             _ => {}
         }
     }
-    Some((kind?, lower.filter(|_| !is_lower_elsewhere)))
+    (kind, lower.filter(|_| !is_lower_elsewhere))
 }
 
 /// A socket on which the kernel tells of each IPv4 address that comes or goes.

@@ -2,13 +2,14 @@
 //! messages on this host.
 
 use std::io;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::Instant;
 
 use super::arrears::Arrears;
 use super::shut_out::ShutOut;
-use super::{Datagram, Destination, Purpose};
+use super::{Datagram, Destination, Group, Purpose};
 use crate::log;
 
 /// Refusals that begin later than this into a close came after desks had had time to ask for what they lacked.
@@ -16,6 +17,9 @@ const TIME_TO_ASK: Duration = Duration::from_secs(1);
 
 /// A spell is over, for the log, once nothing has been refused for this long.
 const QUIET: Duration = Duration::from_secs(1);
+
+/// A card may take 750 ms to miss its carrier, and the kernel a second more to show that. Packets seem to leave meanwhile.
+const CARRIER_MISSED_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) const NO_CARRIER: &str = "it is down or has no carrier";
 
@@ -30,6 +34,17 @@ pub(super) struct Refusals {
     arrears: Option<Arrears>,
     dropped: Option<Arrears>,
     shut_out: ShutOut,
+    /// Whether the way out is a card. A veth knows at once that its cable is out.
+    pub(super) has_card: bool,
+    pub(super) last_message: Option<LastMessage>,
+}
+
+/// The last that was sent to a group.
+#[derive(Clone, Copy)]
+pub(super) struct LastMessage {
+    pub(super) at: Instant,
+    /// It went to a card, by which nothing has come since.
+    pub(super) is_in_doubt: bool,
 }
 
 /// It stands until such a datagram is sent.
@@ -53,6 +68,8 @@ impl Refusals {
             arrears: None,
             dropped: None,
             shut_out: ShutOut::default(),
+            has_card: false,
+            last_message: None,
         }
     }
 
@@ -73,6 +90,7 @@ impl Refusals {
             return;
         }
         let kind = usize::from(is_multicast);
+        let in_doubt_at = self.message_in_doubt(now).filter(|_| code.is_none());
         let length = if code == Some(libc::EMSGSIZE) { datagram.bytes.len() } else { 0 };
         let refusal = self.standing[kind].get_or_insert_with(|| Refusal {
             since: now,
@@ -82,17 +100,38 @@ impl Refusals {
             problem: explain(is_multicast, error, interface),
         });
         refusal.shortest = refusal.shortest.min(length);
-        if is_multicast && datagram.purpose == Purpose::Data {
-            refusal.first_message_at.get_or_insert(now);
+        if let Some(at) = in_doubt_at.or((datagram.purpose == Purpose::Data).then_some(now)).filter(|_| is_multicast) {
+            refusal.first_message_at.get_or_insert(at);
             let problem = || {
                 format!("for a time {}; what it refused could not all be sent again within the window", refusal.problem)
             };
-            self.arrears.get_or_insert_with(|| Arrears::new(now, problem()));
+            self.arrears.get_or_insert_with(|| Arrears::new(at, problem()));
         }
         if self.logged[kind].replace(now).is_none() {
             log::warn(format!("{}; will keep trying", refusal.problem));
         }
         self.all_arrears().for_each(|it| it.note_refused(now, datagram));
+    }
+
+    /// When a message was sent that may have been lost, if the carrier is now found to be missing.
+    fn message_in_doubt(&self, now: Instant) -> Option<Instant> {
+        self.last_message.filter(|it| it.is_in_doubt && now - it.at < CARRIER_MISSED_WITHIN).map(|it| it.at)
+    }
+
+    pub(super) fn note_link_works(&mut self) {
+        self.last_message.iter_mut().for_each(|it| it.is_in_doubt = false);
+    }
+
+    /// A publisher that has nothing more to send finds that it has no carrier.
+    pub(super) fn note_last_refusal(&mut self, now: Instant, error: &io::Error, interface: &str) {
+        if self.message_in_doubt(now).is_some() {
+            let next = Datagram { to: Destination::Group(Group::CONTROL), purpose: Purpose::Control, bytes: &[] };
+            self.note_refused(now, &next, error, interface);
+        }
+    }
+
+    pub(super) fn note_desks(&mut self, desks: &[SocketAddrV4]) {
+        self.expired = self.expired.take().or_else(|| self.shut_out.find_desk(desks));
     }
 
     /// The host has dropped messages for which it gave no refusal, or a LAN that some desk needs has had no room for them.
@@ -129,6 +168,9 @@ impl Refusals {
     /// These are all for groups, or all for peers.
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>]) {
         let Some(first) = sent.first() else { return };
+        if is_multicast(first) && sent.iter().any(|it| it.purpose == Purpose::Data) {
+            self.last_message = Some(LastMessage { at: now, is_in_doubt: self.has_card });
+        }
         let window = self.window;
         self.all_arrears().for_each(|it| it.note_sent(now, sent, window));
         self.expired = self.shut_out.note_sent(now, sent).or(self.expired.take());
@@ -156,7 +198,7 @@ impl Refusals {
                 self.expired.get_or_insert(over.problem);
             }
         }
-        self.shut_out.forget_before(now - self.window);
+        self.expired = self.expired.take().or(self.shut_out.forget_before(now - self.window));
         for (logged, standing) in self.logged.iter_mut().zip(&self.standing) {
             if logged.take_if(|at| standing.is_none() && now - *at >= QUIET).is_some() {
                 log::info(format!("sending on {interface} again"));
@@ -194,7 +236,6 @@ fn explain(is_multicast: bool, error: &io::Error, interface: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::transport::Group;
 
     const WINDOW: Duration = Duration::from_secs(10);
 
@@ -312,5 +353,56 @@ mod tests {
         let to = Destination::Peer("192.0.2.1:1".parse().unwrap());
         let refusals = refused(Datagram { to, purpose: Purpose::Control, bytes: b"" }, libc::ENETUNREACH);
         assert_eq!(refusals.verdict(at(110), WINDOW), None);
+    }
+
+    #[test]
+    fn a_message_that_a_card_took_just_before_it_missed_its_carrier_fails_a_close_unless_a_host_was_heard_since() {
+        for (has_card, is_heard, missed_at, fails) in
+            [(true, false, 101, true), (true, true, 101, false), (true, false, 103, false), (false, false, 101, false)]
+        {
+            let (mut refusals, heartbeat) =
+                (Refusals { has_card, ..Refusals::new(WINDOW) }, on_lane(Purpose::Control, b""));
+            refusals.note_sent(at(100), &[on_lane(Purpose::Data, b"message")]);
+            if is_heard {
+                refusals.note_link_works();
+            }
+            refusals.note_refused(at(missed_at), &heartbeat, &io::Error::other(NO_CARRIER), "eth0");
+            refusals.note_sent(at(120), &[heartbeat]);
+            assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
+        }
+    }
+
+    #[test]
+    fn a_peer_that_was_long_refused_answers_fails_a_close_if_it_is_a_desk_or_never_gets_to_say() {
+        for is_answered in [true, false] {
+            let (answer, error) = (for_desk(Purpose::Control), io::Error::from_raw_os_error(libc::EPERM));
+            let mut refusals = refused(answer, libc::EPERM);
+            refusals.note_sent(at(101), &[on_lane(Purpose::Data, b"message")]);
+            (101..114).for_each(|time| refusals.note_refused(at(time), &answer, &error, "eth0"));
+            if is_answered {
+                refusals.note_sent(at(114), &[answer]);
+                refusals.note_desks(&["192.0.2.1:1".parse().unwrap()]);
+            }
+            refusals.tend(at(150), "eth0");
+            assert!(refusals.verdict(at(200), WINDOW).is_some_and(|it| it.contains("firewall")));
+        }
+    }
+
+    #[test]
+    fn a_long_chain_of_short_outages_fails_a_close_only_if_desks_never_catch_up_between_them() {
+        for (fetched_for, fails) in [(1, false), (7, true)] {
+            let mut refusals = Refusals::new(WINDOW);
+            for tenth in 0..400 {
+                let (now, message) = (at(100) + Duration::from_millis(100) * tenth, on_lane(Purpose::Data, b"message"));
+                match tenth % 10 {
+                    ..3 if tenth < 300 => refusals.note_refused(now, &message, &io::Error::other(NO_CARRIER), "eth0"),
+                    step if step < 3 + fetched_for && tenth < 300 => {
+                        refusals.note_sent(now, &[for_desk(Purpose::CatchUp)])
+                    }
+                    _ => refusals.note_sent(now, &[message]),
+                }
+            }
+            assert_eq!(refusals.verdict(at(140), WINDOW).is_some(), fails);
+        }
     }
 }

@@ -33,7 +33,7 @@ struct Spell {
 impl Spell {
     fn note(&mut self, datagram: &Datagram<'_>, peer: SocketAddrV4) -> Option<String> {
         self.needs_messages |= datagram.purpose != Purpose::Control;
-        (self.has_outlasted && self.needs_messages).then(|| format!("for longer than the window, {}", explain(peer)))
+        (self.has_outlasted && self.needs_messages).then(|| explain_loss(peer))
     }
 }
 
@@ -77,9 +77,15 @@ impl ShutOut {
         problem
     }
 
-    /// Those that have not asked since then have gone.
-    pub(super) fn forget_before(&mut self, time: Instant) {
-        self.0.retain(|_, spell| spell.last_at >= time);
+    /// Returns the same, if one of these desks is such a peer. It does not ask for messages that have expired.
+    pub(super) fn find_desk(&self, desks: &[SocketAddrV4]) -> Option<String> {
+        desks.iter().copied().find(|desk| self.0.get(desk).is_some_and(|it| it.has_outlasted)).map(explain_loss)
+    }
+
+    /// Those that have not asked since then have gone. One that was never answered had no way to show that it is a desk.
+    pub(super) fn forget_before(&mut self, time: Instant) -> Option<String> {
+        let gone = self.0.extract_if(.., |_, spell| spell.last_at < time);
+        gone.filter(|(_, it)| it.has_outlasted && it.refusals >= LEAST_REFUSALS).last().map(|it| explain_loss(it.0))
     }
 
     /// Names one that has been shut out since this time, or longer.
@@ -87,6 +93,10 @@ impl ShutOut {
         let (peer, _) = self.0.iter().find(|(_, it)| it.refusals >= LEAST_REFUSALS && it.first_at <= since)?;
         Some(explain(*peer))
     }
+}
+
+fn explain_loss(peer: SocketAddrV4) -> String {
+    format!("for longer than the window, {}", explain(peer))
 }
 
 fn explain(peer: SocketAddrV4) -> String {

@@ -23,10 +23,7 @@ impl Multicast {
         if !self.is_in_own_namespace() {
             return;
         }
-        // A switch of several ports is taken to stay one, which spares the kernel's lock.
-        if self.switch.is_some_and(|it| it != sys::netlink::Switch::Several) {
-            self.switch = sys::netlink::switch_under(self.interface.index);
-        }
+        self.tend_ground();
         self.second_choice.take_if(|_| self.follower.first_heard().is_some());
         if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
             self.follower.set_peer(peer);
@@ -103,14 +100,17 @@ impl Multicast {
 
     /// Memberships outlive an interface's going down and up, but not its being deleted and made again.
     fn arrive_at(&mut self, interface: Interface) {
-        if interface.index != self.interface.index {
+        let is_another = interface.index != self.interface.index;
+        if is_another {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
-            self.switch = self.is_publishers.then(|| sys::netlink::switch_under(interface.index)).flatten();
             self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);
         _ = if self.is_one_of_two { self.joiner.change_soon(change) } else { self.joiner.change(change) };
         self.interface = interface;
+        if is_another {
+            self.survey_ground();
+        }
         _ = self.keep_to_interface(&self.peers);
         self.follower.note_arrival();
         self.settle();

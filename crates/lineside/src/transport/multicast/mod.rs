@@ -1,6 +1,7 @@
 //! The kernel's IP multicast, as an ordinary user gets it on stock settings.
 
 mod beacons;
+mod carrier;
 mod following;
 mod fresh_port;
 pub(super) mod pair;
@@ -24,6 +25,7 @@ use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
+use self::carrier::Ground;
 use self::fresh_port::FreshPort;
 use self::room::Gauge;
 use self::scout::Scout;
@@ -87,8 +89,7 @@ pub struct Multicast {
     counters: SocketCounters,
     egress: Egress,
     gauge: Option<Gauge>,
-    /// Present if a publisher's interface is a software switch, or rests on one.
-    switch: Option<sys::netlink::Switch>,
+    ground: Ground,
     has_local_desk: bool,
     refusals: Refusals,
     neighbours: NeighbourWatch,
@@ -142,7 +143,7 @@ impl Multicast {
             return Err(Error::bad_setting("max_datagram", config.max_datagram, problem));
         }
         let granted = size_buffers([&from_groups, &peers, &to_groups], config.socket_buffer_bytes);
-        Ok(Self {
+        let mut sockets = Self {
             counters: SocketCounters {
                 receive_buffer_bytes: granted.doing("size the socket buffers")? as u64,
                 ..SocketCounters::default()
@@ -164,7 +165,7 @@ impl Multicast {
             egress: Egress::default(),
             gauge: None,
             has_local_desk: false,
-            switch: ports.and_then(|_| sys::netlink::switch_under(interface.index)),
+            ground: Ground::default(),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),
@@ -180,7 +181,9 @@ impl Multicast {
             from_groups: Arc::new(from_groups),
             peers: Uninherited::new(peers),
             to_groups,
-        })
+        };
+        sockets.survey_ground();
+        Ok(sockets)
     }
 
     /// The interface in use.
@@ -242,14 +245,21 @@ impl Transport for Multicast {
     }
 
     fn drain(&mut self) {
+        if let Some(error) = self.take_last_look() {
+            self.refusals.note_last_refusal(crate::clock::now(), &error, &self.interface.name);
+        }
         room::drain(|| {
             self.room();
             self.undrained_bytes()
         });
     }
 
-    fn note_local_desk(&mut self, is_present: bool) {
-        self.has_local_desk = is_present;
+    fn note_desks(&mut self, desks: &[SocketAddrV4], is_one_local: bool) {
+        self.has_local_desk = is_one_local;
+        self.refusals.note_desks(desks);
+        let is_out_there =
+            |&host: &Ipv4Addr| host != self.interface.address && (!self.is_one_of_two || self.follower.is_near(host));
+        self.ground.uplinks.desks = desks.iter().map(|it| *it.ip()).filter(is_out_there).collect();
     }
 
     fn note_missed_request(&mut self) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 use super::Multicast;
-use crate::sys::netlink::Switch;
+use crate::sys::netlink::Footing;
 use crate::sys::{self, DepartureReader};
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::{BATCH, Room};
@@ -27,16 +27,20 @@ impl Multicast {
     /// On a switch of several ports, departures are reported by any one of them, which may be a slow desk's. So that
     /// queue is not waited for, and only its drops count. Nor may a guest hold up a desk of the host's own.
     pub(super) fn has_own_link(&self) -> bool {
-        match self.switch {
-            None | Some(Switch::OneCard) => true,
-            Some(Switch::OneGuest) => !self.has_local_desk,
-            Some(Switch::Several) => false,
+        match &self.ground.footing {
+            Footing::Software | Footing::Card => true,
+            Footing::Bridge(ports) => ports.len() <= 1 && (self.ground.footing.has_card() || !self.has_local_desk),
+            Footing::OtherSwitch => false,
         }
     }
 
     /// Takes in what has left. Says whether the host has dropped messages without a word.
     pub(super) fn follow_queue(&mut self, now: Instant) -> bool {
         self.follow_carrier(now);
+        self.follow_departures(now) | std::mem::take(&mut self.ground.has_dropped)
+    }
+
+    fn follow_departures(&mut self, now: Instant) -> bool {
         let has_own_link = self.has_own_link();
         if self.gauge.is_none() {
             let start = |reader| Gauge { reader, queue: OwnQueue::new(now), has_all_reports: true };

@@ -10,12 +10,9 @@ use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
-use crate::transport::refusals::{NO_CARRIER, is_multicast};
-use crate::transport::{Datagram, Destination, clog, egress};
+use crate::transport::refusals::is_multicast;
+use crate::transport::{Datagram, Destination, Purpose, clog, egress};
 use crate::{clock, sys};
-
-/// A carrier that has been seen is taken to be there for this long.
-const CARRIER_STANDS_FOR: Duration = Duration::from_millis(1);
 
 /// How far a batch has got.
 #[derive(Default)]
@@ -80,13 +77,6 @@ impl Multicast {
         socket.set_tos_v4(self.peers.tos_v4().ok()?).ok().map(|()| socket)
     }
 
-    pub(super) fn follow_carrier(&mut self, now: Instant) {
-        if !self.has_carrier || now - self.carrier_seen_at >= CARRIER_STANDS_FOR {
-            self.has_carrier = sys::is_interface_running(&self.peers, &self.interface.name).unwrap_or(true);
-            self.carrier_seen_at = now;
-        }
-    }
-
     /// How long a datagram that finds no room is tried for.
     fn patience(&self, multicast: bool) -> Duration {
         if multicast && self.gauge.is_some() && !self.egress.has_given_up() && self.neighbours.overflows() == 0 {
@@ -112,6 +102,9 @@ impl Multicast {
             && let Some(length) = packets.next()
         {
             (taken, datagrams) = (taken + 1, datagrams + length);
+        }
+        if offered[..count].iter().any(|it| it.purpose == Purpose::Data) {
+            self.ground.loaded_at = now;
         }
         let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
         match &mut self.gauge {
@@ -160,8 +153,7 @@ impl Multicast {
                 self.note_multicast(now, offered, &outcome, progress);
             }
             let (count, refusal) = match outcome {
-                Ok(count) if !self.has_carrier => (count, Some(io::Error::other(NO_CARRIER))),
-                Ok(count) => (count, None),
+                Ok(count) => (count, self.want_of_carrier(multicast)),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
                     (may_bypass, bypass) = (false, self.open_bypass());
                     continue;

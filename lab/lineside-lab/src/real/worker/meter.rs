@@ -156,8 +156,8 @@ impl Transport for Metered {
         self.transport.subnet_of(host)
     }
 
-    fn note_local_desk(&mut self, is_present: bool) {
-        self.transport.note_local_desk(is_present);
+    fn note_desks(&mut self, desks: &[SocketAddrV4], is_one_local: bool) {
+        self.transport.note_desks(desks, is_one_local);
     }
 
     fn note_reach(&mut self, reach: [lineside::transport::Reach; 2]) {

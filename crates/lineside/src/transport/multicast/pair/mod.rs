@@ -185,14 +185,21 @@ impl Transport for Pair {
     }
 
     fn drain(&mut self) {
+        let errors = self.sides.each_mut().map(|it| it.as_mut().map(Multicast::take_last_look));
+        let is_needed = |lan: &usize| self.reach[*lan] == Reach::Only || !matches!(errors[1 - lan], Some(None));
+        if let Some(error) = (0..2).filter(is_needed).find_map(|lan| errors[lan].as_ref()?.as_ref()) {
+            self.note_unproven_messages();
+            self.refusals.note_last_refusal(clock::now(), error, &self.names);
+        }
         room::drain(|| {
             self.find_room();
             self.undrained().filter_map(Multicast::undrained_bytes).reduce(u32::saturating_add)
         });
     }
 
-    fn note_local_desk(&mut self, is_present: bool) {
-        self.sides.iter_mut().flatten().for_each(|it| it.note_local_desk(is_present));
+    fn note_desks(&mut self, desks: &[SocketAddrV4], is_one_local: bool) {
+        self.refusals.note_desks(desks);
+        self.present().for_each(|it| it.note_desks(desks, is_one_local));
     }
 
     fn note_missed_request(&mut self) {

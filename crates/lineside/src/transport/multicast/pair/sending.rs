@@ -11,7 +11,7 @@ use lineside_proto::Instant;
 use super::Pair;
 use crate::transport::multicast::sending::Progress;
 use crate::transport::own_queue::OwnQueue;
-use crate::transport::refusals::is_multicast;
+use crate::transport::refusals::{LastMessage, is_multicast};
 use crate::transport::{BATCH, Datagram, Destination, Group, Multicast, Purpose, Reach, Room, Routes, Transport};
 use crate::{clock, sys};
 
@@ -85,6 +85,16 @@ impl Pair {
         }
     }
 
+    /// Messages are in doubt if they are on a LAN that some desk needs, or on every LAN that has sent them.
+    pub(super) fn note_unproven_messages(&mut self) {
+        let sent_at = self.sides.iter().flatten().filter_map(|it| it.refusals.last_message).map(|it| it.at).max();
+        let last = [0, 1].map(|lan| self.sides[lan].as_ref()?.refusals.last_message);
+        let is_recent = |it: &LastMessage| Some(it.at + LONGEST_WAIT) >= sent_at;
+        let needed = (0..2).filter(|&lan| self.reach[lan] == Reach::Only).filter_map(|lan| last[lan]);
+        let best = last.into_iter().flatten().filter(is_recent).min_by_key(|it| it.is_in_doubt);
+        self.refusals.last_message = needed.chain(best).max_by_key(|it| it.is_in_doubt);
+    }
+
     fn note_dropped(&mut self, now: Instant, lan: usize) {
         if let Some(side) = &self.sides[lan] {
             self.refusals.note_dropped(now, &side.interface.name);
@@ -148,6 +158,9 @@ impl Pair {
     fn note_outcome(&mut self, batch: &[Datagram<'_>], shares: &[Share<'_>; 2]) {
         let (now, sent) = (clock::now(), shares.each_ref().map(Share::sent));
         let refused = [0, 1].map(|lan| shares[lan].places_of(|index| index < shares[lan].progress.done) & !sent[lan]);
+        if refused != [0; 2] {
+            self.note_unproven_messages();
+        }
         for (place, datagram) in batch.iter().enumerate().filter(|it| it.1.to != Destination::Group(Group::BEACON)) {
             let has = |bits: u64| bits >> place & 1 == 1;
             let error_of = |lan: usize| shares[lan].progress.error.as_ref().filter(|_| has(refused[lan]));
