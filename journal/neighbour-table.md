@@ -23,7 +23,9 @@ The twenty desks had all 300 messages in every run, by unicast where multicast h
 own count of refused entries answers it: two readings a second apart, on a thread of their own. They come from `RTM_GETNEIGHTBL`, since the files in `/proc` exist only in the first
 network namespace. The kernel's count of entries was no use for a warning beforehand, because it includes the permanent entries of every namespace. `doctor` counts this namespace's other entries.
 
-**Not done.** The cure is for a publisher not to talk to every desk. Until then, the limit must be raised. A `doctor` on another host can only point at the publisher's.
+A `doctor` on another host can only point at the publisher's.
 The project's tests give the two judgements made-up readings, because the real table belongs to the whole machine.
 
 **Answering fewer desks may not be enough.** This is from knowledge of the kernel, and was not run. A desk's own ARP request makes an entry that cannot be evicted for 5 s, while a group's can be at any time. Only a privileged process can make a group's entry permanent.
+
+**The cure** is to [answer the rest by multicast](bugs/a-crowded-subnet-stops-multicast.md).

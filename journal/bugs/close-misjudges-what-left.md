@@ -17,6 +17,6 @@ Status: fixed
 **Cost.** A feed that begins or more than doubles while its link is down waits for the link, for up to a window, unless [a desk is on its own host](desks-on-the-publishers-own-host.md).
 A flood that outruns one of two LANs also fails its close if a desk misses messages for a reason of its own.
 
-**Later.** [Five more cases](close-overlooks-a-bridge-a-card-and-a-firewall.md) were mended.
+**Later.** [Six more cases](close-overlooks-a-bridge-a-card-and-a-firewall.md) were mended.
 
 **A false failure.** `a_link_that_blocks_does_not_hold_up_the_other` failed its close once on a busy machine, though its desk had everything. By reading, a request that had yet to lapse counted as a missed one, and put the blame on the LAN that was passed over. Only an expired request does that now.

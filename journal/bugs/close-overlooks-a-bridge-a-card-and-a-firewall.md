@@ -11,6 +11,7 @@ Status: fixed, but a flood on a bridge of several ports is still not held back
 | A card drops the last message just before it misses its carrier | The driver has stamped it, and the kernel shows the loss up to a second late | A message that went to a card in the 2 s before counts as refused, unless another host has been heard since. A close ends by asking for the driver's own flag | `a_message_that_a_card_took_just_before_it_missed_its_carrier_…` |
 | A firewall kept a new desk unanswered for over a window, and `pub` gave 0 | A peer counted as a desk only if it fetched, and a desk does not fetch what has expired | It also counts if it reports, or goes without ever being answered | `pub_fails_if_its_firewall_kept_a_new_desk_unanswered_until_its_messages_had_expired` |
 | A chain of short cuts that lost nothing failed the close | Only 1.5 s of calm in one piece settled an outage | Lulls of 250 ms or more add up | `a_long_chain_of_short_outages_fails_a_close_only_if_desks_never_catch_up_between_them` |
+| A file that began behind a firewall that refused multicast was dropped at the speed of memory | Such a firewall may be meant, so it held nothing back | It counts as a pulled cable until some desk has come by unicast | `pub_that_is_given_a_file_while_its_firewall_refuses_multicast_sends_it_afterwards` |
 
 **Options for holding back a flood,** judged by reading and not built:
 

@@ -414,3 +414,15 @@ fn pub_fails_if_its_firewall_kept_a_new_desk_unanswered_until_its_messages_had_e
     await_judged_lans(&publisher);
     assert_fails_for("firewall", publisher);
 }
+
+#[test]
+fn pub_that_is_given_a_file_while_its_firewall_refuses_multicast_sends_it_afterwards() {
+    let network = Network::with_hosts(1).unwrap();
+    shape(&network, "eth0", "40mbit", "pfifo limit 100");
+    refuse(&network, "ip daddr 224.0.0.0/4");
+    let mut publisher = publishing(&network, "");
+    feed(&mut publisher, kilobytes(3500));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    network.host(0).shell("nft flush ruleset").unwrap();
+    assert_ends_well_after(2_000_000, &network, publisher);
+}

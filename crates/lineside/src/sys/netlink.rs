@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::address::{AddressAttribute, AddressMessage, AddressScope};
 use netlink_packet_route::link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkMessage};
+use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState};
 use netlink_packet_route::neighbour_table::{NeighbourTableAttribute, NeighbourTableMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage};
 use netlink_packet_route::tc::{TcAttribute, TcHandle, TcMessage};
@@ -219,6 +220,22 @@ pub(crate) fn neighbour_table() -> io::Result<(u32, u64)> {
         }
     }
     limit.zip(refusals).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// This namespace's ARP entries that cannot be evicted, each with whether it is permanent. This waits for the same lock.
+pub(crate) fn held_neighbours() -> io::Result<Vec<(Ipv4Addr, bool)>> {
+    let mut request = NeighbourMessage::default();
+    request.header.family = AddressFamily::Inet;
+    let read = |answer| {
+        let Message::NewNeighbour(NeighbourMessage { header, attributes, .. }) = answer else { return None };
+        let host = attributes.into_iter().find_map(|it| match it {
+            NeighbourAttribute::Destination(NeighbourAddress::Inet(host)) => Some(host),
+            _ => None,
+        });
+        let is_idle = (NeighbourState::Stale | NeighbourState::Failed | NeighbourState::NoArp).contains(header.state);
+        (!is_idle).then_some((host?, header.state.contains(NeighbourState::Permanent)))
+    };
+    Ok(ask(Message::GetNeighbour(request), NLM_F_DUMP)?.into_iter().filter_map(read).collect())
 }
 
 pub(crate) fn open(kind: Type) -> io::Result<Socket> {

@@ -34,6 +34,7 @@ pub(super) struct Refusals {
     arrears: Option<Arrears>,
     dropped: Option<Arrears>,
     shut_out: ShutOut,
+    has_desks: bool,
     /// Whether the way out is a card. A veth knows at once that its cable is out.
     pub(super) has_card: bool,
     pub(super) last_message: Option<LastMessage>,
@@ -68,6 +69,7 @@ impl Refusals {
             arrears: None,
             dropped: None,
             shut_out: ShutOut::default(),
+            has_desks: false,
             has_card: false,
             last_message: None,
         }
@@ -131,6 +133,7 @@ impl Refusals {
     }
 
     pub(super) fn note_desks(&mut self, desks: &[SocketAddrV4]) {
+        self.has_desks = !desks.is_empty();
         self.expired = self.expired.take().or_else(|| self.shut_out.find_desk(desks));
     }
 
@@ -155,10 +158,10 @@ impl Refusals {
     }
 
     /// Whether that is as bad as a pulled cable. A firewall that refuses only multicast may be meant to, unless it has
-    /// stopped a full link.
+    /// stopped a full link or no desk has come by another way.
     pub(super) fn cut_off_groups(&self, was_link_full_at: impl FnOnce(Instant) -> bool) -> bool {
         let [for_peers, for_groups] = self.standing.each_ref().map(|it| it.as_ref().filter(|it| it.shortest == 0));
-        for_groups.is_some_and(|it| it.is_total || for_peers.is_some() || was_link_full_at(it.since))
+        for_groups.is_some_and(|it| it.is_total || for_peers.is_some() || !self.has_desks || was_link_full_at(it.since))
     }
 
     fn all_arrears(&mut self) -> impl Iterator<Item = &mut Arrears> {

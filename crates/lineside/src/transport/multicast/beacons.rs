@@ -13,14 +13,21 @@ const MARKER: u8 = b'B';
 impl Multicast {
     /// No message depends on a beacon. So it does not wait for the link, and its fate says nothing of the bus's groups.
     pub(super) fn send_beacon(&mut self, beacon: &Datagram<'_>) {
-        self.marking.apply(&self.to_groups, true, beacon);
-        let labelled = [&[MARKER][..], &self.addresses.first_group.octets(), beacon.bytes].concat();
-        let to = self.addresses.socket_address(Group::BEACON).into();
+        self.send_labelled(Group::BEACON, &[&[MARKER][..], &self.addresses.first_group.octets()].concat(), beacon);
+    }
+
+    /// Tries once, and says whether it has left.
+    pub(super) fn send_labelled(&mut self, group: Group, label: &[u8], datagram: &Datagram<'_>) -> bool {
+        self.marking.apply(&self.to_groups, true, datagram);
+        let (labelled, to) = ([label, datagram.bytes].concat(), self.addresses.socket_address(group).into());
         self.counters.send_calls += 1;
-        if self.to_groups.send_to_with_flags(&labelled, &to, libc::MSG_DONTWAIT).is_ok() && self.has_carrier {
+        let has_left =
+            self.to_groups.send_to_with_flags(&labelled, &to, libc::MSG_DONTWAIT).is_ok() && self.has_carrier;
+        if has_left {
             self.counters.datagrams_sent += 1;
-            self.gauge.iter_mut().for_each(|it| it.queue.note_sent(crate::clock::now(), &[*beacon], 1));
+            self.gauge.iter_mut().for_each(|it| it.queue.note_sent(crate::clock::now(), &[*datagram], 1));
         }
+        has_left
     }
 }
 

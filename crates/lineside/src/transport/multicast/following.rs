@@ -24,6 +24,7 @@ impl Multicast {
             return;
         }
         self.tend_ground();
+        self.tend_relay();
         self.second_choice.take_if(|_| self.follower.first_heard().is_some());
         if let Some(peer) = self.second_choice.as_ref().and_then(SecondChoice::peer) {
             self.follower.set_peer(peer);

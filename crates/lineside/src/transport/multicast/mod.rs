@@ -6,6 +6,7 @@ mod following;
 mod fresh_port;
 pub(super) mod pair;
 mod receiving;
+mod relay;
 mod room;
 mod scout;
 mod sending;
@@ -27,6 +28,7 @@ use socket2::Socket;
 
 use self::carrier::Ground;
 use self::fresh_port::FreshPort;
+use self::relay::Relay;
 use self::room::Gauge;
 use self::scout::Scout;
 use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
@@ -90,6 +92,7 @@ pub struct Multicast {
     egress: Egress,
     gauge: Option<Gauge>,
     ground: Ground,
+    relay: Relay,
     has_local_desk: bool,
     refusals: Refusals,
     neighbours: NeighbourWatch,
@@ -166,6 +169,7 @@ impl Multicast {
             gauge: None,
             has_local_desk: false,
             ground: Ground::default(),
+            relay: Relay::default(),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),
@@ -183,6 +187,7 @@ impl Multicast {
             to_groups,
         };
         sockets.survey_ground();
+        sockets.tend_relay();
         Ok(sockets)
     }
 

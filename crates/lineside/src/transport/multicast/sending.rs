@@ -19,7 +19,7 @@ use crate::{clock, sys};
 pub(super) struct Progress {
     /// How many have been sent or refused.
     pub(super) done: usize,
-    /// A bit for each of the first 64 that has been sent, or is a beacon and has had its one try.
+    /// A bit for each of the first 64 that has been sent, or is labelled and has had its one try.
     pub(super) sent: u64,
     /// Why the last was refused.
     pub(super) error: Option<io::Error>,
@@ -47,14 +47,21 @@ impl Multicast {
         let classes = self.marking.classes;
         let is_beacon = |it: &Datagram<'_>| it.to == Destination::Group(Group::BEACON);
         let kind = |it: &Datagram<'_>| (is_multicast(it), is_beacon(it), classes.dscp(it));
-        for alike in batch[progress.done..].chunk_by(|a, b| kind(a) == kind(b)) {
-            if is_beacon(&alike[0]) {
-                alike.iter().for_each(|it| self.send_beacon(it));
-                progress.note_sent(alike.len());
-                progress.done += alike.len();
-            } else if let Some(pause) = self.send_alike(alike, progress) {
-                return Some(pause);
+        while let rest @ [first, ..] = &batch[progress.done..] {
+            if is_beacon(first) {
+                self.send_beacon(first);
+            } else if let Some(peer) = self.crowded_out(first) {
+                self.relay(peer, first);
+            } else {
+                let alike = rest[1..].iter().take_while(|it| kind(it) == kind(first) && self.crowded_out(it).is_none());
+                let alike = &rest[..1 + alike.count()];
+                match self.send_alike(alike, progress) {
+                    None => continue,
+                    pause => return pause,
+                }
             }
+            progress.note_sent(1);
+            progress.done += 1;
         }
         None
     }

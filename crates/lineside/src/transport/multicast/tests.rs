@@ -7,6 +7,7 @@ use super::sockets::{udp_socket, while_shared};
 use super::*;
 use crate::clock;
 use crate::link::Link;
+use crate::transport::crowd::Reading;
 use crate::transport::{Destination, Purpose};
 
 #[test]
@@ -142,4 +143,33 @@ fn the_standby_group_is_heard_while_the_kernel_holds_up_the_way_back() {
             }
         });
     });
+}
+
+/// The real table belongs to the whole machine, so the publisher is given a reading of one that has no room.
+#[test]
+fn a_host_that_has_no_room_in_the_neighbour_table_is_answered_through_the_control_group() {
+    let network = lineside_testnet::Network::with_hosts(2).unwrap();
+    let config = Config { interface: Some("eth0".into()), ..Config::default() };
+    let mut feed = network.host(0).run(|| Multicast::open_for_publisher(&config)).unwrap();
+    let mut desks = [(); 2].map(|()| {
+        network
+            .host(1)
+            .run(|| Multicast::open_for_subscriber(&config).map(|mut it| (it.join(Group::CONTROL).unwrap(), it).1))
+            .unwrap()
+    });
+    let chain = "add table ip t; add chain ip t c { type filter hook output priority 0; }";
+    network.host(0).shell(&format!("nft '{chain}; add rule ip t c ip daddr != 224.0.0.0/4 drop'")).unwrap();
+    feed.relay.crowd.as_mut().unwrap().take_reading(clock::now(), Reading { limit: 1, held: Vec::new() });
+    let answer =
+        Datagram { to: Destination::Peer(desks[0].local_address), purpose: Purpose::Control, bytes: b"answer" };
+    let (started, mut heard) = (Instant::now(), [const { Vec::new() }; 2]);
+    while !heard.iter().all(|it| it.len() > 2) {
+        assert!(started.elapsed() < Duration::from_secs(60), "{heard:?}");
+        feed.send(&[answer, Datagram { to: Destination::Group(Group::CONTROL), bytes: b"heartbeat", ..answer }]);
+        desks[0].wait(Duration::from_millis(100)).unwrap();
+        for (desk, heard) in desks.iter_mut().zip(&mut heard) {
+            desk.receive(&mut |_, bytes| heard.push(bytes == answer.bytes)).unwrap();
+        }
+    }
+    assert_eq!(heard.map(|it| it.contains(&true)), [true, false]);
 }
