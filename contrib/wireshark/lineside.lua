@@ -33,12 +33,13 @@ local layouts = {
         "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
         "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
         "closed_at !time", "is_cheapest flag", "born_on !time", "is_merged flag", "stopped_for !time", "is_hurried flag",
-        "foreigner !Foreigner", "sent_late_by ?time", "neighbour_uptime ?time",
+        "foreigner !Foreigner", "sent_late_by ?time", "boot !Boot", "neighbour_uptime ?time",
         "askers number", "replayed number", "audience number", "shadow_speed number",
         "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "keepers !number",
         "sighting ?Sighting", "turnover !Turnover", "last_end ?LastEnd",
         "first_stream number", "stream_state *StreamState",
     },
+    Boot = { "boot_id tag", "born_after time" },
     Turnover = { "live_topics number", "forgotten number" },
     Pledge = { "alive_until time", "is_member flag", "level ?Level" },
     Level = { "level_since time", "kept_since time", "at time" },
@@ -387,6 +388,8 @@ end
 local function dissect_datagram(tvb, pinfo, root)
     -- A beacon follows a label: B, and the address of its bus's first group.
     if tostring(pinfo.dst) == "224.0.0.1" and tvb:len() > 5 and tvb(0, 1):string() == "B" then tvb = tvb(5):tvb() end
+    -- So does a relayed answer: R, and the address and port that it is for.
+    if tvb:len() > 7 and tvb(0, 1):string() == "R" then tvb = tvb(7):tvb() end
     if is_labelled(tvb) then return dissect_labelled(tvb, pinfo, root) end
     local dissect = choose(tvb, pinfo)
     if not dissect then return 0 end

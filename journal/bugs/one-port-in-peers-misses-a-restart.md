@@ -13,4 +13,6 @@ Status: fixed
 **Test.** `a_desk_whose_peers_give_one_of_the_usual_ports_finds_a_restart_on_another`.
 
 **Cost.** Such a search can also find the host's other publishers, which the desk then follows. If a firewall hides them, `>` is behind while the port is empty, and gets a notice.
-A port outside the desk's `unicast_ports` is still the only one tried, since the desk knows no range for it.
+
+**A port outside `unicast_ports`** had the same silent miss. It now counts too, so the successor is found as its predecessor names it: `a_desk_whose_peers_give_an_unusual_port_finds_a_closed_publishers_successor_on_another`.
+After a crash nobody names it, and the desk knows no range to search. It then stays `Silent`, and a new desk would find nothing either.

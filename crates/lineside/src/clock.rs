@@ -31,6 +31,13 @@ pub(crate) fn nanos_since_boot(at: Instant) -> u64 {
     at.as_nanos().saturating_sub(BOOTED_AFTER_NANOS)
 }
 
+/// The same for all processes that share that clock: those of one boot, and of one time namespace.
+pub(crate) fn boot_id() -> Option<u64> {
+    let uuid = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let bits = u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()?;
+    Some(((bits >> 64 ^ bits) as u64).wrapping_add_signed(crate::sys::process::clock_offset_nanos("self")))
+}
+
 /// The source of an epoch and of the secrets behind it.
 pub(crate) fn seed() -> Result<[u8; 32]> {
     let mut seed = [0; 32];

@@ -97,3 +97,17 @@ fn doctor_fails_a_spare_lan_that_brings_a_desk_heartbeats_and_no_messages() {
             .then_some(())
     });
 }
+
+#[test]
+fn a_desk_on_the_second_lan_whose_multicast_has_failed_finds_a_publisher_on_a_new_host() {
+    let network = Network::with_hosts(3).unwrap();
+    let (_spare, [old, new, there]) = (network.second_lan().unwrap(), [0, 1, 2].map(|it| network.host(it)));
+    there.shell("ip link del eth0").unwrap();
+    let _old = start(old, &format!("pub signal x --name old --rate 20 --count 4000 {BOTH}"));
+    let desk = listening(there, "signal --interface eth1");
+    let chain = "add table ip t; add chain ip t c { type filter hook input priority 0; }";
+    there.shell(&format!("nft '{chain}; add rule ip t c ip daddr 224.0.0.0/4 drop'")).unwrap();
+    eventually("it has copies", || (counter(&desk, "unicast_feeds") == 1).then_some(()));
+    let _new = start(new, &format!("pub signal x --name new --rate 20 --count 4000 {BOTH}"));
+    eventually("it has the new host's too", || (counter(&desk, "unicast_feeds") == 2).then_some(()));
+}

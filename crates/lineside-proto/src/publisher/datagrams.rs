@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::parts::Publisher;
 use super::presence::Reply;
 use super::{mapping, presence};
+use crate::lans::Lans;
 use crate::settings::{EARLY_TOPICS, HEARTBEAT_INTERVAL, MANY_PUBLISHERS, NEWCOMER, SHORT_LIST};
 use crate::time::ms;
 use crate::wire::{self, Body, Heartbeat, Knock, Packet, Rare, Tag, Welcome};
@@ -54,6 +55,11 @@ impl Publisher {
             true => HEARTBEAT_INTERVAL * HEARTBEATS_IN_A_BATCH / publishers as u32,
             false => Duration::ZERO,
         }
+    }
+
+    /// Learns where other publishers on two LANs are heard from. Call it several times a second.
+    pub fn note_addresses(&mut self, lans: &Lans) {
+        self.witness.note_addresses(lans);
     }
 
     /// Whether it hears a publisher whose `ttl` is above 1, which does not listen to the control group.

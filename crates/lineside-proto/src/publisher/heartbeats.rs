@@ -213,13 +213,16 @@ impl Publisher {
             is_merged: self.map.is_merged,
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
             foreigner: Rare(self.other_formats.first()),
-            born_on: Rare(self.is_dated(now).then(|| self.settings.wall_time(self.born_at))),
+            born_on: Rare(
+                (self.settings.is_keyed || self.is_dated(now)).then(|| self.settings.wall_time(self.born_at)),
+            ),
             stopped_for: Rare(None),
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
             pledge: Rare(self.watchdog.as_ref().map(Watchdog::pledge)),
             neighbour: None,
+            boot: Rare(None),
             neighbour_uptime: None,
             keepers: Rare(Some(self.witness.keepers).filter(|&it| it > 0)),
             sighting: None,
@@ -234,7 +237,10 @@ impl Publisher {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
         let stopped_for = Rare(self.heartbeat_timer.stopped_for(now));
-        let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, ..self.heartbeat(now) };
+        let boot =
+            self.settings.boot(self.born_at).filter(|_| self.is_dated(now) && self.other_formats.first().is_none());
+        let boot = Rare(boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after }));
+        let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, boot, ..self.heartbeat(now) };
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));
         let listed = streams.take_while(|&stream| {
@@ -258,6 +264,6 @@ impl Publisher {
     /// With no key a desk needs the date only to order a closed life after one that it has followed, so most heartbeats spare it.
     fn is_dated(&self, now: Instant) -> bool {
         let begins_a_second = (now - self.born_at).subsec_nanos() < HEARTBEAT_INTERVAL.subsec_nanos();
-        self.settings.is_keyed || self.life != Life::Open || begins_a_second
+        self.life != Life::Open || begins_a_second
     }
 }

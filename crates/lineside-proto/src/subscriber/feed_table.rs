@@ -15,7 +15,7 @@ use crate::{Epoch, Instant, Source, topic};
 
 /// Epochs known at once. The dead may fill half the table, and the silent nearly all of it. Then they are forgotten.
 const MAX_FEEDS: usize = Author::SLOTS;
-const HALF_FULL: usize = MAX_FEEDS / 2;
+pub(super) const HALF_FULL: usize = MAX_FEEDS / 2;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
 /// In a nearly full table, those that have yet to answer are hurried if they are this many, as in a flood of forgeries.
@@ -124,15 +124,8 @@ impl Subscriber {
             self.feeds[slot].iter_mut().for_each(|feed| feed.forecast_verdict(&self.desk));
             let Some(feed) = &self.feeds[slot] else { continue };
             let is_useless = if feed.contact.token().is_none() {
-                let was_followed = self.forgotten.get(feed.epoch).is_some();
-                let is_recording = !feed.has_ended_unasked()
-                    && self.dates.is_recording(feed.apparent_age, feed.liveness.beat_came_at, was_followed);
-                let is_gone = feed.liveness.is_silent() && (is_recording || !self.awaits_first_answer(feed));
-                let is_useless = is_gone || (is_besieged && now > feed.found_at + STEP);
-                if is_gone && !is_recording {
-                    self.give_up_unanswered(now, slot);
-                }
-                is_useless
+                let is_hurried = is_besieged && now > feed.found_at + STEP;
+                self.settle_unanswered(now, slot) || is_hurried
             } else {
                 feed.standing == Standing::Closed
                     && feed.liveness.has_left(now)
@@ -140,45 +133,6 @@ impl Subscriber {
             };
             if is_useless && (self.desk.inbox.end_of(slot).is_none() || self.slots.len() > NEARLY_FULL) {
                 self.forget_feed(slot);
-            }
-        }
-    }
-
-    /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.
-    fn awaits_first_answer(&self, feed: &Feed) -> bool {
-        let is_successor = |it: &Feed| {
-            it.name_hash == feed.name_hash
-                && it.contact.token().is_some()
-                && it.liveness.open_until(&it.contact) > feed.liveness.beat_came_at
-        };
-        feed.may_have_paused_unasked()
-            && self.slots.len() <= HALF_FULL
-            && !self.hearsay.is_told(feed.epoch)
-            && !self.active_feeds().any(is_successor)
-    }
-
-    /// A life has gone without answering. It may have been real, so it gets the open notice. If it closed before it
-    /// could be asked, it has replaced those that it is known to have followed.
-    fn give_up_unanswered(&mut self, now: Instant, slot: usize) {
-        let Some(feed) = &mut self.feeds[slot] else { return };
-        if !self.hearsay.is_told(feed.epoch) {
-            feed.give_up_unnamed(now, &mut self.desk);
-            if feed.has_told_of_unnamed() || feed.is_of_no_concern() {
-                self.hearsay.tell(feed.epoch);
-            }
-        }
-        if let Some(born_on) = feed.born_on.filter(|_| feed.liveness.has_closed() && feed.has_ended_unasked()) {
-            let (name_hash, host) = (feed.name_hash, *feed.contact.heard_from(feed.contact.address)[0].ip());
-            let born_at = feed.liveness.beat_came_at - feed.liveness.beat_uptime;
-            // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same
-            // clock: a successor's lies between the elder's last heartbeat and the birth that our own clock shows.
-            let is_earlier = |it: &Feed| {
-                let possible = it.liveness.beat_uptime..=born_at - it.contact.born_after() + STEP;
-                it.contact.proven_addresses().any(|at| *at.ip() == host)
-                    && it.born_on.and_then(|on| born_on.checked_sub(on)).is_some_and(|gap| possible.contains(&gap))
-            };
-            for elder in self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash && is_earlier(it)) {
-                elder.name_taken_at = elder.name_taken_at.max(born_at);
             }
         }
     }

@@ -323,10 +323,7 @@ fn assert_a_crash_with_a_slow_clock_is_named(desks_age: Duration, is_paused: boo
     assert_eq!(bus.story(desk), [unnamed(feed)], "it was taken for a recording");
 }
 
-/// The desk gets the same bytes at the same times as from an old recording, which must bring no notice.
-#[test]
-#[should_panic(expected = "taken for a recording")]
-fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_has_known_a_sounder_one() {
+fn crash_of_a_deaf_publisher_after_a_sounder_one(is_on_another_host: bool) -> (Bus, Node, Node) {
     let mut bus = Bus::new();
     bus.settings.is_keyed = true;
     let (desk, sound) = (bus.start_subscriber("a"), bus.start_publisher("sound"));
@@ -334,13 +331,81 @@ fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_has_kn
     bus.close(sound);
     bus.run(ms(2000));
     bus.net.lose(move |it| it.from == desk);
+    bus.net.host += u8::from(is_on_another_host);
     bus.wall_clock -= ms(120_000);
     let feed = bus.start_publisher("feed");
     bus.publish(feed, "a", 5);
     bus.run(ms(1500));
     bus.crash(feed);
     bus.run(ms(5000));
+    (bus, feed, desk)
+}
+
+#[test]
+fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_has_known_a_sounder_one() {
+    let (bus, feed, desk) = crash_of_a_deaf_publisher_after_a_sounder_one(false);
     assert!(bus.story(desk).contains(&unnamed(feed)), "it was taken for a recording");
+}
+
+/// The desk gets the same bytes at the same times as from an old recording, which must bring no loss notice.
+#[test]
+#[should_panic(expected = "taken for a recording")]
+fn under_a_key_a_deaf_publisher_with_a_slow_clock_on_an_unknown_host_is_named() {
+    let (bus, feed, desk) = crash_of_a_deaf_publisher_after_a_sounder_one(true);
+    assert!(bus.story(desk).contains(&unnamed(feed)), "it was taken for a recording");
+}
+
+#[test]
+fn under_a_key_a_deaf_publisher_with_a_slow_clock_on_an_unknown_host_brings_a_blackout() {
+    let (bus, _, desk) = crash_of_a_deaf_publisher_after_a_sounder_one(true);
+    assert_eq!(bus.screen(desk).blackouts.len(), 1);
+}
+
+#[test]
+fn under_a_key_an_old_recording_of_a_known_host_brings_nothing_even_to_a_paused_desk() {
+    for is_paused in [false, true] {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = true;
+        let (witness, dead) = (bus.start_subscriber("a"), bus.start_publisher("dead"));
+        let tape = bus.net.record(move |it| (it.from, it.to) == (dead, witness));
+        bus.run(ms(1000));
+        bus.crash(dead);
+        bus.run(ms(62_000));
+        let (_, desk) = (bus.start_publisher("living"), bus.start_subscriber("a"));
+        bus.run(ms(100));
+        if is_paused {
+            bus.pause(desk);
+        }
+        play(&mut bus, &tape.take(), desk);
+        bus.resume(desk);
+        bus.run(ms(5000));
+        assert_eq!((bus.story(desk), bus.screen(desk).blackouts.len()), (vec![], 0));
+    }
+}
+
+#[test]
+fn a_paused_desk_does_not_believe_a_recorded_close_that_is_dated_within_its_publishers_silence() {
+    for (is_keyed, has_rebooted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut bus = Bus::closing_briefly();
+        bus.settings.is_keyed = is_keyed;
+        bus.run(ms(1400));
+        let (witness, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+        let tape = bus.net.record(move |it| it.to == witness);
+        bus.run(ms(100));
+        bus.close(old);
+        bus.run(ms(3000));
+        bus.net.heal();
+        bus.wall_clock -= ms(4500);
+        bus.booted_at = if has_rebooted { bus.now() } else { bus.booted_at };
+        let (mut bus, feed, desk) = bus.with_pair();
+        bus.net.cut(feed);
+        bus.run(ms(2000));
+        bus.pause(desk);
+        play(&mut bus, &tape.take(), desk);
+        bus.resume(desk);
+        bus.run(ms(12_000));
+        assert!(bus.screen(desk).is_behind("a"), "a recording has ended it: {is_keyed}, {has_rebooted}");
+    }
 }
 
 #[test]

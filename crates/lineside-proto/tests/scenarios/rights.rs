@@ -128,18 +128,7 @@ fn a_life_that_began_on_a_listed_host_is_not_refused_when_that_gets_another_addr
     let desk = bus.start_subscriber("a");
     set_grants(&mut bus, desk, [(">", on_hosts(&[2]))]);
     let feed = start_on(&mut bus, 2);
-    bus.net.host = 3;
-    let moved = bus.start_subscriber("none");
-    bus.crash(moved);
-    let tape = bus.net.record(move |it| (it.from, it.to) == (feed, desk) || (it.from, it.to) == (desk, moved));
-    bus.net.lose(|_| true);
-    for _ in 0..3000 {
-        for it in tape.take() {
-            let (from, to) = if it.from == feed { (moved, desk) } else { (desk, feed) };
-            bus.net.inject(bus.now(), Datagram { from, to, ..it });
-        }
-        bus.run(ms(1));
-    }
+    renumber(&mut bus, feed, desk);
     assert!(matches!(bus.story(desk)[..], [NewEpoch(_), Got(..)]), "{:?}", bus.story(desk));
 }
 
@@ -254,4 +243,44 @@ fn a_host_whose_label_claims_a_listed_address_stays_refused_when_the_true_holder
     }
     bus.run(ms(3000));
     assert_eq!(bus.story_of(desk, copy), []);
+}
+
+#[test]
+fn a_life_on_two_lans_is_an_offender_and_silent_while_it_is_heard_only_from_an_unlisted_address() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2]))]);
+    let feed = start_on(&mut bus, 2);
+    let addresses = [feed.address(), "198.51.100.2:1".parse().unwrap()];
+    let label = Lans::two(Role::Publisher, addresses[0], addresses, [1; 32])
+        .next_label(Destination::Peer(desk.address()))
+        .unwrap();
+    let (mut lans, (subscriber, now)) = (Lans::one(Role::Subscriber), bus.subscriber(desk));
+    let arrival = lans.screen(now, 0, addresses[0], &label).unwrap();
+    lans.admit(now, &arrival, arrival.contents);
+    subscriber.note_addresses(now, &lans);
+    renumber(&mut bus, feed, desk);
+    assert_eq!(bus.subscriber(desk).0.counters().offenders, 1);
+    let story = bus.story(desk);
+    assert!(matches!(story.last(), Some(Silent(_))) && bus.screen(desk).is_behind("a"), "{story:?}");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[3]))]);
+    bus.net.heal();
+    renumber(&mut bus, feed, desk);
+    assert!(matches!(bus.account(desk, feed, "a")[..], [Got(_, ref got)] if *got.end() > 600), "{:?}", bus.story(desk));
+}
+
+/// For three seconds the desk hears the publisher from a third host.
+fn renumber(bus: &mut Bus, feed: Node, desk: Node) {
+    bus.net.host = 3;
+    let moved = bus.start_subscriber("none");
+    bus.crash(moved);
+    let tape = bus.net.record(move |it| (it.from, it.to) == (feed, desk) || (it.from, it.to) == (desk, moved));
+    bus.net.lose(|_| true);
+    for _ in 0..3000 {
+        for it in tape.take() {
+            let (from, to) = if it.from == feed { (moved, desk) } else { (desk, feed) };
+            bus.net.inject(bus.now(), Datagram { from, to, ..it });
+        }
+        bus.run(ms(1));
+    }
 }

@@ -1060,12 +1060,21 @@ fn a_shut_out_publisher_makes_a_desk_behind_in_time_among_many_and_though_nobody
 
 #[test]
 fn a_desk_whose_peers_give_one_of_the_usual_ports_finds_a_restart_on_another() {
-    for is_closed in [true, false] {
+    assert_a_restart_on_another_port_is_found(100..=115, &[true, false]);
+}
+
+#[test]
+fn a_desk_whose_peers_give_an_unusual_port_finds_a_closed_publishers_successor_on_another() {
+    assert_a_restart_on_another_port_is_found(200..=215, &[true]);
+}
+
+fn assert_a_restart_on_another_port_is_found(usual_ports: std::ops::RangeInclusive<u16>, ends: &[bool]) {
+    for &is_closed in ends {
         let mut bus = Bus::new();
         bus.net.port = Some(101);
         let old = bus.start_publisher("feed");
         let desk = start_peer(&mut bus, &[old]);
-        bus.subscriber(desk).0.set_publisher_ports(100..=115);
+        bus.subscriber(desk).0.set_publisher_ports(usual_ports.clone());
         bus.net.lose(move |it| it.is_multicast && it.to == desk);
         bus.publish(old, "a", 5);
         bus.run(ms(2000));
@@ -1097,4 +1106,24 @@ fn new_desks_without_multicast_that_lose_a_tenth_of_their_packets_by_chance_keep
         let lags = desks.map(|desk| newest - bus.subscriber(desk).0.counters().messages_delivered);
         assert!(lags.iter().all(|&lag| lag <= 250), "they are {lags:?} messages behind, with seed {seed}");
     }
+}
+
+/// The first comers keep their copies, and may have nine tenths of the budget.
+#[test]
+fn one_host_leaves_room_for_anothers_desk_that_needs_a_twentieth_of_the_budget() {
+    let mut bus = Bus::new();
+    bus.settings.unicast_budget = 4 << 20;
+    bus.net.lose(|it| it.is_multicast);
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 300, ms(2));
+    bus.net.host = 2;
+    let first = Vec::from_iter((0..30).map(|_| start_peer(&mut bus, &[feed])));
+    bus.run(ms(4000));
+    let left_out = |bus: &Bus| first.iter().filter(|&&it| notices(bus, it).contains(&OverBudget(feed))).count();
+    let before = left_out(&bus);
+    bus.net.host = 3;
+    let other = start_peer(&mut bus, &[feed]);
+    bus.run(ms(2000));
+    assert!(!notices(&bus, other).contains(&OverBudget(feed)), "one host has left too little");
+    assert!(before > 0 && left_out(&bus) == before);
 }

@@ -30,13 +30,18 @@ pub(crate) fn runs_library_thread(pid: u32) -> bool {
 
 /// How far its `CLOCK_BOOTTIME` is ahead of the caller's. Each time namespace has its own.
 pub(crate) fn clock_lead_nanos(pid: u32) -> i64 {
-    let offset = |process: &str| {
+    clock_offset_nanos(&pid.to_string()).saturating_sub(clock_offset_nanos("self"))
+}
+
+/// The same, beside the machine's own.
+pub(crate) fn clock_offset_nanos(process: &str) -> i64 {
+    let read = || {
         // A kernel without time namespaces has no such file.
         let offsets = fs::read_to_string(format!("/proc/{process}/timens_offsets")).ok()?;
         let mut numbers = fields(&offsets, "boottime")?.map(|it| it.parse::<i64>().ok());
         Some(numbers.next()??.saturating_mul(1_000_000_000).saturating_add(numbers.next()??))
     };
-    offset(&pid.to_string()).unwrap_or(0).saturating_sub(offset("self").unwrap_or(0))
+    read().unwrap_or(0)
 }
 
 /// The words after `label`, on the line that begins with it.

@@ -11,9 +11,11 @@ use std::time::Duration;
 use compact_str::CompactString;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reply;
 use crate::budget::Budget;
+use crate::lans::Lans;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::wire::{
@@ -58,6 +60,8 @@ const NEWBORN_FOR: Duration = ms(1000);
 struct Life {
     name: CompactString,
     address: SocketAddrV4,
+    /// Where it is heard from on each of two LANs. A subscriber may be on either alone.
+    aliases: Option<[SocketAddrV4; 2]>,
     nonce: Tag,
     /// It had uptime `.1` by `.0` of ours, as its last answer shows.
     proof: Option<(Instant, Duration)>,
@@ -160,6 +164,10 @@ impl Witness {
         (life.nonce, life.unanswered) = (Tag(self.rng.random()), 0);
     }
 
+    pub fn note_addresses(&mut self, lans: &Lans) {
+        self.lives.values_mut().for_each(|life| life.aliases = life.proof.and(lans.heard_from(life.address)));
+    }
+
     /// Once for each beat. Returns a neighbour that should be sent a greeting.
     pub fn review(&mut self, now: Instant) -> Option<SocketAddrV4> {
         self.lives.retain(|&epoch, life| {
@@ -218,7 +226,8 @@ impl Witness {
         let state = Rare(life.proof.and(kept_state(&life.name, life.state_topics)));
         Some(Sighting {
             epoch: Tag(epoch.0),
-            address: life.address,
+            // By lot, since turns could fall in step with a subscriber's knocks.
+            address: life.aliases.map_or(life.address, |it| it[xxh3_64(&now.as_nanos().to_le_bytes()) as usize % 2]),
             unheard_for: now - life.alive_at,
             state,
             has_answered: life.proof.is_some(),
@@ -287,6 +296,7 @@ impl Witness {
                 name: beat.name.into(),
                 address,
                 nonce: Tag(self.rng.random()),
+                aliases: None,
                 proof: None,
                 uptime: beat.uptime,
                 alive_at: now,

@@ -13,6 +13,9 @@ use crate::{Instant, SubscriberCounters};
 impl Feed {
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
+        if self.is_unheeded(from) {
+            return;
+        }
         // Until it has answered, a greeting stands in for a heartbeat. After that it would hide a silence.
         if matches!(body, Body::Greeting(_)) && self.contact.token().is_some() {
             return self.report_needs(now);

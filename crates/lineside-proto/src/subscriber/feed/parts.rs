@@ -52,6 +52,9 @@ pub(in crate::subscriber) struct Feed {
     pub apparent_age: Duration,
     /// Its birth by its own wall clock, once a heartbeat has given that.
     pub born_on: Option<Duration>,
+    pub boot: Option<crate::wire::Boot>,
+    /// It has moved to an address that lacks a right which it had.
+    pub is_estranged: bool,
     /// The birth of the latest life of its name that closed and left without answering.
     pub name_taken_at: Instant,
     /// The subscriber had not been reading when its first heartbeat came.
@@ -164,6 +167,8 @@ impl Feed {
             leaves_open_at: now,
             apparent_age: Duration::ZERO,
             born_on: None,
+            boot: None,
+            is_estranged: false,
             name_taken_at: Instant::default(),
             was_found_late: false,
             forecast: None,

@@ -36,7 +36,7 @@ impl Feed {
         if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
             self.locator.early.note_heartbeat();
         }
-        self.born_on = self.born_on.or(beat.born_on.0);
+        (self.born_on, self.boot) = (self.born_on.or(beat.born_on.0), self.boot.or(beat.boot.0));
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
         self.check_clock(now);

@@ -24,14 +24,22 @@ impl Feed {
         self.contact.heard_from(name).map(|it| *it.ip())
     }
 
-    /// A life on one LAN whose host is renumbered keeps the rights of the address at which it was met.
+    /// A life on one LAN publishes nothing once its host is renumbered, so all that it serves is from the address at which
+    /// it was met. One on two LANs goes on publishing, and needs the rights of its new address.
     fn proven_hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
         match (self.hosts(name), &self.streams.refusals.pass) {
-            ([first, second], Some(pass)) if first == second && name != pass.met_as => {
+            ([first, second], Some(pass)) if first == second && name != pass.met_as && !self.contact.has_two_lans => {
                 [first, pass.hosts[usize::from(pass.hosts[1] != first)]]
             }
             (hosts, _) => hosts,
         }
+    }
+
+    /// A life that has moved to an unlisted address is no stray, whose keys should go. But nothing is taken from there, so it
+    /// is silent until it moves again or the list changes.
+    #[inline]
+    pub(super) fn is_unheeded(&self, from: SocketAddrV4) -> bool {
+        self.is_estranged && self.contact.answered_from == Some(from)
     }
 
     /// Works out, for one that has yet to answer, whether an answer could bring anything.
@@ -56,8 +64,22 @@ impl Feed {
         self.forecast_verdict(desk);
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
         let met_as = self.streams.refusals.pass.as_ref().map_or(address, |it| it.met_as);
-        self.streams.refusals.pass =
-            Some(Pass { rights, publisher: self.name.clone(), hosts: self.proven_hosts(address), met_as });
+        let mut pass = Pass { rights, publisher: self.name.clone(), hosts: self.proven_hosts(address), met_as };
+        let former =
+            self.streams.refusals.pass.as_ref().filter(|_| self.contact.has_two_lans).map_or(pass.hosts, |it| it.hosts);
+        let former = Pass { hosts: former, ..pass.clone() };
+        let forfeit = self.directory().wanted_names().find(|&topic| former.permits(topic) && !pass.permits(topic));
+        if let Some(topic) = forfeit {
+            desk.guard.report(
+                self.source(),
+                pass.hosts[0],
+                topic,
+                &mut desk.counters.offenders,
+                &mut desk.inbox.notices,
+            );
+            pass = former;
+        }
+        (self.is_estranged, self.streams.refusals.pass) = (forfeit.is_some(), Some(pass));
         desk.guard.verdicts += 1;
         if self.standing == Standing::Current && self.gains_a_topic(desk) {
             self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);

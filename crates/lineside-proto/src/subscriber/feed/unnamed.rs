@@ -37,11 +37,16 @@ impl Feed {
     /// Gives the open notice for the topics that it may have had, and that were never named here.
     pub fn give_up_unnamed(&mut self, now: Instant, desk: &mut Desk) {
         self.notices.note_open_notices();
-        // Its last heartbeat may have waited in the socket for any time.
-        let listed_at = self.contact.time_of(self.survey.listed_until(&self.streams)).min(self.liveness.beat_came_at);
-        if self.may_have_unnamed(now, listed_at, &desk.subscriptions) {
+        if self.may_have_had_unnamed(now, desk) {
             self.tell_of_unnamed(now, desk);
         }
+    }
+
+    /// Whether it may have had such topics.
+    pub fn may_have_had_unnamed(&self, now: Instant, desk: &Desk) -> bool {
+        // Its last heartbeat may have waited in the socket for any time.
+        let listed_at = self.contact.time_of(self.survey.listed_until(&self.streams)).min(self.liveness.beat_came_at);
+        self.may_have_unnamed(now, listed_at, &desk.subscriptions)
     }
 
     pub(super) fn tell_of_unnamed(&mut self, now: Instant, desk: &mut Desk) {

@@ -40,6 +40,11 @@ impl Dates {
     /// Whether a life whose first heartbeat seemed so old, and whose last came at this time, is owed no notice.
     pub fn is_recording(&self, apparent_age: Duration, came_at: Instant, was_followed: bool) -> bool {
         self.worst_skew.is_some_and(|skew| apparent_age.saturating_sub(skew) > TOLERANCE)
-            && (was_followed || self.began.is_some_and(|(began_at, _)| apparent_age > came_at - began_at))
+            && self.is_old(apparent_age, came_at, was_followed)
+    }
+
+    /// The same, for an age that is not in doubt.
+    pub fn is_old(&self, age: Duration, came_at: Instant, was_followed: bool) -> bool {
+        age > TOLERANCE && (was_followed || self.began.is_some_and(|(began_at, _)| age > came_at - began_at))
     }
 }

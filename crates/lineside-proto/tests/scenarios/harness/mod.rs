@@ -52,6 +52,8 @@ pub struct Bus {
     pub settings: Settings,
     /// What their wall clock read when the bus began.
     pub wall_clock: Duration,
+    /// When their host booted.
+    pub booted_at: Duration,
     pub net: Network,
     now: Duration,
     seed: u64,
@@ -69,6 +71,7 @@ impl Bus {
         Self {
             settings: Settings::default(),
             wall_clock: Duration::from_secs(1_800_000_000),
+            booted_at: Duration::ZERO,
             net: Network::new(seed),
             now: Duration::ZERO,
             seed,
@@ -326,7 +329,10 @@ impl Bus {
         let node = self.net.add_node();
         let mut seed = [0; 32];
         seed[..16].copy_from_slice(&(u128::from(self.seed) << 64 | node.0 as u128).to_le_bytes());
-        let settings = |now| Settings { wall_clock: (now, self.wall_clock + self.now), ..self.settings.clone() };
+        let boot_clock =
+            Some(((self.booted_at.as_micros() as u64) << 8 | u64::from(self.net.host), self.now - self.booted_at));
+        let settings =
+            |now| Settings { wall_clock: (now, self.wall_clock + self.now), boot_clock, ..self.settings.clone() };
         let process = Process::new(node, self.now, &self.settings, |now| role(settings(now), seed, now));
         if let Role::Publisher(publisher) = &process.role {
             self.ledger.add_epoch(publisher.epoch(), node);

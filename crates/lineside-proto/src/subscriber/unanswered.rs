@@ -1,0 +1,112 @@
+//! Lives that fall silent without ever answering. Each is a publisher that has crashed or closed, or else a recording.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use super::feed::Feed;
+use super::feed_table::HALF_FULL;
+use super::freshness::Notice;
+use super::parts::Subscriber;
+use crate::Instant;
+use crate::tuning::STEP;
+use crate::wire::Boot;
+
+enum Origin {
+    Life,
+    /// Or a deaf publisher whose clock is slow, which sends the same bytes at the same times.
+    LikelyRecording,
+    Recording,
+}
+
+impl Subscriber {
+    /// Gives what such a life is owed, once it has gone, and says whether it has.
+    pub(super) fn settle_unanswered(&mut self, now: Instant, slot: usize) -> bool {
+        let Some(feed) = self.feeds[slot].as_ref().filter(|it| it.liveness.is_silent()) else { return false };
+        match self.origin_of(feed) {
+            Origin::Life if self.awaits_first_answer(feed) => return false,
+            Origin::Life => self.give_up_unanswered(now, slot),
+            Origin::LikelyRecording
+                if feed.may_have_had_unnamed(now, &self.desk) && !self.hearsay.is_told(feed.epoch) =>
+            {
+                let length = feed.liveness.beat_uptime.min(now - self.desk.started_at);
+                self.desk.inbox.notices.push_back(Notice::Blackout(length));
+            }
+            Origin::LikelyRecording | Origin::Recording => {}
+        }
+        true
+    }
+
+    fn origin_of(&self, feed: &Feed) -> Origin {
+        let (came_at, was_followed) = (feed.liveness.beat_came_at, self.forgotten.get(feed.epoch).is_some());
+        if !self.dates.is_recording(feed.apparent_age, came_at, was_followed) {
+            return Origin::Life;
+        }
+        // A life that has answered from the same host has tied that host's boot clock to ours.
+        let age_beside = |known: &Feed| {
+            let (ours, theirs) =
+                feed.boot.zip(known.boot).filter(|it| it.0.id == it.1.id && has_answered_from(known, host_of(feed)))?;
+            let present = theirs.born_after.saturating_add(known.contact.uptime_at(came_at));
+            Some(present.saturating_sub(ours.born_after.saturating_add(feed.liveness.beat_uptime)))
+        };
+        match self.feeds.iter().flatten().filter_map(age_beside).min() {
+            Some(age) if self.dates.is_old(age, came_at, was_followed) => Origin::Recording,
+            None if !feed.has_ended_unasked() && was_followed => Origin::Recording,
+            None if !feed.has_ended_unasked() => Origin::LikelyRecording,
+            _ => Origin::Life,
+        }
+    }
+
+    /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.
+    fn awaits_first_answer(&self, feed: &Feed) -> bool {
+        let is_successor = |it: &Feed| {
+            it.name_hash == feed.name_hash
+                && it.contact.token().is_some()
+                && it.liveness.open_until(&it.contact) > feed.liveness.beat_came_at
+        };
+        feed.may_have_paused_unasked()
+            && self.slots.len() <= HALF_FULL
+            && !self.hearsay.is_told(feed.epoch)
+            && !self.active_feeds().any(is_successor)
+    }
+
+    /// A life has gone without answering. It may have been real, so it gets the open notice. If it closed before it
+    /// could be asked, it has replaced those that it is known to have followed.
+    fn give_up_unanswered(&mut self, now: Instant, slot: usize) {
+        let Some(feed) = &mut self.feeds[slot] else { return };
+        if !self.hearsay.is_told(feed.epoch) {
+            feed.give_up_unnamed(now, &mut self.desk);
+            if feed.has_told_of_unnamed() || feed.is_of_no_concern() {
+                self.hearsay.tell(feed.epoch);
+            }
+        }
+        if feed.liveness.has_closed() && feed.has_ended_unasked() {
+            let (name_hash, host, birth) = (feed.name_hash, host_of(feed), (feed.born_on, feed.boot));
+            let born_at = feed.liveness.beat_came_at - feed.liveness.beat_uptime;
+            // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same
+            // clock: a successor's lies between the elder's last heartbeat and the birth that our own clock shows.
+            let is_earlier = |it: &Feed| {
+                let possible = it.liveness.beat_uptime..=born_at - it.contact.born_after() + STEP;
+                has_answered_from(it, host) && birth_after(it, birth).is_some_and(|gap| possible.contains(&gap))
+            };
+            for elder in self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash && is_earlier(it)) {
+                elder.name_taken_at = elder.name_taken_at.max(born_at);
+            }
+        }
+    }
+}
+
+fn host_of(feed: &Feed) -> Ipv4Addr {
+    *feed.contact.heard_from(feed.contact.address)[0].ip()
+}
+
+fn has_answered_from(feed: &Feed, host: Ipv4Addr) -> bool {
+    feed.contact.proven_addresses().any(|at| *at.ip() == host)
+}
+
+/// How long after an elder of its host a life was born. Wall clocks can be set back, so they count only for want of the other.
+fn birth_after(elder: &Feed, (born_on, boot): (Option<Duration>, Option<Boot>)) -> Option<Duration> {
+    match elder.boot.zip(boot) {
+        Some((elder, boot)) => boot.born_after.checked_sub(elder.born_after).filter(|_| boot.id == elder.id),
+        None => born_on?.checked_sub(elder.born_on?),
+    }
+}
