@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** `a_life_on_two_lans_is_an_offender_and_silent_while_it_is_heard_only_from_an_unlisted_address`.
 
-**Cost.** All of such a life's topics are silent, also any that its new address may publish.
+**Cost.** All of such a life's topics are silent, also any that its new address may publish. A move is judged at the first answer from the new address, which comes within a second, or 30 s on a large and calm bus.
