@@ -65,3 +65,13 @@ fn key_and_value(text: &str) -> Result<(String, String), &'static str> {
     let (key, value) = text.split_once('=').ok_or("write KEY=VALUE, as in window=30s")?;
     Ok((key.to_owned(), value.to_owned()))
 }
+
+/// Fails if there are any such names.
+pub fn ensure_peers_are_found(unfound: &[String]) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        unfound.is_empty(),
+        "cannot find {} of `peers`, so any publishers there are left out",
+        unfound.join(", ")
+    );
+    Ok(())
+}

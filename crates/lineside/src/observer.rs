@@ -125,6 +125,11 @@ impl Observer {
         self.protocol.is_full()
     }
 
+    /// The names in `peers` that have had no address so far.
+    pub fn unfound_peers(&self) -> Vec<String> {
+        self.resolver.iter().flat_map(Resolver::unfound).collect()
+    }
+
     /// The publishers of another wire format that are being heard. Nothing more can be learnt of them.
     pub fn other_formats(&self) -> impl Iterator<Item = &OtherFormat> {
         self.protocol.other_formats()

@@ -71,6 +71,7 @@ impl Serialize for Peer {
 
 /// Looks the peers' names up again and again, on threads of their own, since a name service can take seconds to fail.
 pub(crate) struct Resolver {
+    peers: Vec<Peer>,
     found: Arc<Mutex<Found>>,
     /// Dropping them ends the threads.
     _running: Vec<mpsc::Sender<()>>,
@@ -111,12 +112,19 @@ impl Resolver {
             sys::spawn_without_signals("lineside-peers", resolve).doing("start a thread")?;
             running.push(sender);
         }
-        Ok((!config.peers.is_empty()).then_some(Self { found, _running: running }))
+        Ok((!config.peers.is_empty()).then_some(Self { peers: config.peers.clone(), found, _running: running }))
     }
 
     /// Whether each peer has been looked up once. Ask before taking the news, which then has all that was found.
     pub(crate) fn has_tried_all(&self) -> bool {
         self.found.lock().addresses.iter().all(Option::is_some)
+    }
+
+    /// The names that have never had an address.
+    pub(crate) fn unfound(&self) -> Vec<String> {
+        let found = self.found.lock();
+        let unfound = self.peers.iter().zip(&found.addresses).filter(|it| it.1.as_ref().is_none_or(Vec::is_empty));
+        unfound.map(|it| it.0.host.clone()).collect()
     }
 
     /// Every address at which a publisher may be, if that has changed.

@@ -9,13 +9,15 @@ use anyhow::{Result, bail, ensure};
 use lineside::{Config, Entry, Status, Update, Watcher};
 use serde::Serialize;
 
+use crate::bus_options::ensure_peers_are_found;
 use crate::state_output::{Value, harmless, write_entry};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints only a state that is complete and fresh. The exit code is 1 if there is none in time, if \
 no publisher keeps such a topic, if KEY has no value, or if publishers disagree about a value, which only --json then \
-prints. Only --expect can tell it of a publisher that is dead.
+prints. Only --expect can tell it of a publisher that is dead. Without that, it also fails if a name in --peers \
+is not found.
 
 Examples:
   lineside get signal.north N17
@@ -61,6 +63,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             Some(why) if is_late => bail!("{}: {why}", arguments.pattern),
             Some(_) => {}
             None => {
+                if expected.is_empty() {
+                    ensure_peers_are_found(&watcher.unfound_peers())?;
+                }
                 let entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
                 // Two feeds of one source differ for a moment at each change.
                 if is_late || entries.iter().all(|entry| !entry.is_disputed) {

@@ -8,6 +8,7 @@ use lineside::Config;
 use lineside::observer::{Observer, Sighting};
 
 use super::{Check, Finding, arp, firewall, paths, some_of};
+use crate::bus_options::ensure_peers_are_found;
 
 /// Long enough to miss a publisher that the others name.
 const GLANCE: Duration = Duration::from_millis(1200);
@@ -45,6 +46,9 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
             continue;
         }
         findings.extend(heavy_loss(&observer));
+        if let Err(error) = ensure_peers_are_found(&observer.unfound_peers()) {
+            findings.push(Check("bus").failure(error, "mend the name or the name service, or take it out of `peers`"));
+        }
         if observer.publishers().next().is_none() && config.peers.is_empty() && findings.is_empty() {
             findings.extend(firewall::own_multicast(config));
         }

@@ -62,6 +62,10 @@ impl Surveyor {
         self.under_other_keys() > 0
     }
 
+    pub fn unfound_peers(&self) -> Vec<String> {
+        self.observer.unfound_peers()
+    }
+
     fn under_other_keys(&self) -> u64 {
         let sockets = self.observer.socket_counters();
         sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key

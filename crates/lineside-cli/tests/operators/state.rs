@@ -210,3 +210,12 @@ fn watch_gives_3_if_it_is_stopped_while_cut_off_and_0_if_not() {
         assert_eq!(desk.wait().unwrap().code(), Some(code));
     }
 }
+
+#[test]
+fn no_command_takes_the_rest_for_the_whole_bus_while_a_peers_name_is_not_found() {
+    let host = Namespace::new().unwrap();
+    let _signal_box = start(&host, "put signal.south S1=clear --name south --interface lo");
+    let code = |command| run(&host, &format!("{command} --interface lo --peers 127.0.0.1,north.invalid")).0;
+    assert_eq!(code("get signal.> --expect south --timeout 60s"), 0);
+    assert_eq!(["get signal.> --timeout 60s", "ls", "doctor"].map(code), [1; 3]);
+}

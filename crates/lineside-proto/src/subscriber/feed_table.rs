@@ -95,7 +95,7 @@ impl Subscriber {
         proven.sort_unstable_by_key(|feed| (feed.name_hash, feed.epoch));
         self.has_rivals = proven.windows(2).any(|pair| pair[0].name_hash == pair[1].name_hash);
         for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
-            impostors::for_each_lineage(namesakes, |lineage| succession::settle(now, lineage, &mut self.desk));
+            impostors::settle(now, namesakes, &mut self.desk);
         }
         self.monitor.note_news();
         // Only to set the timers of the feeds that changed.

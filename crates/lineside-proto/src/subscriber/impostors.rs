@@ -4,16 +4,20 @@ use std::hash::{BuildHasher, Hasher};
 
 use rustc_hash::FxBuildHasher;
 
+use super::desk::Desk;
 use super::feed::Feed;
 use super::guard::Guard;
 use super::presence::Standing;
+use super::succession;
+use crate::Instant;
 
-/// Divides the epochs of one name into those that may publish the same of each other's topics. Only such succeed each other.
-pub(super) fn for_each_lineage(namesakes: &mut [&mut Feed], mut act: impl FnMut(&mut [&mut Feed])) {
+/// Settles the epochs of one name by lineage: those that may publish the same of each other's topics. None succeeds one of
+/// another lineage, but that the lineage with most rights succeeds all who went before it.
+pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk) {
     let host = |feed: &Feed| feed.streams().refusals.pass.as_ref().map(|it| it.hosts[0]);
     if namesakes.iter().all(|it| host(it) == host(namesakes[0])) {
         namesakes.iter_mut().for_each(|it| it.is_outranked = false);
-        return act(namesakes);
+        return succession::settle(now, namesakes, desk);
     }
     let verdicts = Vec::from_iter(namesakes.iter().map(|feed| {
         let topics = namesakes.iter().flat_map(|it| it.directory().wanted_names().map(move |name| (host(it), name)));
@@ -29,9 +33,18 @@ pub(super) fn for_each_lineage(namesakes: &mut [&mut Feed], mut act: impl FnMut(
     let fewest = verdicts.iter().map(|it| it.0).min();
     let mut ranked = Vec::from_iter(verdicts.into_iter().zip(namesakes));
     ranked.iter_mut().for_each(|(verdict, feed)| feed.is_outranked = Some(verdict.0) > fewest);
+    for index in 0..ranked.len() {
+        let feed = &ranked[index].1;
+        let mut rightful = ranked.iter().filter(|it| feed.is_outranked && !it.1.is_outranked);
+        if let Some(&(lineage, _)) = rightful.clone().find(|it| succession::precedes(feed, it.1)) {
+            ranked[index].0 = lineage;
+        } else if !feed.is_over() && rightful.any(|it| succession::has_survived(now, it.1, feed)) {
+            ranked[index].1.end(now, desk);
+        }
+    }
     ranked.sort_by_key(|it| it.0);
     for lineage in ranked.chunk_by_mut(|a, b| a.0 == b.0) {
-        act(&mut Vec::from_iter(lineage.iter_mut().map(|it| &mut **it.1)));
+        succession::settle(now, &mut Vec::from_iter(lineage.iter_mut().map(|it| &mut **it.1)), desk);
     }
 }
 

@@ -122,6 +122,56 @@ fn a_namesake_on_a_refused_host_does_not_replace_a_dead_publisher_but_one_on_a_l
     assert_eq!(bus.story_of(desk, impostor), []);
 }
 
+/// With the topics `a` and `b`.
+fn start_both_on(bus: &mut Bus, host: u8) -> Node {
+    bus.net.host = host;
+    let feed = bus.start_publisher("feed");
+    ["a", "b"].into_iter().for_each(|topic| bus.keep_publishing(feed, topic, 100, ms(10)));
+    bus.run(ms(500));
+    feed
+}
+
+#[test]
+fn a_life_on_a_listed_host_replaces_a_dead_namesake_that_had_fewer_rights() {
+    for (was_listed, overlaps) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber(">");
+        set_grants(&mut bus, desk, [("a", on_hosts(&[if was_listed { 9 } else { 2 }]))]);
+        let old = start_both_on(&mut bus, 9);
+        if !overlaps {
+            bus.crash(old);
+        }
+        set_grants(&mut bus, desk, [("a", on_hosts(&[2]))]);
+        let new = start_both_on(&mut bus, 2);
+        if overlaps {
+            bus.crash(old);
+            bus.run(ms(11_000));
+        }
+        bus.stop_publishing();
+        bus.run(ms(500));
+        for topic in ["a", "b"] {
+            assert!(!bus.screen(desk).is_behind(topic), "{topic}: {was_listed}, {overlaps}");
+            bus.assert_got_all(desk, new, topic);
+        }
+    }
+}
+
+#[test]
+fn a_wider_list_does_not_revive_a_namesake_that_was_refused_and_is_long_dead() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber(">");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2]))]);
+    let misplaced = start_both_on(&mut bus, 9);
+    bus.crash(misplaced);
+    start_both_on(&mut bus, 2);
+    bus.run(ms(15_000));
+    let told_before = bus.story_of(desk, misplaced);
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2])), ("a", on_hosts(&[2, 9]))]);
+    bus.run(ms(1000));
+    assert!(!bus.screen(desk).is_behind("a"));
+    assert_eq!(bus.story_of(desk, misplaced), told_before);
+}
+
 #[test]
 fn a_life_that_began_on_a_listed_host_is_not_refused_when_that_gets_another_address() {
     let mut bus = Bus::new();

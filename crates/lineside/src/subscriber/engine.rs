@@ -193,6 +193,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn unfound_peers(&self) -> Vec<String> {
+        self.resolver.iter().flat_map(Resolver::unfound).collect()
+    }
+
     pub(super) fn host(&self) -> std::net::Ipv4Addr {
         *self.link.transport.local_address().ip()
     }

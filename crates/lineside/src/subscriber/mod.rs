@@ -243,6 +243,10 @@ impl Subscriber {
         self.look(|_, protocol| protocol.memory_bytes()).unwrap_or_default()
     }
 
+    pub(crate) fn unfound_peers(&self) -> Vec<String> {
+        self.standby.shared.lock().map(|engine| engine.unfound_peers()).unwrap_or_default()
+    }
+
     /// It is `None` in the child of a fork.
     pub(crate) fn look<T>(&self, look: impl FnOnce(Instant, &proto::Subscriber) -> T) -> Option<T> {
         self.standby.shared.lock().ok().map(|engine| look(clock::now(), &engine.protocol))
