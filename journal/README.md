@@ -48,7 +48,7 @@ the tests that they changed, for [members](changed-tests-members-and-queue.md), 
 
 **Availability.** [Two LANs](two-lans.md) · [feeds with members](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
 
-**The record.** [What is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
+**The record.** [What the fixes cost](what-the-fixes-cost.md) · [what is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 
 **The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·
 [the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) ·

@@ -12,7 +12,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
-- [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
@@ -23,13 +22,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
+- [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
 - [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
-- [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
@@ -37,10 +36,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
 - [Large messages expire after a publisher's narrow link is wide again](a-wider-uplink-goes-unnoticed.md)
+- [`TooOld` names a young hole that follows an old one](a-young-hole-follows-an-old-one.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
 - [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
+- [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
@@ -52,6 +53,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
 - [After several faults a feed repeats, reorders or skips messages](members-guessed-lives.md)
+- [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
@@ -118,6 +120,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
 - [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
 - [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
+- [`sub`, `record`, `replay` and `watch` give 0 after a life in another wire format](a-life-in-another-format-is-no-loss.md)
+- [A feed that moves to a listed host stays behind for good](a-listed-life-never-replaces-a-refused-one.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
@@ -125,22 +129,26 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A member stands in for a time that it never knew](a-member-stands-in-for-a-time-that-it-never-knew.md)
 - [A reused name's messages came before the end of its last topic](a-namesake-overtakes-a-forgotten-retirement.md)
 - [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
+- [A desk on the second LAN alone never finds a publisher on a new host](a-new-host-is-named-by-its-first-lan.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A new subscription's first hole is given up as too old](a-new-subscriptions-hole-seems-old.md)
 - [A new watch is complete without a publisher that it could know of](a-new-watch-leaves-out-a-publisher.md)
 - [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
+- [`get`, `ls` and `doctor` give 0 though a peer's name is not found](a-peer-that-is-not-found-is-left-out.md)
 - [A poll sleeps through a signal](a-poll-sleeps-through-a-signal.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [After a publisher has been deaf, desks ration their requests for seconds](a-ration-outlasts-a-publishers-deafness.md)
+- [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
 - [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
 - [A topic that was retired while refused stays behind for good](a-refused-topic-stays-behind-after-its-retired.md)
 - [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
 - [A rewind after `unsubscribe` tells a living topic `Retired`](a-renewed-rewind-retires-a-living-topic.md)
+- [A renumbered host on two LANs loses its keys, or publishes from an unlisted address](a-renumbered-two-lan-host-and-the-list.md)
 - [A publisher that has retired its state slows every new watch](a-retired-topic-slows-every-new-watch.md)
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
@@ -149,6 +157,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
+- [A silence that ends before a slow application reaches it is not told](a-silence-that-ends-unread-is-not-told.md)
 - [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A slow reader panics as its queue expires](a-slow-reader-panics-as-its-queue-expires.md)
@@ -161,6 +170,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
 - [A subscription that is renewed within a batch misses its `Behind`](a-subscription-renewed-in-a-loop-misses-behind.md)
 - [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
+- [A topic of a shared stream passes for current while its `TooOld` notice waits](a-topic-is-current-while-its-notice-waits.md)
 - [A topic of state is taken for the retired one whose name or stream it has](a-topic-is-taken-for-a-retired-one.md)
 - [A process on two LANs is known by its first address](a-two-lan-process-is-known-by-its-first-address.md)
 - [A watch that begins while a closed publisher lingers waits for good, or counts a loss](a-watch-begun-after-a-close-waits-for-good-or-counts-a-loss.md)
@@ -173,6 +183,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
 - [Accepted messages are lost on the publisher's own host, and `close` succeeds](accepted-lost-and-ok.md)
 - [Alarms missed processes that ran and were of no use, and paged for a spare](alarms-miss-applications-that-hang.md)
+- [`async for` over a Python watcher starves the loop's other tasks](an-async-watcher-starves-other-tasks.md)
 - [An edge-triggered watcher sleeps through its publisher's death](an-edge-triggered-watcher-sleeps-through-a-death.md)
 - [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
 - [An error quotes the bus key](an-error-quotes-the-key.md)
@@ -243,6 +254,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
 - [`doctor` gave 0 behind another machine's firewall](doctor-passes-behind-another-machines-firewall.md)
 - [`doctor` passed broken hosts, and blamed sound parts](doctor-passes-or-blames-wrongly.md)
+- [`doctor --probe` passes a host whose key file is missing](doctors-probe-ignores-the-key.md)
 - [After a long pause a desk crawls on an idle network, and loses messages](drift-in-a-pause-taken-for-a-queue.md)
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
 - [A dropped topic's last messages vanish with no notice](dropped-topic-vanishes.md)
@@ -472,6 +484,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
+- [The example board shows a retired signal as live](the-board-shows-a-retired-signal.md)
 - [The dissector can crash tshark](the-dissector-crashes-tshark.md)
 - [The dissector failed on every other start of Wireshark](the-dissector-fails-on-every-other-start.md)
 - [The largest `held_bytes` panics a desk](the-largest-held-bytes-panics.md)
@@ -502,6 +515,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
 - [`watch` and `ls` gave 0 with something left out](watch-and-ls-give-0-with-something-left-out.md)
+- [`watch` gives 0 when it is stopped while behind](watch-gives-0-when-stopped-while-behind.md)
 - [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
 - [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
 - [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)
