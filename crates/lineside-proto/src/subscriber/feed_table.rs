@@ -8,7 +8,7 @@ use super::feed::Feed;
 use super::parts::Subscriber;
 use super::presence::{RESERVED_NAMES, SILENT_AFTER, Standing};
 use super::streams::Author;
-use super::{impostors, succession, unseen_freeze};
+use super::{changeover, impostors, succession, unseen_freeze};
 use crate::tuning::STEP;
 use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, Source, topic};
@@ -94,6 +94,7 @@ impl Subscriber {
         succession::drop_history(&mut proven);
         proven.sort_unstable_by_key(|feed| (feed.name_hash, feed.epoch));
         self.has_rivals = proven.windows(2).any(|pair| pair[0].name_hash == pair[1].name_hash);
+        self.has_rivals |= changeover::settle(now, &mut proven, &mut self.desk);
         for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
             impostors::settle(now, namesakes, &mut self.desk);
         }

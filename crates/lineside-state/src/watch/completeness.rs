@@ -95,7 +95,9 @@ impl Watches {
     /// The publishers of a watch that are accounted for, and those that are not.
     fn roll_call(&self, watch: &Watch, streams: &[&Stream]) -> (Vec<String>, Vec<String>) {
         let is_new = |it: &Stream| watch.covers.is_some() && it.is_new(self.reviewed_at);
-        let lagging = streams.iter().filter(|it| !it.is_in_step() && !is_new(it)).map(|it| it.publisher.as_str());
+        let is_unkept = |it: &Stream| it.source.is_some() && self.roster.is_lacking_beside_members(&it.publisher);
+        let lagging = streams.iter().filter(|it| (!it.is_in_step() && !is_new(it)) || is_unkept(it));
+        let lagging = lagging.map(|it| it.publisher.as_str());
         let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
         let naming = self.roster.naming.iter().filter(|_| watch.covers.is_none()).map(|it| it.as_str());
         let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));

@@ -9,7 +9,7 @@ use lineside_proto::{Instant, Source, StateSource, Subscriber, TopicId};
 use super::alarms::Alarm;
 use super::freshness::is_live;
 use super::merge::{Credit, Merge, Shown};
-use super::roster::is_running;
+use super::roster::{Holder, is_running};
 use super::stream::Stream;
 use super::update::{Lapse, Pace, WatchId};
 use super::view::Standing;
@@ -56,13 +56,10 @@ impl Watches {
         let followed = subscriber
             .state_sources()
             .filter(|it| self.roster.epoch_of(it.source().publisher) == Some(it.source().epoch));
-        let (members, plain): (Vec<_>, Vec<_>) = followed.partition(|it| it.feed().is_some());
-        let has_no_members = |name: &&str| !members.iter().any(|&it| it.feed() == Some(name) && is_running(it));
-        let succeeded = BTreeSet::from_iter(
-            plain.into_iter().filter(|&it| is_running(it)).map(|it| it.source().publisher).filter(has_no_members),
-        );
+        let is_held = |feed| self.roster.holder_of(feed) != Some(Holder::Plain);
+        let members = Vec::from_iter(followed.filter(|it| it.feed().is_some_and(is_held)));
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
-            if succeeded.contains(self.table.streams[slot].publisher.as_str()) {
+            if self.roster.holder_of(&self.table.streams[slot].publisher) == Some(Holder::Plain) {
                 self.hand_over_to_plain(now, slot);
             } else if self.has_life_ended(subscriber, slot) {
                 self.end_unless_awaited(now, slot);
@@ -70,7 +67,7 @@ impl Watches {
         }
         let mut unplaced: BTreeMap<WatchId, BTreeSet<String>> = BTreeMap::new();
         for &from in &members {
-            let Some(feed) = from.feed().filter(|it| !succeeded.contains(it)) else { continue };
+            let Some(feed) = from.feed() else { continue };
             let is_needed = from.is_live(now) || !members.iter().any(|it| it.feed() == Some(feed) && it.is_live(now));
             for (id, name) in from.state_topics_from(0).filter(|it| from.is_wanted(it.0)) {
                 if self.follow_topic(now, subscriber, from, (id, name)) == Placing::Unknown
@@ -100,6 +97,9 @@ impl Watches {
     ) -> Option<usize> {
         let Placing::In { life, numbering } = subscriber.placing(source.epoch, id) else { return None };
         let feed = member::feed_of(source.publisher).filter(|_| !self.ended_lives.contains(&life))?;
+        if self.roster.holder_of(feed) == Some(Holder::Plain) {
+            return None;
+        }
         let shown = self.table.named(feed, name).and_then(|slot| Some((slot, self.table.merges.get(&slot)?.life)));
         match shown {
             Some((_, later)) if later > life => return None,
@@ -234,7 +234,9 @@ impl Watches {
     fn hand_over_to_plain(&mut self, now: Instant, slot: usize) {
         self.table.members_of(slot).into_iter().for_each(|slot| self.end_stream(now, slot, Lapse::EpochEnded));
         self.table.merges.remove(&slot);
+        self.table.streams[slot].vouchers.clear();
+        self.table.streams[slot].lapse(now, Lapse::EpochEnded);
+        self.note_standing(now, slot);
         self.topics_seen.clear();
-        self.has_news = true;
     }
 }

@@ -57,6 +57,8 @@ pub(in crate::subscriber) struct Feed {
     pub is_estranged: bool,
     /// The birth of the latest life of its name that closed and left without answering.
     pub name_taken_at: Instant,
+    /// Present while it waits for the end of the members that had its name, or of the plain publisher that had its feed's.
+    pub awaited_changeover_at: Option<Instant>,
     /// The subscriber had not been reading when its first heartbeat came.
     pub was_found_late: bool,
     /// Until it answers: whether the list denies it all that is wanted, and for which hosts and how many subscriptions.
@@ -170,6 +172,7 @@ impl Feed {
             boot: None,
             is_estranged: false,
             name_taken_at: Instant::default(),
+            awaited_changeover_at: None,
             was_found_late: false,
             forecast: None,
             ended_at: Instant::NEVER,

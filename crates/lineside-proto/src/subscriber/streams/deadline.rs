@@ -15,7 +15,7 @@ pub struct Deadline {
     heard: Duration,
     alive_until: Option<Duration>,
     /// Of a member: the uptime of its first sign of life since it last had a backlog.
-    kept_since: Duration,
+    kept_since: Option<Duration>,
     behind_after: Duration,
 }
 
@@ -24,7 +24,7 @@ impl Deadline {
         if beat.uptime >= self.heard {
             // One that closed in good time has no more to do.
             let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.0.is_none_or(|at| until <= at));
-            let kept_since = pledge.level.map_or(Duration::ZERO, |it| it.kept_since);
+            let kept_since = pledge.level.map(|it| it.kept_since);
             *self = Self { heard: beat.uptime, alive_until, kept_since, behind_after };
         }
     }
@@ -38,7 +38,12 @@ impl Deadline {
 
     /// The least lag of a state that is as of this uptime. It is too much if that is before the end of a backlog.
     pub fn lag_of_state_at(&self, uptime: Duration) -> Duration {
-        if uptime < self.kept_since { self.behind_after } else { Duration::ZERO }
+        if Some(uptime) < self.kept_since { self.behind_after } else { Duration::ZERO }
+    }
+
+    /// Whether it is a member that has ever been level with its source.
+    pub fn has_been_level(&self) -> bool {
+        self.kept_since.is_some()
     }
 
     /// When it will pass, if that is soon.

@@ -199,6 +199,10 @@ impl Merger {
         self.members.iter_mut().for_each(|it| it.topics_seen = 0);
     }
 
+    pub fn has_reviewed_after(&self, at: Instant) -> bool {
+        self.reviewed_at > at || self.is_empty()
+    }
+
     /// Whether this survey should show it the members. Lags go on growing meanwhile, so none is understated.
     pub fn is_due(&self, now: Instant) -> bool {
         let names = self.groups.iter().map(|it| it.active.len()).sum::<usize>().saturating_sub(FEW_NAMES);
