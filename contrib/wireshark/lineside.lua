@@ -60,7 +60,7 @@ local layouts = {
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
-    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number" },
+    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number", "waited !time" },
     Lookup = { "token tag", "first_topic number" },
     CatalogEntry = { "topic text", "stream number", "is_of_snapshots !flag", "stream_name ?text" },
     Catalog = { "first_topic number", "forgotten !number", "more flag", "most_topics ?number", "entry *item" },

@@ -23,7 +23,7 @@ A publisher could send about 170 a second. A profile was flat, with 40% in the k
 **Result.** In that real run, with the first four fixes, control traffic fell from 170 MB to 84, no end was counted, and 11,564 replays were sent (one run each). The cores were still far too few, and 16% was lost, against 17 to 24% in three runs before.
 With all the fixes to the bus, and desks that also swapped 20 topics each, 9% was lost and no living publisher got a notice, against 348 to 568 notices before (one run, with a simpler form of the turns).
 
-**Still open,** in that run, which waited 30 s longer for its desks.
+**Left open,** and [taken up later](requests-queue-at-a-starved-publisher.md), in that run, which waited 30 s longer for its desks.
 
 - A few publishers told a few desks nothing of some streams in 60 s. Their sockets seem to have been seconds deep in requests, since they sent 27,000 more welcomes once the desks had gone.
 - A dropped topic brought messages from after the call, 1,606 times. A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering. The checker leaves those messages out, and so calls four of them silent gaps. `a_dropped_topic_brings_nothing_newer_…` shows it, and is expected to fail.

@@ -75,7 +75,14 @@ impl Victim {
             let answer = match body {
                 Body::Hello(Hello { nonce, stamp, .. }) if self.is_answered => encode(
                     epoch,
-                    Body::Welcome(Welcome { nonce, stamp, token: Tag(1), uptime, service: Default::default() }),
+                    Body::Welcome(Welcome {
+                        nonce,
+                        stamp,
+                        token: Tag(1),
+                        uptime,
+                        service: Default::default(),
+                        waited: Default::default(),
+                    }),
                     NO_ITEMS,
                 ),
                 Body::Locate(locate) => {

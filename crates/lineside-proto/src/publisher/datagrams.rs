@@ -21,13 +21,18 @@ const HEARTBEATS_IN_A_BATCH: u32 = 48;
 impl Publisher {
     /// Takes in a datagram from the control group or from a subscriber.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        self.handle_waiting_datagram(now, Duration::ZERO, from, bytes);
+    }
+
+    /// The same, from a driver that knows how long it has waited in its socket. That may err long by a millisecond at most.
+    pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
         self.counters.packets_received += 1;
         match Packet::parse(bytes) {
             Err(reason) => {
                 self.counters.count_malformed(reason);
                 self.other_formats.hear(now, from, bytes, |it| it == self.epoch || self.witness.has_answered(it));
                 if let Some(knock) = Knock::of_any_format(bytes) {
-                    self.handle_request(now, from, Body::Knock(knock));
+                    self.handle_request(now, waited, from, Body::Knock(knock));
                 }
             }
             Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, from, epoch, &beat),
@@ -40,8 +45,8 @@ impl Publisher {
             }
             Ok(Packet { epoch, body: Body::Welcome(welcome) }) => self.witness.hear_welcome(now, epoch, &welcome),
             Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_), .. }) => {}
-            Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, from, knock),
-            Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, from, body),
+            Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, waited, from, knock),
+            Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, waited, from, body),
             Ok(_) => self.counters.dropped_unknown_epoch += 1,
         }
     }
@@ -96,7 +101,7 @@ impl Publisher {
     }
 
     /// Passes a request to the part that answers it.
-    fn handle_request(&mut self, now: Instant, from: SocketAddrV4, request: Body<'_>) {
+    fn handle_request(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, request: Body<'_>) {
         let token = self.audience.token_for(from);
         if !self.rate_limiter.admits(now, token, &request) {
             return self.counters.dropped_too_frequent += 1;
@@ -117,8 +122,10 @@ impl Publisher {
                     hello.lanes.clone().for_each(|group| self.lanes.add_listener(group));
                 }
                 let (uptime, service) = (now - self.born_at, self.roster.service(from, hello.needs));
-                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service };
-                self.replies.push(now, from, Reply::Welcome(welcome))
+                let waited = Welcome::least_wait(waited);
+                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service, waited };
+                let reply = if hello.token == token { Reply::Welcome } else { Reply::FirstWelcome };
+                self.replies.push(now, from, reply(welcome))
             }
             Body::Knock(knock) if knock.bus.0 != self.settings.bus_tag() => return self.counters.dropped_foreign += 1,
             Body::Knock(knock) if knock.padding.0.len() >= Knock::PADDING.len() => {

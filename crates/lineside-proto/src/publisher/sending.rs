@@ -115,9 +115,11 @@ impl Publisher {
                 self.max_rate.admit(now, || self.lanes.poll_transmit(now, is_busy, &self.window, buffer))
             }
             Turn::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
-            Turn::Reply => (self.witness.poll_transmit(now, buffer)).or_else(|| {
-                self.replies.poll_transmit(now, self.heartbeat_timer.deadline(), self.epoch, &self.catalog, buffer)
-            }),
+            Turn::Reply => (self.witness.goes_first().then(|| self.witness.poll_transmit(now, buffer)).flatten())
+                .or_else(|| {
+                    self.replies.poll_transmit(now, self.heartbeat_timer.deadline(), self.epoch, &self.catalog, buffer)
+                })
+                .or_else(|| self.witness.poll_transmit(now, buffer)),
             Turn::Copy => self.copies.poll_transmit(&self.roster, buffer),
             Turn::CatchUp | Turn::UrgentCatchUp => {
                 self.catch_up.poll_transmit(now, turn == Turn::CatchUp, &self.window, &mut self.lanes, buffer)

@@ -132,7 +132,8 @@ impl Subscriber {
         };
         let awaited =
             || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
-        self.desk.ration.share_among(awaited().map(Feed::proven_audience).max().unwrap_or(0), awaited().count());
+        let audience = awaited().map(Feed::proven_audience).max().unwrap_or(0);
+        self.desk.ration.share_among(audience, awaited().map(|feed| feed.contact.pulse.strength()));
         self.desk.awaits_many = awaited().filter(|it| it.contact.token().is_none()).count() >= MANY_PUBLISHERS;
         self.is_hurried = live().any(|feed| feed.is_hurried);
         let counters = &mut self.desk.counters;

@@ -224,7 +224,7 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     }
 }
 
-/// A field that takes no room when it is absent: 2 and the value, or nothing. A flag must follow it, which is never 2.
+/// A field that takes no room when it is absent: 2 and the value, or nothing. Only a flag may follow it, which is never 2.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Rare<T>(pub Option<T>);
 

@@ -1,5 +1,10 @@
 //! Processes that are short of cores. That may cost time, but it must neither end a living epoch nor feed itself.
 
+use std::cell::Cell;
+use std::collections::HashSet;
+use std::rc::Rc;
+use std::time::Duration;
+
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
@@ -158,6 +163,131 @@ fn a_publisher_that_is_asked_more_than_it_can_answer_still_pays_every_desks_debt
     bus.publish(feed, "a", 1);
     bus.run(ms(11_000));
     desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+}
+
+/// The publishers run for a moment in each so many milliseconds.
+fn starve(bus: &mut Bus, feeds: &[Node], (stops, millis): (usize, u64)) {
+    for _ in 0..stops {
+        feeds.iter().for_each(|&feed| bus.pause(feed));
+        bus.run(ms(millis));
+        feeds.iter().for_each(|&feed| bus.resume(feed));
+        bus.run(Duration::from_micros(1));
+    }
+}
+
+/// Their hellos to each other went first, and so none of those was ever answered either.
+#[test]
+fn publishers_that_can_send_little_and_start_together_still_answer_a_desk() {
+    let mut bus = Bus::new();
+    let feeds = Vec::from_iter((0..40).map(|number| bus.start_publisher(&format!("feed{number}"))));
+    for &feed in &feeds {
+        bus.enlarge_socket(feed);
+        bus.narrow_own_link(feed, 300);
+    }
+    starve(&mut bus, &feeds, (10, 100));
+    let desk = bus.start_subscriber(">");
+    starve(&mut bus, &feeds, (20, 100));
+    assert_eq!(bus.subscriber(desk).0.counters().publishers, 40);
+}
+
+#[test]
+fn a_starved_publisher_keeps_the_first_answers_that_it_has_had_no_time_to_send() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.run(ms(1000));
+    bus.enlarge_socket(feed);
+    bus.narrow_own_link(feed, 300);
+    let desks = Vec::from_iter((0..50).map(|_| bus.start_subscriber("a")));
+    let mut askers = HashSet::new();
+    bus.net.lose(move |it| it.to == feed && !askers.insert(it.from));
+    starve(&mut bus, &[feed], (12, 300));
+    assert_eq!(desks.iter().map(|&desk| bus.subscriber(desk).0.counters().publishers).sum::<u64>(), 50);
+}
+
+/// The first hellos of a desk that awaited many publishers gave way to every other repeat, however long those went on.
+#[test]
+fn unanswered_requests_do_not_keep_a_desk_of_a_large_bus_from_meeting_new_publishers() {
+    let mut bus = Bus::new();
+    let start = |bus: &mut Bus, numbers: std::ops::Range<u32>| {
+        Vec::from_iter(numbers.map(|number| bus.start_publisher(&format!("feed{number}"))))
+    };
+    let old = start(&mut bus, 0..12);
+    let desks = Vec::from_iter((0..200).map(|_| bus.start_subscriber("a")));
+    old.iter().for_each(|&feed| bus.publish(feed, "a", 1));
+    bus.run(ms(2000));
+    let (desk, deaf, mut greeted) = (desks[0], old.clone(), HashSet::new());
+    bus.net.lose(move |it| match it.body() {
+        Body::Data(_) => it.to == desk,
+        _ => it.from == desk && (deaf.contains(&it.to) || greeted.insert(it.to)),
+    });
+    old.iter().for_each(|&feed| bus.publish(feed, "a", 1));
+    bus.run(ms(2000));
+    start(&mut bus, 12..24);
+    bus.run(ms(3000));
+    assert_eq!(bus.subscriber(desk).0.counters().publishers, 24);
+}
+
+#[test]
+fn a_dropped_topic_brings_nothing_newer_though_every_request_waits_for_its_publisher_to_run() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "a", &["a"]);
+    bus.run(ms(1000));
+    // Only what answers a heartbeat gets through, and that has the whole stop to wait.
+    let is_late = Rc::new(Cell::new(false));
+    let (desk, is_lost) = (bus.start_subscriber("b"), is_late.clone());
+    bus.net.lose(move |it| it.from == desk && is_lost.get());
+    let subscription = bus.subscribe(desk, "a", NOW);
+    for _ in 0..8 {
+        bus.pause(feed);
+        for millis in [100, 600] {
+            is_late.set(millis > 100);
+            bus.run(ms(millis));
+        }
+        bus.resume(feed);
+        bus.publish(feed, "a", 1);
+        bus.run(Duration::from_micros(1));
+    }
+    bus.pause(feed);
+    bus.run(ms(300));
+    bus.unsubscribe(desk, subscription);
+    let published = bus.published(feed, "a");
+    bus.run(ms(10));
+    bus.resume(feed);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(3000));
+    assert_eq!(bus.settled(desk, feed, "a").end(), published.end());
+}
+
+#[test]
+fn a_heartbeats_wait_in_the_socket_does_not_make_a_notice_reach_before_the_subscription() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.keep_publishing(feed, "a", 100, ms(50));
+    bus.run(ms(5010));
+    let desk = bus.start_subscriber("b");
+    bus.subscribe(desk, "a", NOW);
+    bus.enlarge_socket(desk);
+    // It reads each heartbeat half a second late, and answers are as slow to leave the publisher.
+    let is_recent = Rc::new(Cell::new(false));
+    let is_lost = is_recent.clone();
+    bus.net.filter(move |it, _| match it.body() {
+        Body::Welcome(_) | Body::Greeting(_) => Fate::Late(ms(500)),
+        Body::Heartbeat(_) if is_lost.get() => Fate::Lost,
+        Body::Data(_) | Body::Resend(_) | Body::Replay(_) => Fate::Lost,
+        _ => Fate::Arrives,
+    });
+    for _ in 0..20 {
+        bus.pause(desk);
+        for millis in [100, 500] {
+            is_recent.set(millis > 100);
+            bus.run(ms(millis));
+        }
+        bus.resume(desk);
+        bus.run(ms(10));
+    }
+    let account = bus.account(desk, feed, "a");
+    assert!(matches!(&account[0], Expired(_, lost) if (100..=102).contains(lost.start())), "{account:?}");
 }
 
 /// A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering.

@@ -310,9 +310,10 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        self.received = self.link.receive(|now, waited, from, bytes| {
+        self.received = self.link.receive_through_queue(|now, waited, from, bytes| {
             self.first_came_at = self.first_came_at.min(now - waited);
             protocol.handle_waiting_datagram(now, waited, from, bytes);
+            protocol.has_room()
         })?;
         if self.link.under_other_keys() > under_other_keys {
             protocol.note_other_key();

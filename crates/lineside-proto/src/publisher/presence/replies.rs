@@ -18,6 +18,8 @@ use crate::{Epoch, Group, Instant, Purpose, Transmit};
 const MAX_WAITING: usize = 4096;
 /// By then its desk has asked again, and would soon refuse a welcome as stale. A longer queue would hold only such repeats.
 const LONGEST_WAIT: Duration = ms(500);
+/// A desk can follow nothing until it has had some answers, and believes those however late. To ask again may cost it seconds.
+const LONGEST_WAIT_TO_BEGIN: Duration = ms(5000);
 const REPLIES_PER_SECOND: u32 = 100_000;
 const PAGES_PER_LOOKUP: u8 = 16;
 
@@ -30,6 +32,8 @@ const HUSH: Duration = ms(10);
 #[derive(Debug)]
 pub enum Reply {
     Welcome(Welcome),
+    /// To an asker that has no token yet.
+    FirstWelcome(Welcome),
     /// A whole datagram.
     Written(Vec<u8>),
     Filler {
@@ -66,13 +70,22 @@ impl Reply {
 
     fn supersedes(&self, earlier: &Self) -> bool {
         match (self, earlier) {
-            (Self::Welcome(new), Self::Welcome(old)) => new.nonce == old.nonce,
+            (Self::Welcome(new), Self::Welcome(old)) | (Self::FirstWelcome(new), Self::FirstWelcome(old)) => {
+                new.nonce == old.nonce
+            }
             (Self::Catalog { next_topic: new, .. }, Self::Catalog { next_topic: old, .. }) => new == old,
             (Self::Located { starts: new, .. }, Self::Located { starts: old, .. }) => {
                 new.iter().map(|it| it.stream).eq(old.iter().map(|it| it.stream))
             }
             (Self::Snapshots(new), Self::Snapshots(old)) => new == old,
             _ => false,
+        }
+    }
+
+    fn longest_wait(&self) -> Duration {
+        match self {
+            Self::FirstWelcome(_) | Self::Catalog { .. } | Self::Located { .. } => LONGEST_WAIT_TO_BEGIN,
+            _ => LONGEST_WAIT,
         }
     }
 
@@ -171,8 +184,8 @@ impl Replies {
         }
         // Between heartbeats that are hurried, a pause would leave no time to answer.
         self.is_hushed = self.askers.len() == CROWD && now >= (next_beat_at - HUSH).max(self.beat_at + HUSH);
-        while self.waiting.pop_front_if(|(since, ..)| now - *since > LONGEST_WAIT).is_some() {}
-        let (_, peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
+        while self.waiting.pop_front_if(|(since, _, reply)| now - *since > reply.longest_wait()).is_some() {}
+        let (since, peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
             Reply::Written(datagram) => {
@@ -184,7 +197,14 @@ impl Replies {
                 Body::Filler(Filler { is_full, padding: Rest(&[]) }).start(epoch, buffer).finish();
                 buffer.len()
             }
-            Reply::Welcome(welcome) => Body::Welcome(welcome).start(epoch, buffer).finish(),
+            Reply::FirstWelcome(welcome) if now - since > LONGEST_WAIT => {
+                let waited = Welcome::least_wait(welcome.waited.0.unwrap_or_default() + (now - since));
+                let welcome = Welcome { uptime: welcome.uptime + (now - since), waited, ..welcome };
+                Body::Welcome(welcome).start(epoch, buffer).finish()
+            }
+            Reply::Welcome(welcome) | Reply::FirstWelcome(welcome) => {
+                Body::Welcome(welcome).start(epoch, buffer).finish()
+            }
             Reply::Located { nonce, uptime, starts } => {
                 let located = Located { nonce, uptime, streams: List::default() };
                 let mut writer = Body::Located(located).start(epoch, buffer);

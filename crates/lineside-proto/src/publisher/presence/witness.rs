@@ -36,6 +36,9 @@ const ASK_AFTER_BEATS: u8 = 3;
 const ASK_EVERY: Duration = ms(90);
 const MOST_UNANSWERED: u8 = 8;
 
+/// So many hellos in each beat go before the answers that wait.
+const HELLOS_AHEAD: usize = 4;
+
 /// Any heartbeat may have a forged source.
 const FIRST_HELLOS_PER_SECOND: u32 = 200;
 const FIRST_HELLOS_AT_ONCE: u32 = 128;
@@ -74,6 +77,8 @@ struct Life {
     /// By its latest heartbeat, as desks count it.
     keeps_state: bool,
     asked_at: Option<Instant>,
+    /// That hello has yet to be sent.
+    is_hello_due: bool,
     unanswered: u8,
     /// It was met as a newborn, and has yet to be named.
     is_news: bool,
@@ -101,6 +106,7 @@ pub struct Witness {
     ends: VecDeque<Ended>,
     forgotten_ends: u64,
     hellos_due: VecDeque<Epoch>,
+    hellos_in_beat: usize,
     first_hellos: Budget,
     /// How many of the lives that it has not given up have answered and have topics of state, as of the last review.
     pub keepers: u16,
@@ -119,6 +125,7 @@ impl Witness {
             ends: VecDeque::new(),
             forgotten_ends: 0,
             hellos_due: VecDeque::new(),
+            hellos_in_beat: 0,
             first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
             keepers: 0,
             last_named: epoch,
@@ -148,7 +155,9 @@ impl Witness {
                 life.address = from;
             }
         }
-        let may_ask = life.proof.is_none() && life.asked_at.is_none_or(|at| now - at >= ASK_EVERY / 4);
+        // One that has been held up has yet to answer what waited meanwhile.
+        let is_lost = |at| now - at >= ASK_EVERY / 4 + beat.stopped_for.0.unwrap_or_default().min(UNNAMED_FOR) * 4;
+        let may_ask = life.proof.is_none() && !life.is_hello_due && life.asked_at.is_none_or(is_lost);
         if may_ask && life.unanswered < MOST_UNANSWERED && self.first_hellos.try_spend(now) {
             self.hellos_due.push_back(life.ask(now, epoch));
         }
@@ -170,8 +179,12 @@ impl Witness {
 
     /// Once for each beat. Returns a neighbour that should be sent a greeting.
     pub fn review(&mut self, now: Instant) -> Option<SocketAddrV4> {
+        self.hellos_in_beat = 0;
         self.lives.retain(|&epoch, life| {
             life.missed_beats = life.missed_beats.saturating_add(1);
+            if life.is_hello_due {
+                return true;
+            }
             if now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
@@ -268,9 +281,15 @@ impl Witness {
         !self.hellos_due.is_empty()
     }
 
+    /// Whether its next hello goes before the answers that wait. Publishers that only asked each other would never be answered.
+    pub fn goes_first(&self) -> bool {
+        self.hellos_in_beat < HELLOS_AHEAD
+    }
+
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        let (epoch, life) =
-            std::iter::from_fn(|| self.hellos_due.pop_front()).find_map(|it| Some((it, self.lives.get(&it)?)))?;
+        let epoch = std::iter::from_fn(|| self.hellos_due.pop_front()).find(|it| self.lives.contains_key(it))?;
+        let life = self.lives.get_mut(&epoch)?;
+        (life.is_hello_due, self.hellos_in_beat) = (false, self.hellos_in_beat + 1);
         let hello = Hello {
             nonce: life.nonce,
             stamp: Tag(now.as_nanos()),
@@ -304,6 +323,7 @@ impl Witness {
                 state_topics: 0,
                 keeps_state: false,
                 asked_at: None,
+                is_hello_due: false,
                 unanswered: 0,
                 is_news: beat.uptime < NEWBORN_FOR && now - self.born_at >= NEWBORN_FOR,
                 missed_beats: 0,
@@ -331,7 +351,7 @@ impl Life {
     }
 
     fn ask(&mut self, now: Instant, epoch: Epoch) -> Epoch {
-        (self.asked_at, self.unanswered) = (Some(now), self.unanswered + 1);
+        (self.asked_at, self.is_hello_due, self.unanswered) = (Some(now), true, self.unanswered + 1);
         epoch
     }
 

@@ -39,6 +39,7 @@ impl Feed {
         (self.born_on, self.boot) = (self.born_on.or(beat.born_on.0), self.boot.or(beat.boot.0));
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
+        self.contact.allow_for_wait(now, desk.came_at, beat.uptime);
         self.check_clock(now);
         if self.survey.clock.notice_stop(now, beat.uptime, self.contact.round_trip()) {
             self.contact.report_soon(now);
@@ -86,6 +87,7 @@ impl Feed {
             self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
                 self.catch_up.hear_heartbeat(now, beat);
+                self.contact.pulse.hear_beat(beat.stopped_for.0);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(beat.is_cheapest, (beat.audience, publishers), self.catch_up.whole_rate);
                 // A full line still passes somebody's fetches. One that passes nobody's is cut, and no ration cures that.
@@ -142,7 +144,8 @@ impl Feed {
                 desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
                 self.await_elders(now, desk);
             }
-            self.survey.clock.learn(now, Instant::from_nanos(welcome.stamp.0), welcome.uptime);
+            let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.0.unwrap_or_default();
+            self.survey.clock.learn(now, read_after.min(now), welcome.uptime);
             if self.survey.clock.is_loose() {
                 self.contact.measure_again(now);
             }

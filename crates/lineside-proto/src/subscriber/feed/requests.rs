@@ -77,13 +77,13 @@ impl Feed {
             // A desk that needs copies will hear nothing more until it has asked for them.
             let is_due =
                 now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
-            let hello = (has_stirred && is_due && desk.ration.try_spend(now, self.urgency_of_hello(desk)))
+            let hello = (has_stirred && is_due && desk.ration.try_spend(now, self.urgency_of_hello(now, desk)))
                 .then(|| self.write_hello(now, desk, buffer));
             return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
         let rationed = |at: Instant, is_repeat: bool| if is_repeat { at.max(self.repeats_from) } else { at };
-        self.wake_at = rationed(self.contact.hello_due_at(), self.urgency_of_hello(desk) == Urgency::Needed);
+        self.wake_at = rationed(self.contact.hello_due_at(), self.urgency_of_hello(now, desk) == Urgency::Needed);
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines = [
                 self.lanes.deadline(),
@@ -112,7 +112,7 @@ impl Feed {
             }
         }
         if now >= self.contact.hello_due_at() {
-            match self.urgency_of_hello(desk) {
+            match self.urgency_of_hello(now, desk) {
                 Urgency::Needed if !self.may_repeat(now, desk) => {}
                 Urgency::Optional if !desk.ration.try_spend(now, Urgency::Optional) => {
                     self.contact.put_off_hello(desk.ration.next_try(now, &mut desk.rng));
@@ -144,13 +144,13 @@ impl Feed {
             self.catch_up.give_up_on_lanes(now, &self.streams);
         }
         if now >= self.lookup.deadline()
-            && (!self.lookup.is_waiting() || self.may_repeat(now, desk))
+            && (!self.lookup.is_waiting() || self.lookup.is_overdue(now) || self.may_repeat(now, desk))
             && let Some(lookup) = self.lookup.poll(now, token, &self.contact)
         {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
         if now >= self.locator.deadline()
-            && (!self.locator.is_waiting() || self.may_repeat(now, desk))
+            && (!self.locator.is_waiting() || self.locator.is_overdue(now) || self.may_repeat(now, desk))
             && let Some(len) =
                 self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
         {
@@ -187,9 +187,11 @@ impl Feed {
         now >= self.repeats_from
     }
 
-    fn urgency_of_hello(&self, desk: &Desk) -> Urgency {
+    fn urgency_of_hello(&self, now: Instant, desk: &Desk) -> Urgency {
         match self.contact.unanswered_hellos() {
             0 if self.must_keep_reporting(desk) => Urgency::Owed,
+            // Fetches from the others can use up the ration for good.
+            _ if self.contact.is_first_hello_overdue(now) => Urgency::Owed,
             1.. if desk.awaits_many && self.contact.token().is_none() => Urgency::Optional,
             _ => self.contact.urgency(),
         }

@@ -40,6 +40,10 @@ impl NameLookup {
         }
     }
 
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.request.is_overdue(now)
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.request.is_waiting()
     }

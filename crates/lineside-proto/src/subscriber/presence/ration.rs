@@ -2,6 +2,7 @@
 //!
 //! When publishers are late, every desk finds so at once, and would repeat its requests and knock. Each gets a share of one
 //! rate for the whole bus, and earns more by the data that it is sent. A small bus never runs short.
+//! The rate falls with that of the heartbeats, since publishers that are short of cores can answer fewer requests.
 
 use std::time::Duration;
 
@@ -43,10 +44,12 @@ pub struct Ration {
 }
 
 impl Ration {
-    /// The largest audience of so many publishers.
-    pub fn share_among(&mut self, desks: u16, publishers: usize) {
-        self.interval = (BUS_INTERVAL * desks.into()).min(LONGEST_INTERVAL);
-        self.burst = (self.interval * (LEAST_BURST + publishers as u32)).max(SAVED_FOR);
+    /// The largest audience of its publishers, and the [strength](super::pulse::Pulse::strength) of each.
+    pub fn share_among(&mut self, desks: u16, strengths: impl Iterator<Item = f64>) {
+        let (publishers, sum) = strengths.fold((0, 0.0), |(count, sum), it| (count + 1, sum + it));
+        let slowness = if publishers > 0 { f64::from(publishers) / sum } else { 1.0 };
+        self.interval = (BUS_INTERVAL * desks.into()).min(LONGEST_INTERVAL).mul_f64(slowness);
+        self.burst = (self.interval * (LEAST_BURST + publishers)).max(SAVED_FOR);
     }
 
     #[inline]
@@ -84,10 +87,11 @@ impl Ration {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::subscriber::presence::pulse::Pulse;
 
     fn granted_in_ten_seconds(desks: u16, urgency: Urgency, bytes_each_ms: usize) -> usize {
         let mut ration = Ration::default();
-        ration.share_among(desks, usize::from(desks) / 25);
+        ration.share_among(desks, std::iter::repeat_n(1.0, usize::from(desks) / 25));
         let is_granted = |&millis: &u64| {
             ration.note_datagram(bytes_each_ms);
             ration.try_spend(Instant::default() + ms(millis), urgency)
@@ -99,6 +103,17 @@ mod tests {
     fn one_of_a_thousand_desks_gets_a_burst_and_then_ten_requests_a_second() {
         assert_eq!(granted_in_ten_seconds(1000, Urgency::Needed, 0), 56 + 100);
         assert_eq!(granted_in_ten_seconds(1000, Urgency::Optional, 0), 28 + 100);
+    }
+
+    #[test]
+    fn publishers_that_keep_being_held_up_are_asked_less_and_one_pause_changes_nothing() {
+        let interval_after = |stops: &[u64]| {
+            let (mut ration, mut pulse) = (Ration::default(), Pulse::default());
+            stops.iter().for_each(|&millis| pulse.hear_beat(Some(ms(millis))));
+            ration.share_among(1000, std::iter::repeat_n(pulse.strength(), 40));
+            ration.interval.as_millis()
+        };
+        assert_eq!([interval_after(&[5000]), interval_after(&[300; 60])], [100, 599]);
     }
 
     #[test]

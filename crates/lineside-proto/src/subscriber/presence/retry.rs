@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::time::ms;
+use crate::tuning::WIDEST_SPACING;
 
 const SHORTEST_WAIT: Duration = ms(6);
 
@@ -14,13 +15,14 @@ const LONGEST_WAIT: Duration = ms(100);
 pub struct Retry {
     due_at: Instant,
     attempts: u32,
+    sent_at: Instant,
 }
 
 impl Retry {
     pub const IDLE: Self = Self::at(Instant::NEVER);
 
     pub const fn at(due_at: Instant) -> Self {
-        Self { due_at, attempts: 0 }
+        Self { due_at, attempts: 0, sent_at: Instant::NEVER }
     }
 
     pub fn due_at(&self) -> Instant {
@@ -30,6 +32,11 @@ impl Retry {
     /// Whether a request has been sent and not answered.
     pub fn is_waiting(&self) -> bool {
         self.attempts > 0
+    }
+
+    /// Whether it has been out for so long that no ration should keep it from being repeated.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        now - self.sent_at >= WIDEST_SPACING
     }
 
     pub fn attempts(&self) -> u32 {
@@ -58,7 +65,7 @@ impl Retry {
     pub fn sent(&mut self, now: Instant, expected: Duration) {
         let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);
         self.due_at = now + expected * 2 + wait;
-        self.attempts = self.attempts.saturating_add(1);
+        (self.attempts, self.sent_at) = (self.attempts.saturating_add(1), now);
     }
 
     /// The same for one whose lack of an answer counts as silence. On a long path, several must then be under way at once.

@@ -56,6 +56,7 @@ pub struct Process {
     /// Each with when it came, in the bus's time.
     socket: VecDeque<(Duration, Datagram)>,
     overflowed: u64,
+    read_at: Instant,
     repeater: Repeater,
     buffer: Vec<u8>,
     /// Its clock read `.1` at `.0` of the bus's time.
@@ -87,6 +88,7 @@ impl Process {
             node,
             socket,
             overflowed: 0,
+            read_at: origin,
             repeater: Repeater::new(origin, settings),
             buffer,
             origin: (now, origin),
@@ -158,9 +160,11 @@ impl Process {
         let now = self.clock(bus_time);
         match &mut self.role {
             Role::Publisher(publisher) => {
-                self.socket
-                    .drain(..self.socket.len().min(BATCH))
-                    .for_each(|(_, datagram)| publisher.handle_datagram(now, datagram.from.address(), &datagram.bytes));
+                // Its clock may have stood still meanwhile.
+                let away = now - std::mem::replace(&mut self.read_at, now);
+                for (came_at, Datagram { from, bytes, .. }) in self.socket.drain(..self.socket.len().min(BATCH)) {
+                    publisher.handle_waiting_datagram(now, away.min(bus_time - came_at), from.address(), &bytes);
+                }
                 // Only when it asks, so that a deadline that comes too late shows as a delay.
                 if publisher.next_deadline() <= now {
                     if bus_time >= self.flight.0 {

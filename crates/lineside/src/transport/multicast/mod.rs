@@ -111,7 +111,8 @@ impl Multicast {
 
     /// The same, at a port where subscribers without multicast will look.
     pub fn open_for_publisher(config: &Config) -> Result<Self> {
-        Self::open_with(config, Peer::look_up, Some(config.publisher_ports()), config.max_datagram)
+        let sockets = Self::open_with(config, Peer::look_up, Some(config.publisher_ports()), config.max_datagram)?;
+        Ok(sockets.with_times_of_arrival())
     }
 
     /// The same, for a process whose own datagrams are short, and which may therefore be at the end of a tunnel.
@@ -121,11 +122,14 @@ impl Multicast {
 
     fn open_looking_up(config: &Config, look_up: LookUp) -> Result<Self> {
         let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
-        let sockets = Self::open_with(config, look_up, None, longest_sent)?;
-        for socket in [&*sockets.from_groups, &sockets.peers] {
+        Self::open_with(config, look_up, None, longest_sent).map(Self::with_times_of_arrival)
+    }
+
+    fn with_times_of_arrival(self) -> Self {
+        for socket in [&*self.from_groups, &self.peers] {
             _ = setsockopt(socket, sockopt::ReceiveTimestampns, &true);
         }
-        Ok(sockets)
+        self
     }
 
     fn open_with(config: &Config, look_up: LookUp, ports: Option<Ports>, longest_sent: usize) -> Result<Self> {

@@ -1,0 +1,40 @@
+# On overloaded cores, desks and publishers never finish meeting
+
+Status: partly fixed
+
+**Found by:** a run of `peak` with 1,080 real desks on 32 cores, after [the first fixes](overload-feeds-itself.md). It lost 74%, and left 13,303 debts neither paid nor named.
+304 notices reached back before their subscriptions, and 117,234 streams went on after an open notice. Control took 472 MB, and data 17.
+
+**How it was traced.** `lineside-lab run workloads/peak.toml --rate-div 1000 --desk-div 6 --settle 10` has 181 real desks. Every process counted its packets by kind and time, with their waits in its socket.
+Three cores could read about a quarter of the heartbeats alone, and a publisher could send about 100 packets a second.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Publishers read a third of the requests, and answered the rest after the desks had gone. Some desks were 16 s behind their sockets | Each process read one batch and then sent, which costs far more. So the queue stood in the socket, where repeats are not merged and nothing is dropped | A process reads on while what it reads has waited 200 ms (`Link::receive_through_queue`) | `a_publisher_reads_to_the_end_of_a_standing_queue_…` |
+| A third of publishers' packets were hellos to each other | Those went before all answers, including the ones that would have ended them. Hellos that had yet to go counted as unanswered | Four in each beat go first, and one waits for each life at most. A life that was held up is given that time | `publishers_that_can_send_little_and_start_together_…` |
+| Few first answers went | They were dropped after 500 ms, which was about one wait for a core | Those that a desk needs in order to begin wait 5 s | `a_starved_publisher_keeps_the_first_answers_…` |
+| Desks sent 11,000 requests a second whatever happened | Their ration went by the clock | It falls with the rate of heartbeats (`presence/pulse.rs`) | `publishers_that_keep_being_held_up_are_asked_less_…` |
+| After 45 s desks had yet to be welcomed by publishers that they heard | Repeats to the others used up the ration for good | A first hello, lookup or locate is repeated for free after 2 s | `unanswered_requests_do_not_keep_a_desk_of_a_large_bus_…` |
+| Notices reached 0.7 s before their subscriptions | A heartbeat's wait in the desk's socket counted as the network's delay | It is taken off, as a welcome's was | `a_heartbeats_wait_in_the_socket_…` |
+| Messages came after `unsubscribe`, in an earlier run | A hello's wait in the publisher's socket loosened the other bound on its clock | A welcome states that wait | `a_dropped_topic_brings_nothing_newer_though_every_request_waits_…` |
+
+**Result.** Real, one run each, on a machine whose other cores were full. `Late` counts from when a message was scheduled, so it includes the time for which its publisher could not send it.
+
+| 181 desks on three cores | Lost | Control, MB | `Unsettled` | `WrongRange` | `EarlyNotice` | `Resumed` | `Late` |
+|---|---|---|---|---|---|---|---|
+| Before | 49% | 94 | 15,190 | 0 | 1,783 | 7,910 | 152,114 |
+| Publishers read on, the ration and the clocks | 62% | 42 | 9,306 | 0 | 3,227 | 6,494 | 122,215 |
+| And the witnesses, and first answers kept | 25% | 35 | 3,348 | 1 | 20 | 0 | 153,576 |
+| And free repeats, and desks read on | 36% | 37 | 0 | 0 | 13 | 0 | 190,171 |
+
+**Wrong guess.** That the queue in the socket was all. With only that mended, the witnesses' hellos took every turn that it freed.
+
+**Still open.**
+
+- Notices and messages are late by as long as their processes wait for cores.
+- A publisher that has yet to answer and is unheard for 2 s gets the notice for `>`, though it lives.
+- If the network itself delays every request by 800 ms, a dropped topic still brings newer messages. The desk sees the same datagrams at the same times if the delay is all on the way from the publisher,
+  and then those messages were published 800 ms before the call, and are owed. So no rule keeps both halves of the promise. `a_dropped_topic_brings_nothing_newer_though_every_request_takes_…` stays expected to fail.
+
+**Cost.** A welcome has one more field, which takes no room unless its hello waited 2 ms. The kernel stamps what a publisher receives. After a pause, one turn may read 32 batches.
+While most publishers are starved, a desk of a large bus repeats a lost fetch up to eight times later.
