@@ -49,6 +49,11 @@ struct Tally {
 }
 
 impl Moment {
+    /// How many messages the desks that are running have delivered.
+    pub fn delivered(&self) -> u64 {
+        self.desks.counters.get("messages_delivered").copied().unwrap_or(0)
+    }
+
     pub(crate) fn of<'a>(
         at: Nanos,
         hosts: impl Iterator<Item = &'a Host>,

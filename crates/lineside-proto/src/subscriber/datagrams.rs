@@ -36,6 +36,7 @@ impl Subscriber {
     pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
         self.desk.counters.packets_received += 1;
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
+        self.desk.swamp.note_datagram(bytes.len());
         self.desk.width.note_datagram(self.desk.came_at, bytes.len());
         let Packet { epoch, body } = match Packet::parse(bytes) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
@@ -144,6 +145,7 @@ impl Subscriber {
     /// So many more datagrams were dropped because a socket was full. Heartbeats may have been among them.
     pub fn note_overflow(&mut self, datagrams: u64) {
         self.reading.note_overflow(datagrams);
+        self.desk.swamp.note_overflow(datagrams);
     }
 
     /// A datagram was dropped because it is not under our key.

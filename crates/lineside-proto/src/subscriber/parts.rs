@@ -141,6 +141,7 @@ impl Subscriber {
                 makes_room_until: Instant::default(),
                 came_at: now,
                 width: WidthMeter::default(),
+                swamp: Default::default(),
                 ration: Ration::default(),
                 awaits_many: false,
                 rest: Duration::ZERO,

@@ -6,7 +6,7 @@ use super::catch_up;
 use super::catch_up::Signs;
 use super::feed::Feed;
 use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
-use super::path::Traffic;
+use super::path::{Room, Traffic};
 use super::presence::{Listened, Standing, Urgency};
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
 use crate::time::ms;
@@ -92,6 +92,7 @@ impl Subscriber {
         self.dormancy.active_mut(&mut self.feeds).for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
         signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(Feed::queue));
         self.desk.controller.review(now, signs);
+        self.review_swamp(now, elapsed, &signs);
         let live_bytes = self.dormancy.active(&self.feeds).map(Feed::mending_bytes).sum::<f64>();
         self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
@@ -179,6 +180,19 @@ impl Subscriber {
         if !self.desk.rest.is_zero() {
             self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
             self.monitor.survey_by(now);
+        }
+    }
+
+    fn review_swamp(&mut self, now: Instant, elapsed: Duration, signs: &Signs) {
+        if self.desk.controller.has_just_stopped() {
+            self.desk.swamp.note_stop();
+        }
+        if let Some(room) = self.desk.swamp.review(now, elapsed, signs.has_large_debt) {
+            let unit = self.dormancy.active(&self.feeds).map(Feed::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
+            match room {
+                Room::AtLeast(rate) => self.desk.controller.begin_at(now, rate / unit),
+                Room::AtMost(rate) => self.desk.controller.ease_towards(rate / unit),
+            }
         }
     }
 

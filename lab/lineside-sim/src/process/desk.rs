@@ -187,7 +187,7 @@ impl Sockets for Turn<'_, '_> {
     fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Infallible> {
         let looked_at = self.now();
         let drained_at = self.io.receive(subscriber, |_| {}).then_some(looked_at);
-        Ok(Received { drained_at, overflowed: drained_at.map_or(0, |_| self.io.sockets.take_overflow()) })
+        Ok(Received { drained_at, overflowed: self.io.sockets.take_overflow() })
     }
 
     #[inline]

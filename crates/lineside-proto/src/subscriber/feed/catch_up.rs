@@ -7,7 +7,7 @@ use crate::subscriber::catch_up::{self, Signs};
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
-use crate::tuning::{LANES_FIRST, ROUND_TRIPS_IN_HOLD, STEP};
+use crate::tuning::{LANES_FIRST, LEAST_FEED, ROUND_TRIPS_IN_HOLD, STEP};
 use crate::wire::{Body, Tag};
 use crate::{Instant, Position, TopicId, TopicKind};
 
@@ -84,6 +84,11 @@ impl Feed {
     pub fn mending_bytes(&self) -> f64 {
         let time = if self.is_stale() { Duration::ZERO } else { self.contact.round_trip() * ROUND_TRIPS_IN_HOLD };
         self.catch_up.wanted_rate * time.as_secs_f64()
+    }
+
+    /// The bytes a second that a speed of 1 stands for.
+    pub fn wanted_rate(&self) -> f64 {
+        self.catch_up.wanted_rate.max(LEAST_FEED)
     }
 
     /// Of all its messages, wanted or not.
@@ -201,10 +206,13 @@ impl Feed {
         }
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
         let most = self.catch_up.most_holes().max(lacking.len());
-        if catch_up::wants(&lacking, self.streams.all()).take(most).take_while(|want| writer.try_put(want)).count()
-            < lacking.len()
-        {
+        let mut wants = catch_up::wants(&lacking, self.streams.all());
+        if wants.by_ref().take(most).take_while(|want| writer.try_put(want)).count() < lacking.len() {
             self.catch_up.go_on_soon(now, &desk.controller);
+        }
+        // A full socket leaves thousands of small holes, and says nothing against the path.
+        if desk.swamp.has_overflowed_lately(now) && wants.next().is_some() {
+            self.catch_up.hurry(now + STEP / 8);
         }
         self.catch_up.last_bytes = writer.finish();
         Some(self.catch_up.last_bytes)

@@ -99,7 +99,7 @@ impl Feed {
     }
 
     fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
-        if !self.is_over() && std::mem::take(&mut self.streams.needs_tuning) {
+        if !self.is_over() && !desk.swamp.keeps_off_lanes() && std::mem::take(&mut self.streams.needs_tuning) {
             let mut groups = self.streams.lanes_wanted();
             groups.retain(|&group| desk.groups.is_lane(group));
             self.tuned_at = now;

@@ -106,7 +106,7 @@ impl Feed {
         if lacks_forecast || (is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2) {
             desk.makes_room_until = now + STEP * 2;
         }
-        if is_crowded_out || now < desk.makes_room_until {
+        if is_crowded_out || now < desk.makes_room_until || desk.swamp.keeps_off_lanes() {
             self.lanes.leave_all(&mut desk.groups);
             self.tuned_at = now;
         }

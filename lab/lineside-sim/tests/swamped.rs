@@ -1,0 +1,63 @@
+//! Desks with a stock socket buffer that are sent more than their cores can read.
+
+use std::sync::Arc;
+
+use lineside_check::{Report, judge};
+use lineside_sim::{Charges, Moment, Options, simulate};
+use lineside_workload::{Plan, SECOND, Scale, Workload};
+
+/// A desk can then take 106,000 messages a second.
+const RECEIVE_NS: f64 = 40_000.0;
+
+fn judged((seed, receive_ns): (u64, f64), text: &str, progress: impl FnMut(Moment)) -> Report {
+    let text = format!("seed = {seed}\nnetwork = {{ socket_kib = 416 }}\n{text}");
+    let plan = Arc::new(Plan::new(&Workload::parse(&text).unwrap(), Scale::default()));
+    let charges = Charges { receive_ns, ..Charges::default() };
+    let options = Options { charges, kernel_sockets: true, ..Options::default() };
+    judge(&plan, &simulate(&plan, &options, progress).unwrap().run)
+}
+
+#[test]
+fn a_desk_that_is_offered_twice_what_it_can_take_delivers_nine_tenths_of_that() {
+    let text = r#"
+        duration_s = 4
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000 }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 200 }]
+    "#;
+    for seed in 1..=3 {
+        let mut counts = Vec::new();
+        let report = judged((seed, RECEIVE_NS), text, |moment| counts.push((moment.at, moment.delivered())));
+        let [first, last] = [1, 4].map(|second| counts.iter().find(|it| it.0 >= second * SECOND).unwrap().1);
+        assert!((last - first) / 3 > 96_000, "it delivered {} a second", (last - first) / 3);
+        assert!(report.kept_promises() && report.notices == 0, "{report}");
+    }
+}
+
+#[test]
+fn desks_that_were_swamped_together_go_back_to_their_lanes() {
+    let text = r#"
+        duration_s = 8
+        warmup_s = 6
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000, profile = [[1, 1], [1, 0.25]] }]
+        desks = [{ name = "desk", count = 4, racks = [1, 1], topics = 200 }]
+    "#;
+    for seed in 1..=3 {
+        let report = judged((seed, RECEIVE_NS), text, drop);
+        assert!(report.kept_promises() && report.notices == 0, "{report}");
+        assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
+    }
+}
+
+/// Each tick is spread over 100 ms, and takes 120 to read.
+#[test]
+fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read() {
+    let text = r#"
+        duration_s = 7
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 96, rate = 60000, tick_ms = 1000, duty = 0.001 }]
+        desks = [{ name = "desk", count = 3, racks = [1, 1], topics = 96 }]
+    "#;
+    for seed in 1..=3 {
+        let report = judged((seed, 8000.0), text, drop);
+        assert!(report.kept_promises() && report.freeze_ms.is_some_and(|ms| ms < 400.0), "{report}");
+    }
+}
