@@ -62,3 +62,16 @@ impl Copies {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_queue_of_copies_still_takes_the_heartbeats_that_show_what_it_dropped() {
+        let mut copies = Copies::new(1 << 30);
+        let mut push = |group| copies.push(Instant::from_nanos(1 << 30), group, &[0; 100], 1);
+        assert_eq!((0..3000).filter(|_| push(Group(1))).count(), MAX_WAITING);
+        assert!(push(Group::CONTROL));
+    }
+}

@@ -72,3 +72,20 @@ impl Remains {
         ENTRY_BYTES + size_of_val(&*self.cursors)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn at_the_cap_only_the_epochs_that_were_forgotten_first_lose_their_cursors() {
+        let mut forgotten = Forgotten::default();
+        for epoch in (0..20_000).chain([0]) {
+            let (notices, cursors) = (EpochNotices::new(0), [epoch; 50].into());
+            forgotten.keep(Epoch(epoch), Remains { is_closed: false, lingering: None, notices, cursors });
+        }
+        let kept = (0..20_000).filter_map(|epoch| Some(forgotten.get(Epoch(epoch))?.cursors[0]));
+        let room = (MAX_BYTES / (ENTRY_BYTES + 400)) as u64;
+        assert!(kept.eq([0].into_iter().chain(20_001 - room..20_000)));
+    }
+}

@@ -62,6 +62,20 @@ mod tests {
     use crate::{Position, TopicId};
 
     #[test]
+    fn records_without_names_beyond_the_cap_are_dropped_and_the_first_are_kept() {
+        let (mut nameless, mut hold) = (Nameless::default(), Hold::new(1 << 30));
+        for position in (1..5000).map(Position::start_of) {
+            nameless.keep(
+                &Record { stamp: Stamp(0), topic: TopicId(0), position, pieces: 1, bytes: &[0; 1000] },
+                &mut hold,
+            );
+        }
+        let kept = nameless.take_before(1, &mut hold);
+        assert!(kept.records().map(|it| it.position.seq).eq(1..=(MAX_BYTES / cost(&[0; 1000])) as u64));
+        assert_eq!(hold.bytes(), 0);
+    }
+
+    #[test]
     fn records_without_names_leave_a_small_hold_nearly_empty() {
         let (mut nameless, mut hold) = (Nameless::default(), Hold::new(64 << 10));
         let position = Position::start_of(1);
