@@ -43,10 +43,13 @@ An attack on real processes **broke it:** desks with only `peers` could never he
 Desks without multicast now have no say (`desks_without_multicast_do_not_keep_a_crowds_lanes_shut_even_as_most_of_its_listeners`), and one real run of that scene lost nothing. What is held back still has that much less of its window left.
 
 **Left.** Routers that need longer than that, for which `busy_publishers_that_start_together_behind_very_slow_routers_lose_nothing` is expected to fail: the slow heartbeats alone keep them busy.
+That is not the whole cause. With a crowd that holds its messages back beating every 150, 200 or 350 ms, and not 100, the test still fails: the first short stream had 61 of its 241 messages at 350 ms, and 52 at 100 (fake clock, one draw).
 On FRR with five cores of a machine whose load was 50, `sparse-busy` lost 98,438 of 140,781 before and 70,592 after, in one run each, with late notices in both. `sparse-beside` lost about half too.
 [Later runs](../routers.md#with-lanes-that-wait-for-their-probes) were no clearer, so **FRR has not shown that this fix helps.** It does nothing for publishers that start half a second apart, which lose messages on a busy machine too.
 
-A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s that is too long: `forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window` is expected to fail.
+A feed of over 128 kB a second needs several lanes, and waits its turn as before. With a window of 5 s the wait was cut short at 3.75 s, so all opened at once and messages were lost.
+That limit dated from when a window began at publication. It is now 7.5 s at least, and `forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window` passes.
+The cost is that such a crowd is `Behind` for as long as one with the default window.
 Emulated routers cannot carry forty such feeds, so only the model has tried them. Feeds that all outgrow their lanes at once, in those 100 s, open new ones together, and shadows are still probed only 70 ms or less ahead.
 
 **Attacked by someone else:** On real processes, with `ttl` of 4 and no router. **The few first lanes overfill slow ports.** Two desks that wanted about a third of their ports' 3 Mbit/s lost 850 to 1,500 messages when 20 or 40 publishers, six of them busy, started together: 3 runs of 3.

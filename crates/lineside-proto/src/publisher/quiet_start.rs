@@ -36,6 +36,9 @@ const SINGLE_LANE: Turns = Turns { alone: PROBES_AHEAD, heartbeat_trees: ms(85),
 /// Routers may be slower still. While desks have not heard its probes it waits on, up to this long for each peer.
 const SLOWEST_TREES: Duration = ms(400);
 
+/// Enough for the turns of forty. A short window is no reason for less, since a message's begins only when it is sent.
+const LONGEST_WAIT: Duration = ms(7500);
+
 /// From a lane's probe to its messages: so long, and so much more for each peer, whose probes may be in the way.
 const PROBES_AHEAD: Duration = ms(90);
 const AHEAD_PER_PEER: Duration = ms(10);
@@ -54,7 +57,7 @@ const LIKELY_LISTENERS: usize = 100;
 pub(super) struct QuietStart {
     epoch: Epoch,
     born_at: Instant,
-    /// A busy feed waits no longer: not at all where there are no registers, and else for what its window can spare.
+    /// A busy feed waits no longer, and not at all where there are no registers.
     longest_wait: Duration,
     unicast_budget: u64,
     /// The epochs that started with ours. The lower go first.
@@ -71,7 +74,11 @@ impl QuietStart {
         settings.is_routed().then(|| Self {
             epoch,
             born_at: now,
-            longest_wait: if settings.is_source_specific { Duration::ZERO } else { settings.window * 3 / 4 },
+            longest_wait: if settings.is_source_specific {
+                Duration::ZERO
+            } else {
+                LONGEST_WAIT.max(settings.window * 3 / 4)
+            },
             unicast_budget: settings.unicast_budget as u64,
             peers: BTreeSet::new(),
             is_busy: false,

@@ -217,7 +217,6 @@ fn forty_busy_publishers_lose_nothing_with_a_window_shorter_than_their_turns_to_
 }
 
 #[test]
-#[should_panic(expected = "Expired")]
 fn forty_publishers_too_busy_for_one_lane_lose_nothing_as_they_start_with_a_short_window() {
     forty_start_with(with_a_short_window(), 1000, ms(50), false);
 }
