@@ -26,8 +26,8 @@ The fake network's narrow link counted datagrams for each call and not for each 
 
 **Cost.** On a full link, new messages can slow to half while an old backlog is paid, and to a quarter if everything is asked for at once.
 
-**What is left.** `desk-with-peers-slows-anothers-catch-up` was put down to this cause, and its simulated copy with a slow core is mended. But one real run still lost 115,808 messages, so it has another cause, which is not traced.
+**What is left.** `desk-with-peers-slows-anothers-catch-up` had [a second cause](lanes-that-keep-up-starve-fetches.md).
 Beside desks with multicast, a link that stays full for over a window has room for the copies of only one desk without it, and for the fetches of another.
 
 **Two bugs in the fix,** found by an outside test of it. A desk with `peers` that wanted nothing was counted in place of one with multicast, so copies went first and that one fell 7.7 s behind (`copies_do_not_hold_back_a_desk_with_multicast_…`).
-The other is open: an old backlog gets its turns even where it cannot be paid, and healthy desks wait (`outside/finds/core/desks-back-from-a-cut-hold-back-a-healthy-one`).
+The other, that [healthy desks waited for backlogs and copies](backlogs-and-copies-hold-back-a-feed.md), changed who gets which turn.

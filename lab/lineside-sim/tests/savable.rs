@@ -52,6 +52,11 @@ fn desks_without_multicast_on_a_path_that_jitters_lose_nothing() {
 }
 
 #[test]
+fn desks_without_multicast_on_a_path_that_jitters_keep_their_copies_and_stay_current() {
+    assert_of("jittery-peers", "they froze", |report| report.desk_groups[0].freeze_ms.is_some_and(|it| it < 500.0));
+}
+
+#[test]
 fn a_long_cut_of_a_link_that_ticking_feeds_half_fill_loses_nothing() {
     assert_nothing_is_lost("half-full-ticks");
 }

@@ -165,6 +165,9 @@ impl Publisher {
             }
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
+                if self.scheduler.drops_copies() && self.roster.is_without_lanes(from) {
+                    return self.counters.naks_refused += 1;
+                }
                 // Unicast is the ruin of a shared link, but the cure for a desk's own port.
                 let is_clear = nak.is_clear || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
                 let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from));

@@ -131,7 +131,7 @@ impl Publisher {
             catch_up: CatchUp::new(now, epoch, &settings),
             roster: Roster::new(&settings),
             copies: Copies::new(settings.unicast_budget),
-            scheduler: Scheduler::default(),
+            scheduler: Scheduler::new(settings.window),
             is_all_unicast: true,
             max_rate: MaxRate::new(settings.max_rate),
             roll_call: RollCall::default(),

@@ -1,13 +1,23 @@
 //! Live data goes first, but a publisher whose link or core is full must still deliver what it has accepted.
 //!
-//! A new message can wait, since its window begins only when it is sent. One that has been sent expires. So once the
-//! publisher is never idle, everything takes turns.
+//! Once it is never idle, everything takes turns, and lanes make room by filling their packets. If they are late even so,
+//! they go first again, so a feed that fits its link waits for no desk. If they stay late, the application is *outrunning*
+//! the link, and waits for it anyway. All then share: a message's window begins only when it is sent, and sent ones expire.
 
-/// Longer than any burst of a publisher that is keeping up.
+use std::time::Duration;
+
+use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
+
+/// Longer than any burst of a publisher that is keeping up: in packets, and in time.
 const LONGEST_RUN: usize = 256;
+const LONGEST_BURST: Duration = Duration::from_millis(100);
 
-/// A desk with a backlog is behind anyway. While that is young, busy lanes yield only one packet in so many to it.
-const BACKLOGS_ONE_IN: usize = 16;
+/// How many of the lanes' packets go before one that is fetched: while they are on time, and while they are late.
+const LANES_PER_FETCHED: [usize; 2] = [3, 15];
+
+/// Late lanes have this part of a window to catch up in, which leaves time to pay those who went without.
+const PART_OF_WINDOW: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Turn {
@@ -15,9 +25,11 @@ pub(super) enum Turn {
     Repair,
     Reply,
     Copy,
+    /// The same, but copies of lanes are dropped. Their takers fetch what they lack.
+    HeartbeatCopy,
     CatchUp,
-    /// The same, but a backlog that is far from expiring does not get it.
-    UrgentCatchUp,
+    /// The same, but a backlog does not get it.
+    SmallDebt,
 }
 
 /// The order for a publisher that is keeping up.
@@ -30,58 +42,108 @@ const ROTA: [Turn; 12] = {
 };
 
 #[derive(Debug, Default, Clone, Copy)]
+pub(super) struct LaneState {
+    pub are_late: bool,
+    /// No listener has multicast, so busy lanes go last.
+    pub are_unheard: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Scheduler {
     /// The packets sent since the lanes last had nothing to send, and since nothing had.
     lanes_run: usize,
     run: usize,
     next_in_rota: usize,
-    lanes_since_backlog: usize,
+    lanes_since_fetched: usize,
+    /// For how long lanes have been busy, and late. A stop of the process does not count.
+    busy_for: Duration,
+    late_for: Duration,
+    offered_at: Instant,
+    lanes: LaneState,
+    window: Duration,
 }
 
 impl Scheduler {
+    pub fn new(window: Duration) -> Self {
+        Self { window, ..Self::default() }
+    }
+
     /// On a slow link the longest run would take seconds, so turns begin at once.
     pub fn note_full_link(&mut self) {
         (self.lanes_run, self.run) = (self.lanes_run.max(LONGEST_RUN), self.run.max(LONGEST_RUN));
+    }
+
+    pub fn is_never_idle(&self) -> bool {
+        self.run >= LONGEST_RUN
     }
 
     pub fn are_lanes_busy(&self) -> bool {
         self.lanes_run >= LONGEST_RUN
     }
 
-    /// Offers turns until one is taken. If `is_all_unicast`, no listener hears the lanes, so busy ones go last.
+    /// Offers turns until one is taken. Lanes count as late only while the publisher is never idle.
     #[inline]
-    pub fn offer<T>(&mut self, is_all_unicast: bool, mut take: impl FnMut(Turn) -> Option<T>) -> Option<T> {
-        let takes_turns = self.run >= LONGEST_RUN;
+    pub fn offer<T>(&mut self, now: Instant, lanes: LaneState, mut take: impl FnMut(Turn) -> Option<T>) -> Option<T> {
+        let elapsed = (now - std::mem::replace(&mut self.offered_at, now)).min(HEARTBEAT_INTERVAL);
+        self.busy_for = if self.are_lanes_busy() { self.busy_for + elapsed } else { Duration::ZERO };
+        self.late_for = if lanes.are_late { self.late_for + elapsed } else { Duration::ZERO };
+        self.lanes = lanes;
+        let takes_turns = self.is_never_idle();
         let first: &[Turn] = match self.are_lanes_busy() {
             _ if !takes_turns => &BY_URGENCY,
-            true if is_all_unicast => &[Turn::Copy],
+            true if lanes.are_unheard => &[Turn::Copy],
             true => &[],
+            // Part-filled packets can take nearly all of a core, though the lanes are often idle for a moment.
+            false if self.lanes_since_fetched >= LANES_PER_FETCHED[0] => &[Turn::CatchUp, Turn::Lanes],
             false => &[Turn::Lanes],
         };
         let rota = (self.next_in_rota..).take(if takes_turns { ROTA.len() } else { 0 });
         let mut turns = first.iter().map(|&turn| (turn, None)).chain(rota.map(|it| (ROTA[it % ROTA.len()], Some(it))));
         let taken = turns.find_map(|(turn, place)| {
             self.next_in_rota = place.map_or(self.next_in_rota, |it| (it + 1) % ROTA.len());
-            self.offer_one(turn, is_all_unicast, &mut take)
+            let taken = take(self.ration(turn)?);
+            self.count(turn, taken.is_some());
+            taken
         });
         self.run = if taken.is_some() { self.run + 1 } else { 0 };
         taken
     }
 
+    /// Their takers must then not be sent the same as repairs.
+    pub fn drops_copies(&self) -> bool {
+        self.is_rationing() && self.lanes.are_late && self.busy_for > LONGEST_BURST
+    }
+
     #[inline]
-    fn offer_one<T>(&mut self, turn: Turn, is_all_unicast: bool, take: impl FnOnce(Turn) -> Option<T>) -> Option<T> {
-        if turn == Turn::CatchUp && self.are_lanes_busy() && !is_all_unicast {
-            if self.lanes_since_backlog < BACKLOGS_ONE_IN - 1 {
-                return take(Turn::UrgentCatchUp);
+    fn is_rationing(&self) -> bool {
+        self.are_lanes_busy() && !self.lanes.are_unheard && self.late_for <= self.window / PART_OF_WINDOW
+    }
+
+    /// What busy lanes leave of another's turn.
+    #[inline]
+    fn ration(&self, turn: Turn) -> Option<Turn> {
+        match turn {
+            _ if !self.is_rationing() => Some(turn),
+            Turn::Copy if self.drops_copies() => Some(Turn::HeartbeatCopy),
+            Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[0] => None,
+            Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[1] && self.lanes.are_late => {
+                (self.late_for <= LONGEST_BURST).then_some(Turn::SmallDebt)
             }
-            self.lanes_since_backlog = 0;
+            _ => Some(turn),
         }
-        let taken = take(turn);
-        if turn == Turn::Lanes {
-            self.lanes_run = if taken.is_some() { self.lanes_run + 1 } else { 0 };
-            self.lanes_since_backlog += 1;
+    }
+
+    #[inline]
+    fn count(&mut self, turn: Turn, is_taken: bool) {
+        match turn {
+            Turn::Lanes if is_taken => {
+                self.lanes_run += 1;
+                self.lanes_since_fetched += 1;
+            }
+            Turn::Lanes => (self.lanes_run, self.busy_for) = (0, Duration::ZERO),
+            Turn::CatchUp if is_taken => self.lanes_since_fetched = 0,
+            _ => {}
         }
-        taken
     }
 }
 
@@ -92,11 +154,9 @@ mod tests {
     /// How many of 1,200 packets each kind gets, after all have long had something to send.
     fn shares<const N: usize>(busy: [Turn; N]) -> [usize; N] {
         let mut scheduler = Scheduler::default();
-        let sent = std::iter::from_fn(|| {
-            scheduler.offer(false, |turn| {
-                Some(if turn == Turn::UrgentCatchUp { Turn::CatchUp } else { turn }).filter(|it| busy.contains(it))
-            })
-        });
+        let lanes = LaneState { are_late: true, are_unheard: false };
+        let times = (0..).map(|millis| Instant::default() + Duration::from_millis(millis));
+        let sent = times.map_while(|now| scheduler.offer(now, lanes, |turn| busy.contains(&turn).then_some(turn)));
         let sent = Vec::from_iter(sent.skip(LONGEST_RUN).take(1200));
         busy.map(|turn| sent.iter().filter(|&&it| it == turn).count())
     }
@@ -104,6 +164,16 @@ mod tests {
     #[test]
     fn fetches_are_answered_though_replies_never_run_out() {
         assert_eq!(shares([Turn::Reply, Turn::CatchUp]), [300, 900]);
+    }
+
+    #[test]
+    fn lanes_that_are_idle_for_a_moment_now_and_then_do_not_starve_fetches() {
+        let mut scheduler = Scheduler::new(Duration::from_secs(10));
+        let sent = (0..).map_while(|packet| {
+            let is_due = |turn| turn == Turn::CatchUp || (turn == Turn::Lanes && packet % 50 > 0);
+            scheduler.offer(Instant::default(), LaneState::default(), |turn| is_due(turn).then_some(turn))
+        });
+        assert!(sent.skip(LONGEST_RUN).take(1200).filter(|&it| it == Turn::CatchUp).count() >= 300);
     }
 
     #[test]

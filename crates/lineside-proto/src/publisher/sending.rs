@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::parts::{Life, Publisher};
-use super::scheduler::Turn;
+use super::scheduler::{LaneState, Turn};
 use crate::time::ms;
 use crate::{Destination, Instant, Transmit};
 
@@ -101,8 +101,9 @@ impl Publisher {
     #[inline]
     fn schedule(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         let mut scheduler = self.scheduler;
-        let is_all_unicast = scheduler.are_lanes_busy() && self.is_all_unicast;
-        let transmit = scheduler.offer(is_all_unicast, |turn| self.take_turn(now, turn, buffer));
+        let are_late = scheduler.is_never_idle() && self.lanes.are_late(now);
+        let lanes = LaneState { are_late, are_unheard: self.is_all_unicast };
+        let transmit = scheduler.offer(now, lanes, |turn| self.take_turn(now, turn, buffer));
         self.scheduler = scheduler;
         transmit
     }
@@ -121,7 +122,11 @@ impl Publisher {
                 })
                 .or_else(|| self.witness.poll_transmit(now, buffer)),
             Turn::Copy => self.copies.poll_transmit(&self.roster, buffer),
-            Turn::CatchUp | Turn::UrgentCatchUp => {
+            Turn::HeartbeatCopy => {
+                self.counters.copies_dropped += self.copies.skip_to_control();
+                self.copies.poll_transmit(&self.roster, buffer)
+            }
+            Turn::CatchUp | Turn::SmallDebt => {
                 self.catch_up.poll_transmit(now, turn == Turn::CatchUp, &self.window, &mut self.lanes, buffer)
             }
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::harness::Told::Silent;
 use crate::harness::{Bus, Node, ms};
 
 /// Keeps 2,000 messages waiting, as back-pressure would, and so for this long.
@@ -56,5 +57,48 @@ fn copies_do_not_hold_back_a_desk_with_multicast_because_another_desk_wants_noth
     bus.narrow_own_link(feed, 2000);
     bus.keep_publishing(feed, "a", 1000, ms(3) / 2);
     bus.run(ms(8000));
+    assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
+}
+
+/// Starts so many desks that have only `peers`, beside one that has multicast.
+fn start_desks_with_peers(bus: &mut Bus, (feed, desk): (Node, Node), count: usize) -> Vec<Node> {
+    bus.net.lose(move |it| it.is_multicast && it.to != desk);
+    let others = Vec::from_iter((0..count).map(|_| bus.start_subscriber("a")));
+    others.iter().for_each(|&it| bus.subscriber(it).0.set_peers(&[feed.address()]));
+    bus.run(ms(2000));
+    others
+}
+
+#[test]
+fn copies_that_do_not_fit_a_publishers_link_do_not_hold_back_a_desk_with_multicast() {
+    let (mut bus, feed, desk) = Bus::pair();
+    start_desks_with_peers(&mut bus, (feed, desk), 3);
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(5) / 7);
+    bus.run(ms(8000));
+    assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
+}
+
+#[test]
+fn a_desk_without_multicast_loses_nothing_of_a_file_beside_one_that_has_it() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let other = start_desks_with_peers(&mut bus, (feed, desk), 1)[0];
+    bus.narrow_own_link(feed, 2000);
+    flood(&mut bus, feed, ms(30_000));
+    assert_eq!(bus.subscriber(other).0.counters().loss_notices, 0, "messages were lost");
+    assert!(!bus.story(other).contains(&Silent(feed)));
+}
+
+#[test]
+fn desks_that_return_from_a_long_cut_do_not_hold_back_a_feed_that_fits_its_link() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let others = [(); 4].map(|()| bus.start_subscriber("a"));
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(5) / 7);
+    bus.run(ms(3000));
+    others.into_iter().for_each(|it| bus.net.cut(it));
+    bus.run(ms(6000));
+    bus.net.heal();
+    bus.run(ms(12_000));
     assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
 }

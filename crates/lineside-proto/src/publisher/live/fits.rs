@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
 
 /// A fit counts for half after this long.
 const REMEMBERED: Duration = Duration::from_millis(200);
@@ -36,6 +37,11 @@ impl Fits {
     /// While the fits go on, the share of the time for which it runs.
     pub fn share(&self, now: Instant) -> Option<f64> {
         (now < self.until).then_some(1.0 - self.lost_share)
+    }
+
+    /// Whether no recent stop was long enough to leave much of a burst.
+    pub fn are_only_late_wake_ups(&self) -> bool {
+        self.longest_stop < HEARTBEAT_INTERVAL
     }
 
     /// What is left of the wait for a message, once it has paid its part of the arrears.

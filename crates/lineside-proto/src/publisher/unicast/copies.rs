@@ -44,6 +44,16 @@ impl Copies {
         has_room
     }
 
+    /// Drops those that are ahead of the control group's next, and counts them.
+    pub fn skip_to_control(&mut self) -> u64 {
+        let ahead = self.waiting.iter().take_while(|it| it.0 != Group::CONTROL).count();
+        if ahead > 0 {
+            self.waiting.drain(..ahead);
+            self.sent = 0;
+        }
+        ahead as u64
+    }
+
     pub fn deadline(&self) -> Instant {
         if self.waiting.is_empty() { Instant::NEVER } else { Instant::default() }
     }

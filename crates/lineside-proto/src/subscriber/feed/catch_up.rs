@@ -201,6 +201,7 @@ impl Feed {
         let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
         fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
+        fetch.is_congested &= self.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {
             (fetch.can_share, fetch.interval) = (false, self.catch_up.interval_in_fits);
         }
