@@ -28,6 +28,7 @@ Three cores could read about a quarter of the heartbeats alone, and a publisher 
 | And free repeats, and desks read on | 36% | 37 | 0 | 0 | 13 | 0 | 190,171 |
 
 **Wrong guess.** That the queue in the socket was all. With only that mended, the witnesses' hellos took every turn that it freed.
+Reading on had at first no limit but 32 batches, so a flood that kept the queue standing left one batch sent for 32 read. It now lasts no longer than the process has been away from its sockets (`a_flood_that_keeps_a_queue_standing_…`).
 
 **Still open.**
 

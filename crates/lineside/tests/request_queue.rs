@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use lineside::transport::{BATCH, Datagram, Group, Multicast, Transport};
+use lineside::transport::{BATCH, Datagram, Group, Multicast, Room, Transport};
 use lineside::{Config, Publisher};
 use lineside_proto::Epoch;
 use lineside_proto::wire::{Body, Hello, Packet, Tag};
@@ -16,9 +16,11 @@ use lineside_testnet::Namespace;
 struct Backlog {
     sockets: Multicast,
     epoch: Option<Epoch>,
-    ports: std::ops::Range<u16>,
-    /// How many were unread as each welcome went.
-    unread: mpsc::Sender<usize>,
+    hellos: std::ops::Range<usize>,
+    /// How long it waits for a core before each batch that it sends, while any is unread.
+    stop: Duration,
+    /// How many it had read by each of those.
+    read: mpsc::Sender<usize>,
 }
 
 impl AsFd for Backlog {
@@ -37,7 +39,7 @@ impl Transport for Backlog {
         let ((stamp, token, report, needs, lanes), mut bytes) = (Default::default(), [0; 200]);
         let hello = Hello { nonce: Tag(1), stamp, token, report, needs, interests: &[], lanes };
         let len = Body::Hello(hello).start(epoch, &mut bytes).finish();
-        let askers = self.ports.by_ref().take(BATCH).map(|port| SocketAddrV4::new([127, 0, 0, 2].into(), port));
+        let askers = self.hellos.by_ref().take(BATCH).map(|it| SocketAddrV4::new([127, 0, 0, 2].into(), it as u16));
         Ok(askers.inspect(|&from| deliver(from, &bytes[..len], Duration::from_secs(60))).count())
     }
 
@@ -50,12 +52,13 @@ impl Transport for Backlog {
     }
 
     fn send(&mut self, batch: &[Datagram<'_>]) {
-        for Packet { epoch, body } in batch.iter().flat_map(|it| Packet::parse(it.bytes)) {
-            self.epoch = Some(epoch);
-            if matches!(body, Body::Welcome(_)) {
-                _ = self.unread.send(self.ports.len());
-            }
-        }
+        self.epoch = self.epoch.or(batch.iter().flat_map(|it| Packet::parse(it.bytes)).map(|it| it.epoch).next());
+    }
+
+    fn room(&mut self) -> Room {
+        _ = self.read.send(self.hellos.start);
+        std::thread::sleep(if self.hellos.is_empty() { Duration::ZERO } else { self.stop });
+        Room::For(BATCH)
     }
 
     fn join(&mut self, _: Group) -> io::Result<()> {
@@ -67,16 +70,29 @@ impl Transport for Backlog {
     }
 }
 
+/// How many hellos it had read before each of its first so many chances to answer.
+fn read_by_sends(hellos: usize, stop: Duration, sends: usize) -> Vec<usize> {
+    Namespace::new().unwrap().run(|| {
+        let config = Config { interface: Some("lo".into()), close_linger: Some(Duration::ZERO), ..Config::default() };
+        let ((read, counts), sockets) = (mpsc::channel(), Multicast::open(&config).unwrap());
+        // This is never read, so the publisher keeps looking.
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"", sockets.local_address()).unwrap();
+        let backlog = Backlog { sockets, epoch: None, hellos: 0..hellos, stop, read };
+        let _publisher = Publisher::with_transport(&config, "box", backlog).unwrap();
+        let counts = std::iter::repeat_with(|| counts.recv_timeout(Duration::from_secs(30)).unwrap());
+        counts.filter(|&count| count > 0).take(sends).collect()
+    })
+}
+
 /// With one batch read for each that was sent, the socket became tens of seconds deep, and every answer was stale.
 #[test]
 fn a_publisher_reads_to_the_end_of_a_standing_queue_before_it_answers() {
-    Namespace::new().unwrap().run(|| {
-        let config = Config { interface: Some("lo".into()), close_linger: Some(Duration::ZERO), ..Config::default() };
-        let (unread, at_welcomes) = mpsc::channel();
-        let backlog = Backlog { sockets: Multicast::open(&config).unwrap(), epoch: None, ports: 1000..3000, unread };
-        // This is never read, so the publisher keeps looking.
-        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"", backlog.local_address()).unwrap();
-        let _publisher = Publisher::with_transport(&config, "box", backlog).unwrap();
-        assert_eq!(at_welcomes.recv_timeout(Duration::from_secs(30)), Ok(0));
-    });
+    assert_eq!(read_by_sends(2000, Duration::from_secs(5), 1), [2000]);
+}
+
+#[test]
+fn a_flood_that_keeps_a_queue_standing_does_not_keep_a_publisher_from_sending() {
+    let counts = read_by_sends(usize::MAX, Duration::ZERO, 100);
+    let fewest = counts.windows(2).map(|it| it[1] - it[0]).min().unwrap();
+    assert!(fewest <= 4 * BATCH, "it read at least {fewest} for each batch that it could send");
 }
