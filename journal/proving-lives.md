@@ -29,3 +29,28 @@ Most of the wrong answers had one cause. A topic was joined to a life on a guess
 
 - A desk starts after member a has died. Member b closes, and a restarts from an earlier place in the source. The desk sees just what it would if the feed had closed and been run again with the same messages, which must come.
 - A desk starts while a is cut off, and b then hangs. Nothing that reaches the desk says that a exists and has a new topic.
+
+### The argument, checked
+
+By a reader who did not write it. Both cases are true of the wire as it then was, and neither was a proof: the desk could not know, but **b could**, since publishers greet each other.
+A member's pledge now names a fellow that it [misses](bugs/members-that-a-desk-never-heard.md), and both stories pass as they are told above.
+
+What is left is b having begun after a went, as the desk did. Then:
+
+| Case | Verdict |
+|---|---|
+| The replay after a close | Undecidable from the feed's own members. It comes after `Closed` and `NewEpoch`, which is the safe answer: to drop it would lose a true second run unsaid |
+| What a publishes behind its cut | It is a publisher that nobody in the feed has heard. Every topic that the desk knows is `Behind` while b hangs |
+
+A third publisher that saw a go could still tell of it, so even these are not impossible on every bus. That was weighed and not built: one killed spare would then make each later close of its feed inexact at every new desk, for as long as any witness lives.
+To put `>` behind whenever a feed has no level member was tried, and taken out. It greys every other publisher's topics for as long as one source is away.
+
+The first search is unchanged, and expected to fail. Those beside it set `asks_only_the_possible`, which differs in five things:
+
+| The first search assumes | Why that is too much |
+|---|---|
+| A desk knows of every member that has died, and is owed what is published before it can hear any | The two cases above |
+| No cut lasts over 12 s, so a notice for `>` stands no longer | Its own worlds have cuts of 15 s and more |
+| Each member is level 4 s after the faults end | One that was paused for 36 s is not, and the other was then killed |
+| Numbers begin again only after `Retired` | None is owed for a train that ended between two subscriptions, though its last message may be read in the second |
+| No exact notice names a number that was ever delivered | After a close, the next run may lose a number that the last had too |

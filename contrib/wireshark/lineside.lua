@@ -41,7 +41,7 @@ local layouts = {
     },
     Boot = { "boot_id tag", "born_after time" },
     Turnover = { "live_topics number", "forgotten number" },
-    Pledge = { "alive_until time", "is_member flag", "level ?Level" },
+    Pledge = { "alive_until time", "missed !tag", "is_member flag", "level ?Level" },
     Level = { "level_since time", "kept_since time", "at time" },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state !KeptState", "has_answered flag" },
     Foreigner = { "other_epoch tag", "other_name text", "other_address address", "other_port number", "other_format number" },

@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::wire::Tag;
 use crate::{Error, TopicId, topic};
 
 /// What a number adds to a message.
@@ -46,6 +48,11 @@ pub fn name(feed: &str, member: &str) -> Result<String, Error> {
 /// The feed that a publisher of this name belongs to, if it is a member.
 pub fn feed_of(name: &str) -> Option<&str> {
     name.rsplit_once('/').map(|it| it.0).filter(|it| !it.is_empty())
+}
+
+/// What stands for a member's name in another's heartbeat.
+pub fn tag(name: &str) -> Tag {
+    Tag(xxh3_64(name.as_bytes()))
 }
 
 /// A payload's number, and the rest of it.

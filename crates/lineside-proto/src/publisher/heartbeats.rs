@@ -10,7 +10,7 @@ use super::window;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS};
-use crate::wire::{self, Body, Heartbeat, List, Rare, StreamState, Tag};
+use crate::wire::{self, Body, Heartbeat, List, Pledge, Rare, StreamState, Tag};
 use crate::{Group, Instant, Purpose, StreamId, Transmit};
 
 /// By default a publisher lingers until it has listed each stream's end so many times.
@@ -220,7 +220,11 @@ impl Publisher {
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
-            pledge: Rare(self.watchdog.as_ref().map(Watchdog::pledge)),
+            pledge: Rare(
+                self.watchdog
+                    .as_ref()
+                    .map(|it| Pledge { missed: Rare(self.witness.fellows.first_missed()), ..it.pledge() }),
+            ),
             neighbour: None,
             boot: Rare(None),
             neighbour_uptime: None,

@@ -135,7 +135,7 @@ impl Publisher {
             is_all_unicast: true,
             max_rate: MaxRate::new(settings.max_rate),
             roll_call: RollCall::default(),
-            witness: Witness::new(now, epoch, rng.random()),
+            witness: Witness::new(now, (name, epoch), rng.random()),
             newcomers: Newcomers::default(),
             other_formats: OtherFormats::new(&settings, FOREIGNER_LASTS),
             reminders: Vec::new(),

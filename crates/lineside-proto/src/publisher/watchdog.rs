@@ -67,6 +67,11 @@ impl Watchdog {
     }
 
     pub fn pledge(&self) -> Pledge {
-        Pledge { alive_until: self.alive_until - self.born_at, is_member: self.is_member, level: self.level }
+        Pledge {
+            alive_until: self.alive_until - self.born_at,
+            missed: Default::default(),
+            is_member: self.is_member,
+            level: self.level,
+        }
     }
 }

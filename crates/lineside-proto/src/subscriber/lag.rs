@@ -191,7 +191,9 @@ impl Subscriber {
     fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
         let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
         let shut_out = self.hearsay.unheard_since(|epoch| self.slots.contains_key(epoch));
-        let unheard = [self.blind_since, shut_out, turned_away];
+        // A member that began during a cut is not told as a new epoch of its feed, which would pass for current without it.
+        let new_member = self.hush.unaccounted_since().filter(|&since| self.desk.merger.has_break_since(since));
+        let unheard = [self.blind_since, shut_out, turned_away, new_member];
         let since = self.other_formats.all().map(|it| it.first_heard_at).chain(unheard.into_iter().flatten()).min();
         let (limit, subscriptions) = (self.monitor.limit(), &self.desk.subscriptions);
         let passed_over =

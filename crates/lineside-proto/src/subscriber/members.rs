@@ -58,11 +58,10 @@ fn review(now: Instant, feeds: &[Option<Feed>], desk: &mut Desk) {
             names.kind(it) != TopicKind::Snapshots && (names.is_wanted(it) || (is_left_out(it) && is_selected(it)))
         });
     }
-    let owed_from = now - desk.subscriptions.owed_for(now).unwrap_or_default();
-    let mut sink = desk.sink();
+    let (subscriptions, _, mut sink) = desk.for_names();
     let (merger, mut output) = sink.for_merge();
     let read = |it: Carrier, inbox: &Inbox| member(it.slot).map(|feed| read(now, feed, it, inbox)).unwrap_or_default();
-    merger.review((now, owed_from), read, &mut output);
+    merger.review((now, subscriptions), read, &mut output);
 }
 
 fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
@@ -95,7 +94,7 @@ fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
             None => feed.survey.listed_until(feed.streams()),
         },
         lag_of_unnamed: feed.lag_of_unnamed(now, |_| true, &desk.subscriptions),
-        may_have_more: feed.liveness.is_silent() && desk.subscriptions.select_more_than(feed.directory(), now),
+        may_have_more: desk.subscriptions.select_more_than(feed.directory(), now),
         is_unnamed_waiting: feed.survey.is_unnamed_waiting,
         window: feed.liveness.window(),
     }

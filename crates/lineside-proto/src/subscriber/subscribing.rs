@@ -77,6 +77,13 @@ impl Subscriber {
         let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
         self.each_feed(|feed, desk| feed.unsubscribe(now, &pattern, desk));
+        let (subscriptions, _, mut sink) = self.desk.for_names();
+        let (merger, mut output) = sink.for_merge();
+        merger.note_parting(
+            now,
+            |it| topic::matches(&pattern, it) && subscriptions.join_point(it).is_none(),
+            &mut output,
+        );
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));

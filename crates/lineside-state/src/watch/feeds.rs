@@ -95,7 +95,7 @@ impl Watches {
         source: Source<'_>,
         (id, name): (TopicId, &str),
     ) -> Option<usize> {
-        let Placing::In { life, numbering } = subscriber.placing(source.epoch, id) else { return None };
+        let Placing::In { life, .. } = subscriber.placing(source.epoch, id) else { return None };
         let feed = member::feed_of(source.publisher).filter(|_| !self.ended_lives.contains(&life))?;
         if self.roster.holder_of(feed) == Some(Holder::Plain) {
             return None;
@@ -108,11 +108,17 @@ impl Watches {
         }
         let slot = self.table.connect((source, Some((feed, life))), (id, name), &self.patterns)?;
         let shown = self.table.streams[slot].feed?;
+        // They must all move to a new numbering together, or the others would cease to count.
+        for fellow in self.table.merges.get(&shown)?.slots() {
+            let placing = self.table.streams[fellow].source.map(|(epoch, id)| subscriber.placing(epoch, id));
+            if let Some(Placing::In { numbering, .. }) = placing {
+                self.credit_mut(fellow)?.numbering = numbering;
+            }
+        }
         let shown = &mut self.table.streams[shown];
         if shown.replica.version().is_none() && shown.views.iter().all(|it| self.watches[&it.watch].covers.is_some()) {
             shown.fresh_until = subscriber.absent_until(feed, name) + subscriber.behind_after();
         }
-        self.credit_mut(slot)?.numbering = numbering;
         self.has_news = true;
         Some(slot)
     }

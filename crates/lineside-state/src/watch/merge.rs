@@ -114,6 +114,10 @@ impl Merge {
         });
     }
 
+    pub fn slots(&self) -> Vec<usize> {
+        self.members.iter().map(|it| it.slot).collect()
+    }
+
     pub fn credit_mut(&mut self, slot: usize) -> Option<&mut Credit> {
         self.members.iter_mut().find(|it| it.slot == slot).map(|it| &mut it.credit)
     }

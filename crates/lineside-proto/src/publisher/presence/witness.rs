@@ -14,6 +14,7 @@ use rand_chacha::ChaCha12Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reply;
+use super::fellows::Fellows;
 use crate::budget::Budget;
 use crate::lans::Lans;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
@@ -76,6 +77,7 @@ struct Life {
     state_topics: u32,
     /// By its latest heartbeat, as desks count it.
     keeps_state: bool,
+    is_member: bool,
     asked_at: Option<Instant>,
     /// That hello has yet to be sent.
     is_hello_due: bool,
@@ -110,6 +112,7 @@ pub struct Witness {
     first_hellos: Budget,
     /// How many of the lives that it has not given up have answered and have topics of state, as of the last review.
     pub keepers: u16,
+    pub fellows: Fellows,
     last_named: Epoch,
     last_greeted: Epoch,
     named_at: Instant,
@@ -117,7 +120,7 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(now: Instant, epoch: Epoch, seed: [u8; 32]) -> Self {
+    pub fn new(now: Instant, (name, epoch): (&str, Epoch), seed: [u8; 32]) -> Self {
         Self {
             epoch,
             born_at: now,
@@ -128,6 +131,7 @@ impl Witness {
             hellos_in_beat: 0,
             first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
             keepers: 0,
+            fellows: Fellows::of(name),
             last_named: epoch,
             last_greeted: epoch,
             named_at: now,
@@ -146,6 +150,7 @@ impl Witness {
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.0.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.state_topics = life.state_topics.max(beat.state_topics());
+        life.is_member |= beat.pledge.0.is_some_and(|it| it.is_member);
         if beat.uptime >= life.uptime {
             life.keeps_state = beat.state_topics() > 0;
         }
@@ -185,7 +190,11 @@ impl Witness {
             if life.is_hello_due {
                 return true;
             }
-            if now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS {
+            let is_heard = now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS;
+            if life.proof.is_some() && life.is_member {
+                self.fellows.note(&life.name, life.alive_at - life.uptime, epoch, !is_heard && life.closing.is_none());
+            }
+            if is_heard {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
                     self.hellos_due.push_back(life.ask(now, epoch));
@@ -322,6 +331,7 @@ impl Witness {
                 closing: None,
                 state_topics: 0,
                 keeps_state: false,
+                is_member: false,
                 asked_at: None,
                 is_hello_due: false,
                 unanswered: 0,

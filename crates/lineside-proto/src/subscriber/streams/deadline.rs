@@ -36,9 +36,9 @@ impl Deadline {
         (!late_by.is_zero() && late_by != Duration::MAX).then(|| late_by.saturating_add(self.behind_after))
     }
 
-    /// The least lag of a state that is as of this uptime. It is too much if that is before the end of a backlog.
+    /// The least lag of a state that is as of this uptime. It is too much unless that is after the end of a backlog.
     pub fn lag_of_state_at(&self, uptime: Duration) -> Duration {
-        if Some(uptime) < self.kept_since { self.behind_after } else { Duration::ZERO }
+        if Some(uptime) <= self.kept_since { self.behind_after } else { Duration::ZERO }
     }
 
     /// Whether it is a member that has ever been level with its source.

@@ -8,20 +8,23 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::absentees::Absentees;
 use super::cover::{Cover, Doubt};
 use super::lag::Lag;
+use super::life::Life;
 use super::lives::Lives;
 use super::member::{Member, Members, Vitals};
 use super::name::Name;
 use super::scene::{History, Scene};
 use super::sequence::Carrier;
 use super::spares::Spares;
-use super::track::{Reading, Track};
+use super::track::{MemberLoss, Reading, Track};
 use super::voice::{Output, Teller, Voice};
+use crate::member::SKEW;
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
-use crate::{Cause, Instant, Loss, MAX_TOPICS, TopicKind};
+use crate::{Cause, Instant, Loss, MAX_TOPICS, TopicKind, topic};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -41,8 +44,7 @@ pub struct Group {
     spares: Spares,
     /// The member in whose name a doubt about the list of topics is told.
     doubter: usize,
-    /// A member that had been given up at the last review, and may only be cut off.
-    unheard: Option<usize>,
+    absentees: Absentees,
     lag_of_unnamed: Option<Duration>,
     swept_at: Instant,
 }
@@ -106,7 +108,7 @@ impl Group {
         }
         self.names.iter_mut().for_each(|(_, (name, _))| name.release(slot));
         self.slots.retain(|&it| it != slot);
-        self.unheard.take_if(|it| *it == slot);
+        self.absentees.release(slot);
         true
     }
 
@@ -119,27 +121,63 @@ impl Group {
         }
         let doubt = Doubt { from, until, cause };
         (self.history.cover.doubt, self.doubter) = (Some(doubt.and(self.history.cover.doubt)), slot);
-        // They may be topics that other members have named.
-        for &key in &self.active {
-            let Name { tracks, lives: Lives { present: life, .. }, .. } = &mut self.names[key].0;
-            let is_kept = |it: &Track| life.has(it) && it.reading.is_wanted && it.open_until > from;
-            if life.track_of(slot, tracks).is_none() && tracks.iter().any(is_kept) {
-                life.cover.add_doubt(Some(doubt));
+        // They may be topics that other members have named. One that was never level may have had any in its backlog.
+        let kept_after = if member.level_since() == Instant::NEVER { Instant::default() } else { from };
+        self.doubt_lives(doubt, |life, tracks| {
+            let is_kept = |it: &Track| life.has(it) && it.wanted_at > from && it.open_until > kept_after;
+            (cause != Cause::Expired || life.track_of(slot, tracks).is_none()) && tracks.iter().any(is_kept)
+        });
+    }
+
+    /// A subscription reaches back to this time, and so perhaps to the last moments of a member that has since been given up.
+    pub fn note_rewind(&mut self, (pattern, from): (&str, Instant), members: &Members) {
+        for slot in self.slots.clone() {
+            let Member { vitals, given_up_at: until, .. } = members[slot];
+            if vitals.is_over && !vitals.has_closed && from < until {
+                let doubt = Doubt { from: from.max(members[slot].listed_until()), until, cause: Cause::PublisherGone };
+                self.doubt_lives(doubt, |life, tracks| {
+                    topic::matches(pattern, &life.name)
+                        && life.resumed_at >= from
+                        && life.track_of(slot, tracks).is_some()
+                });
             }
+        }
+    }
+
+    /// A subscription has ended, and with it any `Behind` that stood for what an unheard member may be publishing.
+    pub fn note_parting(
+        &mut self,
+        now: Instant,
+        was_dropped: impl Fn(&str) -> bool,
+        members: &Members,
+        out: &mut Output<'_>,
+    ) {
+        let Some(slot) = self.absentees.unheard() else { return };
+        let (names, _, mut teller) = self.parts(members, out);
+        let dropped = names.iter_mut().map(|it| it.1).filter(|(it, lag)| lag.value.is_some() && was_dropped(&it.text));
+        dropped.filter(|it| !it.0.lives.keeps_state).for_each(|it| it.0.name_the_uncovered(now - SKEW, &mut teller));
+        if self.history.relies_on_stand_ins
+            && members[slot].vitals.may_have_more
+            && self.history.cover.until + SKEW < now
+        {
+            out.counters.loss_notices += 1;
+            out.inbox.push(slot, QueuedEvent::LossOfUnnamed(Cause::PublisherGone));
         }
     }
 
     /// `read` says how a member's topic stands.
     pub fn review(&mut self, members: &mut Members, read: &impl Fn(Carrier, &Inbox) -> Reading, out: &mut Output<'_>) {
         self.history.window = self.slots.iter().map(|&it| members[it].vitals.window).max().unwrap_or_default();
-        self.doubt_the_unheard(members);
+        self.doubt_the_absent(members);
         let (active, mut room_bytes) = (Vec::from_iter(self.active.iter().copied()), out.room_bytes);
         // Nearly all names are calm, and each of those is touched only once.
         let mut unsettled = Vec::new();
         for key in active {
             let (names, scene, mut teller) = self.parts(members, out);
             let name = &mut names[key].0;
-            name.tracks.iter_mut().for_each(|it| it.read(read(it.carrier, teller.inbox), &members[it.carrier.slot]));
+            name.tracks
+                .iter_mut()
+                .for_each(|it| it.read(scene.now, read(it.carrier, teller.inbox), &members[it.carrier.slot]));
             let is_calm = name.is_calm();
             if !is_calm {
                 name.drop_unowed(scene);
@@ -200,7 +238,12 @@ impl Group {
             self.names.insert((Name::new(text, keeps_state, self.voice.has_ended_any(text), scene), Lag::default()))
         });
         let seen_at = scene.now.max(self.history.subscribed_at).max(members[carrier.slot].broken_at);
-        let mut track = Track::new(carrier, seen_at, &members[carrier.slot], self.history.subscribed_at);
+        let mut track = Track::new(
+            carrier,
+            (seen_at, names.retired_at(carrier.topic)),
+            &members[carrier.slot],
+            self.history.subscribed_at,
+        );
         let Lives { present, ended, .. } = &self.names[key].0.lives;
         if !present.has_begun && ended.is_empty() && track.declared_after.is_none() {
             // It may be far older than its name is here.
@@ -209,7 +252,8 @@ impl Group {
         let member = &members[carrier.slot];
         let namesakes = names.stream_of(carrier.topic).into_iter().flat_map(|it| names.topics_of(it).iter().rev());
         let unseen_until = member.met_at.max(member.broken_at).max(self.history.subscribed_at);
-        track.predecessor = match namesakes.copied().find(|&it| it < carrier.topic) {
+        let predecessor = namesakes.copied().find(|&it| it < carrier.topic);
+        track.predecessor = match predecessor {
             Some(topic) => (names.retired_at(topic).map_or(seen_at, |it| member.time_of(it)), true),
             None => {
                 let (lives, memory) = (&self.names[key].0.lives, names.window.saturating_mul(2));
@@ -217,7 +261,11 @@ impl Group {
                 (last_end.unwrap_or_default().max(unseen_until - memory), false)
             }
         };
-        track.reading.retired_at = names.retired_at(carrier.topic);
+        let last_loss = predecessor.and_then(|topic| self.names[key].0.track(Carrier { topic, ..carrier })?.last_loss);
+        track.last_loss = last_loss.filter(|it| it.0 > track.predecessor.0);
+        if let Some((_, cause)) = track.last_loss {
+            track.note_loss(MemberLoss { first: 1, last: None, cause }, scene.now, member);
+        }
         self.history.has_retirements |= track.is_retired();
         track.reading.has_ended = names.retired_at(carrier.topic).is_some() && !names.is_wanted(carrier.topic);
         self.names[key].0.add(track);
@@ -235,33 +283,26 @@ impl Group {
         }
     }
 
-    /// A member that has been given up is in doubt again once the others have left a time uncovered, or have closed.
-    fn doubt_the_unheard(&mut self, members: &Members) {
+    fn doubt_the_absent(&mut self, members: &Members) {
         let scene = Scene { now: self.history.reviewed_at, members, slots: &self.slots, history: &self.history };
-        let mut cover = self.history.cover;
-        let unheard = scene.all().find(|it| it.1.vitals.is_unheard() && it.1.vitals.has_answered).map(|it| it.0);
-        let from = cover.until.max(self.history.owed_from);
-        cover.advance(self.history.owed_from, &scene.witnesses_of_list());
-        let last = scene.all().map(|it| &it.1.vitals).max_by_key(|it| it.open_until);
-        let (has_hole, are_all_gone) = (cover.unbroken_since > from, scene.all().all(|it| it.1.vitals.is_gone));
-        // One that has turned out to be dead was in doubt until now.
-        let dead = std::mem::replace(&mut self.unheard, unheard)
-            .filter(|&it| members.get(it).is_some_and(|it| it.vitals.is_over && !it.vitals.has_closed));
-        let is_broken = has_hole || dead.is_some() || (are_all_gone && last.is_some_and(|it| it.has_closed));
-        let until = if has_hole { cover.unbroken_since } else { scene.now + Duration::from_nanos(1) };
-        let (doubt, relied) =
-            (Some(Doubt { from, until, cause: Cause::PublisherGone }), self.history.relies_on_stand_ins);
-        self.history.relies_on_stand_ins =
-            unheard.is_some() && ((relied && !has_hole && !are_all_gone) || scene.all().any(|it| it.1.vitals.is_live));
-        let Some(slot) = dead.or(unheard).filter(|_| relied && is_broken) else { return };
-        if members[slot].vitals.may_have_more {
-            self.history.cover.add_doubt(doubt);
-            self.doubter = slot;
+        let news = self.absentees.review(scene);
+        self.history.relies_on_stand_ins = self.absentees.are_stood_in_for;
+        if let Some((slot, doubt)) = news {
+            if members[slot].vitals.may_have_more {
+                self.history.cover.add_doubt(Some(doubt));
+                self.doubter = slot;
+            }
+            self.doubt_lives(doubt, |life, tracks| {
+                tracks.iter().any(|it| life.is_kept_by(it) && it.wanted_at >= doubt.from)
+            });
         }
+    }
+
+    fn doubt_lives(&mut self, doubt: Doubt, test: impl Fn(&Life, &[Track]) -> bool) {
         for &key in &self.active {
             let Name { tracks, lives: Lives { present: life, .. }, .. } = &mut self.names[key].0;
-            if tracks.iter().any(|it| life.is_kept_by(it) && it.reading.is_wanted) {
-                life.cover.add_doubt(doubt);
+            if test(life, tracks) {
+                life.cover.add_doubt(Some(doubt));
             }
         }
     }
@@ -272,7 +313,7 @@ impl Group {
         let witnesses = scene.witnesses_of_list();
         cover.advance(self.history.owed_from, &witnesses);
         let mut uncovered_for = cover.doubt.filter(|it| it.until > cover.until).map(|_| scene.now - cover.until);
-        if let Some(cause) = cover.take_hopeless_doubt(self.history.owed_from, &witnesses) {
+        if let Some(cause) = cover.take_hopeless_doubt(self.history.ever_owed_from, &witnesses) {
             out.counters.loss_notices += 1;
             out.inbox.push(self.doubter, QueuedEvent::LossOfUnnamed(cause));
         }
@@ -281,7 +322,7 @@ impl Group {
             uncovered_for = uncovered_for.max(vitals.lag_of_unnamed.map(|it| it.min(most)));
         }
         if self.history.relies_on_stand_ins
-            && scene.all().any(|it| it.1.vitals.is_unheard() && it.1.vitals.may_have_more)
+            && self.absentees.unheard().is_some_and(|it| members[it].vitals.may_have_more)
         {
             uncovered_for = uncovered_for.max(Some(scene.now - cover.until));
         }
@@ -314,11 +355,14 @@ impl Group {
             return false;
         };
         let Some((closed_at, last)) = last else { return false };
+        let (names, scene, mut teller) = self.parts(members, out);
+        names.iter_mut().for_each(|(_, (name, _))| name.wind_up(&open[..count], scene, &mut teller));
         // One that has not closed, and had not been replaced by then, may go on with the same numbers.
         let elders = || self.slots.iter().map(|&slot| &members[slot]).filter(|it| it.vitals.born_by <= closed_at);
         let is_replaced =
             |old: &Member| elders().any(|it| it.name == old.name && it.vitals.born_by > old.vitals.born_by);
-        if elders().all(|it| it.vitals.has_closed || it.vitals.is_barred || is_replaced(it)) {
+        let has_stranger = self.scene(members).misses_a_stranger(&members[last]);
+        if !has_stranger && elders().all(|it| it.vitals.has_closed || it.vitals.is_barred || is_replaced(it)) {
             self.history.closed_at = closed_at;
             self.voice.forget_ends();
         }

@@ -8,6 +8,7 @@ use super::name::Name;
 use super::scene::Scene;
 use super::track::{Place, Track};
 use crate::Instant;
+use crate::member::SKEW;
 use crate::time::ms;
 
 /// A member is level with the feed if its numbers come no later than the first of these, or than the time between two
@@ -38,7 +39,7 @@ impl Lag {
         let is_fed = members().any(|(.., track)| track.is_some_and(|it| life.has(it) && it.reading.lag.is_some()));
         let of_members = members().filter_map(|(slot, member, track)| match track {
             Some(track) if track.place == Place::Unknown => {
-                let held_for = track.news.first().map(|it| now - it.1.published_at);
+                let held_for = track.news.awaited_since().map(|it| now - it);
                 track
                     .reading
                     .lag
@@ -70,10 +71,18 @@ impl Lag {
         let unread_from =
             awaited.map(|(_, member, track)| read_until(member, track)).chain(life.cover.doubt.map(|it| it.from)).min();
         let uncovered = unread_from.filter(|_| is_wanted && !name.lives.keeps_state).map(|it| it.max(life.cover.until));
+        // A time that was passed over counts again while a member that was level then is being read.
+        let passed_over =
+            members().filter(|(_, it, _)| it.vitals.is_live && it.level_since() < life.cover.unbroken_since);
+        let passed_over = passed_over.map(|(_, it, track)| {
+            read_until(it, track).max(track.and_then(|it| it.declared_after).unwrap_or_default())
+        });
+        let passed_over = passed_over
+            .filter(|&at| uncovered.is_some() && life.advanced_at - SKEW < at && at < life.cover.unbroken_since);
         let ahead = tracks.iter().filter(|it| it.place == Place::Unknown && name.lives.is_ahead(it.carrier.slot));
         let held =
             ahead.filter_map(|it| it.news.first()).chain(life.sequence.first_early()).map(|it| it.1.published_at);
-        self.value = of_members.min().max(held.chain(uncovered).min().map(|since| now - since));
+        self.value = of_members.min().max(held.chain(uncovered).chain(passed_over).min().map(|since| now - since));
     }
 
     pub fn note_who_trails(&mut self, now: Instant, name: &mut Name, members: &mut Members) {

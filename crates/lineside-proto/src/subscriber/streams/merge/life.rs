@@ -9,13 +9,13 @@ use super::cover::{Cover, Doubt, Witness};
 use super::dates::Dates;
 use super::member::Member;
 use super::scene::{MET_WITHIN, Scene};
-use super::sequence::{Arrival, Carrier, Lost, Outcome, Sequence};
+use super::sequence::{Arrival, Carrier, Lost, Outcome, Sequence, digest};
 use super::track::{Ending, Place, Track};
 use super::voice::{Label, Teller};
 use crate::member::SKEW;
 use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::wire::Stamp;
-use crate::{Cause, Instant};
+use crate::{Cause, Epoch, Instant};
 
 #[derive(Debug, Default)]
 pub struct Life {
@@ -31,12 +31,18 @@ pub struct Life {
     pub dates: Dates,
     /// A member has had both it and the life before, with none between.
     pub follows_on: bool,
+    /// When it last came to be wanted again. A member may have retired and forgotten it before that.
+    pub resumed_at: Instant,
     /// When the last message that moved its cursor was published.
     pub advanced_at: Instant,
     /// It has skipped numbers from before this time that nothing shows to have been unowed.
     pub skipped_until: Instant,
+    /// The number and digest of its last message before another topic took over, which may be a later life of the source.
+    pub inherited: Option<(u64, u32)>,
     /// Present once a member has retired it.
     pub ending: Option<Ending>,
+    /// The first to do so.
+    pub ender: Option<Epoch>,
     /// Since when that has waited for other members.
     pub retired_since: Option<Instant>,
     /// The application is to be told of that.
@@ -75,7 +81,7 @@ impl Life {
     /// Whether an unplaced topic of messages, which is this life or a later one, shows that the name has had nothing new.
     pub fn is_quiet_by(&self, track: &Track, tracks: &[Track], scene: Scene<'_>) -> bool {
         let own = track.dates(false, &scene.members[track.carrier.slot]);
-        track.reached.is_none() && self.dates(false, tracks, scene).is_no_later_than(own)
+        (track.reached.is_none() || track.news.only_repeats) && self.dates(false, tracks, scene).is_no_later_than(own)
     }
 
     pub fn tell_of_open_loss(&mut self, carrier: Carrier, cause: Cause, teller: &mut Teller<'_>) {
@@ -85,7 +91,7 @@ impl Life {
     /// Gives the open notice for a doubt that no member will settle, and names the skipped numbers that it may be about.
     pub fn settle_doubt(&mut self, carrier: Carrier, witnesses: &[Witness], scene: Scene<'_>, teller: &mut Teller<'_>) {
         let doubt = self.cover.doubt;
-        let Some(cause) = self.cover.take_hopeless_doubt(scene.history.owed_from, witnesses) else { return };
+        let Some(cause) = self.cover.take_hopeless_doubt(scene.history.ever_owed_from, witnesses) else { return };
         self.name_skipped_in_doubt(doubt, carrier, teller);
         self.tell_of_open_loss(carrier, cause, teller);
     }
@@ -125,7 +131,13 @@ impl Life {
             }
         } else if number >= sequence.next() {
             self.take_lost(Lost { first: number, last: number, cause: Cause::Overtaken }, arrival, teller);
-        } else if teller.may_alarm(scene.now) && sequence.agrees(number, payload) == Some(false) {
+        } else if self.inherited.take_if(|it| it.0 == number && it.1 != digest(payload)).is_some() {
+            teller.tell(
+                &mut self.label,
+                arrival.carrier,
+                Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken },
+            );
+        } else if teller.may_alarm(scene.now) && self.sequence.agrees(number, payload) == Some(false) {
             teller.tell_of_disagreement(scene.now, arrival.carrier, number);
         }
     }
@@ -157,7 +169,9 @@ impl Life {
         let mut allowed = tracks.iter().filter(|it| self.has(it) && !it.reading.is_refused);
         let next = allowed.clone().filter_map(|it| it.reached).max().map_or(u64::MAX, |it| it + 1);
         if next < self.sequence.next()
-            && allowed.any(|it| scene.members[it.carrier.slot].is_past(self.advanced_at, it.reading.read_until))
+            && allowed.any(|it| {
+                scene.members[it.carrier.slot].sworn_until(it.reading.read_until) >= Some(self.advanced_at + SKEW)
+            })
         {
             (self.sequence, teller.voice.epoch) = (Sequence::default(), None);
             self.sequence.unowed_before = next;
@@ -226,7 +240,11 @@ impl Life {
                 let from = match track {
                     Some(track) if !self.has(track) && !self.is_quiet_by(track, tracks, scene) => Instant::NEVER,
                     // Numbers that run on show that nothing came between.
-                    Some(track) if self.has_last_number(track) && member.level_since() < Instant::NEVER => {
+                    Some(track)
+                        if self.has_last_number(track)
+                            && member.level_since() < Instant::NEVER
+                            && member.left_source_at < Some(self.advanced_at) =>
+                    {
                         track.in_doubt_until.max(self.skipped_until.min(member.level_since()))
                     }
                     Some(track) => member.level_since().max(track.in_doubt_until),
@@ -238,6 +256,19 @@ impl Life {
         witnesses.collect()
     }
 
+    /// Whether a topic begins, well after they were delivered, with numbers that only members which have gone had brought.
+    /// Only its messages can show whether that is a replay or another run.
+    pub fn is_gone_over_by(&self, track: &Track, tracks: &[Track], scene: Scene<'_>) -> bool {
+        let goes_on = |it: &Track| self.has(it) && it.first.is_some() && !scene.members[it.carrier.slot].vitals.is_gone;
+        track.news.first().is_some_and(|(first, arrival)| {
+            track.first.is_some_and(|it| it == (first, 1))
+                && first < self.sequence.next()
+                && self.sequence.skip_of(first).is_none_or(|it| it.start == 1)
+                && arrival.published_at > self.advanced_at + SKEW
+                && !tracks.iter().any(|it| it.carrier != track.carrier && goes_on(it))
+        })
+    }
+
     /// Whether a track's last number is the life's.
     pub fn has_last_number(&self, track: &Track) -> bool {
         track.reached == Some(self.sequence.next() - 1) && self.sequence.first_early().is_none()
@@ -245,9 +276,9 @@ impl Life {
 
     /// A member need not declare a topic on which it has had nothing to publish yet.
     pub fn may_be_unknown_to(&self, member: &Member) -> bool {
-        !member.vitals.is_barred
-            && member.pass.as_ref().is_none_or(|it| it.permits(&self.name))
-            && (member.whole_since() + SKEW > self.advanced_at || member.listed_until() < self.advanced_at + SKEW)
+        member.may_publish(&self.name)
+            && (member.whole_since().max(self.resumed_at) + SKEW > self.advanced_at
+                || member.listed_until() < self.advanced_at + SKEW)
     }
 
     /// A member's topic that is this life, or may be.
@@ -325,8 +356,8 @@ impl Life {
 /// All that a member published on a name before this time has left its streams, and does not wait to be placed.
 pub fn read_until(member: &Member, track: Option<&Track>) -> Instant {
     let Some(Track { reading, news, .. }) = track else { return member.listed_until() };
-    if let Some((_, arrival)) = news.first() {
-        return arrival.published_at;
+    if let Some(published_at) = news.awaited_since() {
+        return published_at;
     }
     reading
         .read_until

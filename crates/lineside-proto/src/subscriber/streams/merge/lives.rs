@@ -10,6 +10,7 @@
 //! life of the source. Once none of those goes on, a topic that is only known to be no earlier *takes over* from them all.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
@@ -17,12 +18,12 @@ use super::dates::Dates;
 use super::life::Life;
 use super::member::Member;
 use super::scene::{MET_WITHIN, Scene};
-use super::track::{Ending, Track};
+use super::track::{Ending, Place, Track};
 use crate::Instant;
 use crate::member::SKEW;
 
 /// How far a member has got through the lives.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Passed {
     pub slot: usize,
     /// Its next topic of the name is this life, or a later one.
@@ -33,6 +34,8 @@ pub struct Passed {
     pub at: Instant,
     /// Those that it has forgotten had ended by then.
     pub ended_by: Instant,
+    /// Messages that it had published by then have been dropped unsaid, as being of no known life.
+    pub dropped_until: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +55,8 @@ pub struct Lives {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
     Wait,
+    /// So far it has only repeated the present life. It is no news, unless a later message shows it to be another run.
+    Repeats,
     Join(u64),
     /// It is the present life or a later one, and goes on with its numbers.
     TakesOver,
@@ -76,6 +81,8 @@ struct Case<'a> {
     dates: Dates,
     ending: Option<Ending>,
     is_timely: bool,
+    /// As in [`Life::is_gone_over_by`], of the present life.
+    goes_over: bool,
     /// It can wait no longer.
     is_urgent: bool,
 }
@@ -101,11 +108,12 @@ impl Lives {
         self.passed.iter().find(|it| it.slot == slot).copied()
     }
 
-    pub fn note_passed(&mut self, track: &Track, next: u64, is_counted: bool) {
+    pub fn note_passed(&mut self, track: &Track, next: u64, is_counted: bool) -> &mut Passed {
         let slot = track.carrier.slot;
-        let ended_by = self.passed_by(slot).map(|it| it.ended_by).unwrap_or_default();
+        let before = self.passed_by(slot).unwrap_or_default();
         self.passed.retain(|it| it.slot != slot);
-        self.passed.push(Passed { slot, next, is_counted, at: track.seen_at, ended_by });
+        self.passed.push(Passed { slot, next, is_counted, at: track.seen_at, ..before });
+        self.passed.last_mut().expect("one has just been added")
     }
 
     pub fn note_forgotten(&mut self, slot: usize, ending: Option<Ending>) {
@@ -124,7 +132,8 @@ impl Lives {
         let member = &scene.members[track.carrier.slot];
         let (ending, is_timely) = (track.ending(scene.now, member), track.is_timely(member));
         let dates = track.dates(self.keeps_state, member);
-        Case { lives: self, track, tracks, member, scene, dates, ending, is_timely, is_urgent }.judge()
+        let goes_over = self.present.is_gone_over_by(track, tracks, scene);
+        Case { lives: self, track, tracks, member, scene, dates, ending, is_timely, goes_over, is_urgent }.judge()
     }
 
     /// Whether a member with all the state has been level without this name, since those that have it last were.
@@ -167,20 +176,22 @@ impl Case<'_> {
         let is_in_middle = track.first.is_some_and(|it| it.0 > 1);
         let mut alike = ended.clone().filter(|it| is_alike(it) && (is_in_middle || !self.is_later_than(it)));
         let is_after_all = ended.clone().next_back().is_none_or(|it| self.is_later_than(it));
+        let repeats_present = is_alike(&lives.present) && (is_after_all || track.reached > Some(1));
         if let Some(life) = ended.clone().find(|it| self.is_same(it, it.dates)) {
             Verdict::Join(life.index)
         } else if present
+            .filter(|_| !self.goes_over)
             .is_some_and(|dates| self.is_same(&lives.present, dates) || (is_after_all && self.keeps_step(dates)))
         {
             Verdict::Join(lives.present.index)
         } else if let Some(life) = alike.next() {
             let is_only = track.reading.has_ended && alike.next().is_none() && !is_alike(&lives.present);
             if is_only { Verdict::Join(life.index) } else { self.past() }
-        } else if is_alike(&lives.present)
-            && (is_after_all || track.reached > Some(1))
-            && (is_in_middle || !self.may_be_next_run())
-        {
+        } else if repeats_present && (is_in_middle || !self.may_be_next_run()) {
             Verdict::Join(lives.present.index)
+        } else if repeats_present && !self.follows_a_close() {
+            let has_no_more = track.reading.has_ended || member.vitals.is_over;
+            if has_no_more { Verdict::Join(lives.present.index) } else { Verdict::Repeats }
         } else if present.is_none()
             && let Some(verdict) = self.consider_as_missed(is_after_all)
         {
@@ -243,7 +254,14 @@ impl Case<'_> {
     fn may_be_next_run(&self) -> bool {
         let Self { lives: Lives { present: life, .. }, track, tracks, member, scene, .. } = *self;
         let has_gone = |it: &Track| scene.members[it.carrier.slot].vitals.open_until < member.vitals.born_by;
-        track.reached < Some(life.sequence.next() - 1) && tracks.iter().filter(|it| life.has(it)).all(has_gone)
+        track.reached < Some(life.sequence.next() - 1)
+            && (self.goes_over || tracks.iter().filter(|it| life.has(it)).all(has_gone))
+    }
+
+    /// Whether the feed has been told as closed since the present life's members began, though one of them may have died.
+    fn follows_a_close(&self) -> bool {
+        let mut holders = self.tracks.iter().filter(|it| self.lives.present.has(it));
+        holders.all(|it| self.scene.members[it.carrier.slot].generation < self.member.generation)
     }
 
     /// A whole life in a backlog, from a time that nobody else covers, of a name that has had others. If it were earlier than
@@ -254,14 +272,18 @@ impl Case<'_> {
             tracks.iter().filter(|it| it.carrier.slot == track.carrier.slot && it.carrier.topic >= track.carrier.topic);
         let differs = lives.ended.back().is_some_and(|it| track.news.agrees_with(&it.sequence) == Some(false));
         let is_unproven = if is_after_all { lives.dropped_until >= Some(self.dates.kept_until) } else { differs };
+        let repeats = |it: &Track| {
+            it.repeated.is_some()
+                || lives.ended.back().is_some_and(|life| it.news.agrees_with(&life.sequence) == Some(true))
+        };
         let may_be_news = is_unproven
             && !self.is_timely
             && !member.vitals.is_gone
             && !track.news.messages.is_empty()
-            && rest.clone().all(|it| it.repeated.is_none())
+            && !rest.clone().any(repeats)
             && self.past() == Verdict::Past { is_missed: true };
         let is_read = member.vitals.is_live
-            && member.was_level_at(member.vitals.listed_until)
+            && self.has_been_level_since()
             && rest.all(|it| it.reading.has_ended || (!it.is_retired() && it.is_timely(member)));
         if is_read {
             may_be_news.then_some(Verdict::Join(lives.present.index))
@@ -292,7 +314,7 @@ impl Case<'_> {
             let ends_last_run = track.is_end_owed && self.is_last_to_end() && lives.present.sequence.told_before > 0;
             if (track.news.first().is_none() && !ends_last_run)
                 || !track.reading.has_ended
-                || scene.has_stand_in(slot, last_end, ending.by)
+                || self.has_stand_in(last_end..ending.by)
             {
                 return self.past();
             }
@@ -313,7 +335,7 @@ impl Case<'_> {
             && (is_urgent || dates.kept_until == Instant::default());
         let has_next_number = self.has_next_number() && self.ending.is_none_or(|it| dates.kept_until < it.by + SKEW);
         let may_end_it = self.is_last_to_end() && self.ending.is_some_and(|it| dates.kept_until < it.by + SKEW);
-        let ends_it = may_end_it && member.was_level_at(member.vitals.listed_until);
+        let ends_it = may_end_it && self.has_been_level_since();
         if !dates.is_no_later_than(self.dates) && !has_next_number && !is_best_guess && !ends_it {
             return if may_end_it && !is_urgent { Verdict::Wait } else { self.past() };
         }
@@ -322,12 +344,17 @@ impl Case<'_> {
             |it: &Track| life.has(it) && scene.members[it.carrier.slot].is_current(scene.now) && !it.reading.is_refused;
         let mut awaited = life.awaited_for(u64::MAX, scene.now, tracks, scene).filter_map(|it| it.1);
         let can_wait = track.news.first().is_none_or(|(_, it)| scene.now - it.since < it.max_age / 2);
-        let is_awaited = !lives.keeps_state
-            && can_wait
-            && !has_next_number
-            && awaited
-                .any(|it| life.has(it) && it.reading.read_until.max(scene.history.owed_from) < member.whole_since());
-        if !is_urgent && (is_awaited || tracks.iter().any(goes_on)) {
+        let has_more = |it: &Track| {
+            scene.members[it.carrier.slot].is_in_backlog(scene.now)
+                || it.reading.read_until.max(scene.history.owed_from) < member.whole_since()
+        };
+        let is_awaited =
+            !lives.keeps_state && can_wait && !has_next_number && awaited.any(|it| life.has(it) && has_more(it));
+        let ended_before = |it: &Track| {
+            let ending = it.ending(scene.now, &scene.members[it.carrier.slot]);
+            life.has(it) && ending.is_some_and(|end| end.by + SKEW < self.dates.kept_until)
+        };
+        if !is_urgent && (is_awaited || tracks.iter().any(|it| (goes_on(it) && !self.goes_over) || ended_before(it))) {
             return Verdict::Wait;
         }
         let Some((first, arrival)) = track.news.first() else {
@@ -354,15 +381,35 @@ impl Case<'_> {
         !lives.keeps_state && track.reading.has_ended && !member.vitals.is_gone && !tracks.iter().any(is_later)
     }
 
+    /// Whether its member's topics are known as they were at a time, after any end of this one, when it was level.
+    fn has_been_level_since(&self) -> bool {
+        let Self { member, ending, .. } = *self;
+        member.was_level_at(member.vitals.listed_until) && ending.is_none_or(|it| it.by <= member.listed_until())
+    }
+
     /// Whether its member had the life before this one.
     fn follows(&self, life: &Life) -> bool {
         self.lives.passed_by(self.track.carrier.slot).is_some_and(|it| it.leads_to(life, self.scene))
     }
 
+    /// Two members that have the same life in their backlogs must not each be dropped for the other.
+    fn has_stand_in(&self, time: Range<Instant>) -> bool {
+        self.scene.has_stand_in(self.track.carrier.slot, time, |slot| {
+            let member = &self.scene.members[slot];
+            let unplaced = self.tracks.iter().filter(|it| it.carrier.slot == slot && it.place == Place::Unknown);
+            let waiting = unplaced.filter(|it| it.is_retired() && !it.is_timely(member)).map(|it| it.open_until).min();
+            self.lives.passed_by(slot).map(|it| it.dropped_until).unwrap_or_default()..waiting.unwrap_or(Instant::NEVER)
+        })
+    }
+
     /// Whether it begins just where the present life has stopped.
     fn has_next_number(&self) -> bool {
         let sequence = &self.lives.present.sequence;
-        sequence.has_begun() && self.track.news.first().is_some_and(|it| it.0 == sequence.next())
+        let began_later =
+            |it: &Track| self.lives.present.has(it) && it.declared_after > Some(self.dates.begun_by + SKEW);
+        let may_be_earlier =
+            self.track.news.is_trimmed || (self.scene.history.has_retirements && self.tracks.iter().any(began_later));
+        sequence.has_begun() && !may_be_earlier && self.track.news.first().is_some_and(|it| it.0 == sequence.next())
     }
 
     fn is_after_close(&self) -> bool {
@@ -386,7 +433,7 @@ impl Case<'_> {
         if !is_over || (self.is_timely && !self.is_urgent && from.is_some() && scene.all().any(trails)) {
             return Verdict::Wait;
         }
-        Verdict::Past { is_missed: from.is_some_and(|from| !scene.has_stand_in(track.carrier.slot, from, until)) }
+        Verdict::Past { is_missed: from.is_some_and(|from| !self.has_stand_in(from..until)) }
     }
 }
 

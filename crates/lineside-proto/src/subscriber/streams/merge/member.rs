@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::member::SKEW;
 use crate::rights::Pass;
-use crate::wire::{Level, Pledge};
+use crate::wire::{Level, Pledge, Tag};
 use crate::{Epoch, Instant, Source, TopicId};
 
 /// How a member stood at the last survey.
@@ -59,7 +59,11 @@ pub struct Member {
     earlier: Option<Level>,
     /// It may have skipped whole topics until then, or forgotten some before they were known here.
     pub broken_at: Instant,
+    /// When it was last level before it lost its source, if it has had that again since.
+    pub left_source_at: Option<Instant>,
     pub met_at: Instant,
+    /// The last review at which it had not ended.
+    pub given_up_at: Instant,
     /// When it was last seen not to be live, or to be behind the feed on some topic.
     pub trailed_at: Instant,
     /// The same for one that was only a little behind.
@@ -93,7 +97,9 @@ impl Member {
             pass: None,
             earlier: None,
             broken_at: Instant::default(),
+            left_source_at: None,
             met_at: clock.0,
+            given_up_at: clock.0,
             trailed_at: born_by,
             skewed_at: born_by,
             brought_at: born_by,
@@ -109,7 +115,10 @@ impl Member {
         }
         if let Some((before, level)) = self.pledge.0.level.zip(pledge.level) {
             self.earlier = if before.kept_since == level.kept_since { self.earlier } else { Some(before) };
-            self.broken_at = if before.since == level.since { self.broken_at } else { now };
+            if before.since != level.since {
+                (self.broken_at, self.left_source_at) =
+                    (now, Some(self.time_of(self.pledge.0.alive_until.min(level.since))));
+            }
         }
         self.pledge = (pledge, uptime);
     }
@@ -123,6 +132,15 @@ impl Member {
     pub fn uptime_at(&self, time: Instant) -> Duration {
         let (at, uptime) = self.vitals.clock;
         uptime.saturating_add(time - at).saturating_sub(at - time)
+    }
+
+    pub fn may_publish(&self, name: &str) -> bool {
+        !self.vitals.is_barred && self.pass.as_ref().is_none_or(|it| it.permits(name))
+    }
+
+    /// A fellow that it has heard, and that has gone without closing.
+    pub fn missed(&self) -> Option<Tag> {
+        self.pledge.0.missed.0
     }
 
     /// A time at which it had no wanted topic that is not known here.
@@ -175,6 +193,11 @@ impl Member {
     /// Whether it is live, and its topics are known as they are now.
     pub fn is_current(&self, now: Instant) -> bool {
         self.vitals.is_live && now - self.listed_until() < SKEW
+    }
+
+    /// Whether it is publishing, though it is not level.
+    pub fn is_in_backlog(&self, now: Instant) -> bool {
+        self.vitals.has_lapsed && now - self.brought_at < SKEW
     }
 
     /// For how long it has neither kept its pledge nor worked through a backlog.

@@ -5,6 +5,7 @@
 //! is. A life puts its numbers in one `sequence`, and its `cover` says for which times one member stands in for another.
 //! Changes to keyed state pass by, for a watcher to merge, which is told only their lives.
 
+mod absentees;
 mod cover;
 mod dates;
 mod group;
@@ -31,11 +32,11 @@ use self::track::Track;
 pub use self::track::{MemberLoss, Reading};
 pub use self::voice::Output;
 use self::voice::Voice;
-use crate::member::{Placing, feed_of, split_number};
+use crate::member::{Placing, feed_of, split_number, tag};
 use crate::rights::Pass;
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::inbox::Inbox;
-use crate::subscriber::streams::subscriptions::JoinPoint;
+use crate::subscriber::streams::subscriptions::{JoinPoint, Subscriptions};
 use crate::wire::{Pledge, Record};
 use crate::{Cause, Instant, Source, TopicId, topic};
 
@@ -50,6 +51,9 @@ pub struct Merger {
     groups_begun: u32,
     members: Members,
     subscribed_at: Instant,
+    /// As in a [`History`].
+    owed_from: Option<Instant>,
+    ever_owed_from: Option<Instant>,
     reviewed_at: Instant,
 }
 
@@ -102,8 +106,17 @@ impl Merger {
     pub fn stands_in_for(&self, publisher: &str, since: Instant) -> bool {
         self.group(feed_of(publisher).unwrap_or_default()).is_some_and(|group| {
             let scene = group.scene(&self.members);
-            scene.is_kept_up_since(since) && scene.all().any(|(_, it)| it.name != publisher && it.vitals.is_live)
+            // Any publisher's name may have a `/`.
+            let is_member = scene.all().any(|(_, it)| it.name == publisher || it.missed() == Some(tag(publisher)));
+            is_member
+                && scene.is_kept_up_since(since)
+                && scene.all().any(|(_, it)| it.name != publisher && it.vitals.is_live)
         })
+    }
+
+    /// Whether some feed has had a moment since this time at which none of its known members was level.
+    pub fn has_break_since(&self, time: Instant) -> bool {
+        self.groups.iter().any(|it| !it.names.is_empty() && !it.scene(&self.members).is_kept_up_since(time))
     }
 
     /// Takes in the next message of a member's plain stream.
@@ -184,12 +197,20 @@ impl Merger {
     ) {
         self.look_again(now);
         let from = join.since - join.rewind;
+        self.ever_owed_from = Some(from.min(self.ever_owed_from.unwrap_or(from)));
         for group in &mut self.groups {
             group.history.owed_from = group.history.owed_from.min(from);
-            for (_, (name, _)) in group.names.iter_mut().filter(|it| topic::matches(pattern, &it.1.0.text)) {
+            for (key, (name, _)) in group.names.iter_mut().filter(|it| topic::matches(pattern, &it.1.0.text)) {
                 name.note_subscription(from, !is_wanted(&name.text), !join.rewind.is_zero());
+                group.active.extend((!name.tracks.is_empty()).then_some(key));
             }
+            group.note_rewind((pattern, from), &self.members);
         }
+    }
+
+    /// A subscription has ended. `was_dropped` says whether it was the last to want a name.
+    pub fn note_parting(&mut self, now: Instant, was_dropped: impl Fn(&str) -> bool, out: &mut Output<'_>) {
+        self.groups.iter_mut().for_each(|it| it.note_parting(now, &was_dropped, &self.members, out));
     }
 
     /// Topics that were declared long ago may have come to be wanted.
@@ -226,17 +247,22 @@ impl Merger {
         (member.vitals, member.topics_seen) = (vitals, names.topic_count());
     }
 
-    /// No subscription is owed anything from before `owed_from`. `read` says how a member's topic stands.
+    /// `read` says how a member's topic stands.
     pub fn review(
         &mut self,
-        (now, owed_from): (Instant, Instant),
+        (now, subscriptions): (Instant, &Subscriptions),
         read: impl Fn(Carrier, &Inbox) -> Reading,
         out: &mut Output<'_>,
     ) {
         self.reviewed_at = now;
+        // A subscription that replaces another with no break is owed a member's backlog from the time of both.
+        self.owed_from = subscriptions.owed_for(now).map(|it| (now - it).min(self.owed_from.unwrap_or(now)));
         self.members.iter_mut().filter(|it| !it.vitals.is_live).for_each(|it| it.trailed_at = now);
+        self.members.iter_mut().filter(|it| !it.vitals.is_over).for_each(|it| it.given_up_at = now);
         for group in &mut self.groups {
-            (group.history.reviewed_at, group.history.owed_from) = (now, owed_from);
+            (group.history.reviewed_at, group.history.owed_from) =
+                (now, self.owed_from.unwrap_or(group.history.owed_from));
+            group.history.ever_owed_from = self.ever_owed_from.unwrap_or(now);
             group.review(&mut self.members, &read, out);
         }
     }

@@ -133,8 +133,13 @@ impl Name {
             }
             let Some(life) = self.lives.get(at) else { continue };
             let end = life.ending.filter(|_| life.label.is_final && !track.is_retired());
-            // Its member has skipped a life.
-            if end.is_some_and(|end| track.seen_at > end.by && track.sworn_open_at > end.by + COPIES_COME_WITHIN) {
+            let has_skipped_a_life =
+                |end: Ending| track.seen_at > end.by && track.sworn_open_at > end.by + COPIES_COME_WITHIN;
+            let was_ended_by_a_stray = |end: Ending| {
+                track.sworn_open_at > end.by + SKEW
+                    && scene.all().any(|(_, it)| Some(it.epoch) == life.ender && !it.may_publish(&self.text))
+            };
+            if end.is_some_and(|end| has_skipped_a_life(end) || was_ended_by_a_stray(end)) {
                 self.unplace(index, at + 1);
             } else if self.lives.keeps_state && track.reading.is_refused {
                 self.unplace(index, at);
@@ -175,7 +180,7 @@ impl Name {
                 self.place(index, (is_review, is_urgent), scene, teller);
             }
             self.lives.present.settle_gaps(&self.tracks, scene, teller);
-            if !self.retire_if_whole(scene, teller) {
+            if !self.retire_if_whole(scene.patience(), scene, teller) {
                 return;
             }
         }
@@ -188,12 +193,15 @@ impl Name {
         let kept_until = holders.map(|it| it.sworn_open_at.min(it.reading.read_until)).max().unwrap_or_default();
         for Track { news, carrier, .. } in self.tracks.iter_mut().filter(|it| it.place == Place::Unknown) {
             let is_old = |&Held { number, arrival: Arrival { published_at, .. }, .. }: &Held| {
+                let (ever, never) = (Instant::default(), Instant::NEVER);
                 let is_before_all =
-                    life.sequence.may_skip() && scene.has_stand_in(carrier.slot, Instant::default(), kept_until);
+                    life.sequence.may_skip() && scene.has_stand_in(carrier.slot, ever..kept_until, |_| ever..never);
                 (published_at + SKEW < kept_until && life.sequence.has_settled(number))
                     || (published_at + LAST_WORD_WITHIN < kept_until && is_before_all)
             };
-            while news.pop_if(is_old).is_some() {}
+            while news.pop_if(is_old).is_some() {
+                news.is_trimmed = true;
+            }
         }
     }
 
@@ -243,6 +251,7 @@ impl Name {
         }
         if is_new {
             present.sequence.resume_from(from);
+            present.resumed_at = from;
         }
         if is_new || (is_rewind && from < present.cover.until) {
             (present.cover.until, present.cover.unbroken_since) = (from, from);
@@ -268,6 +277,32 @@ impl Name {
         }
         let ending = self.tracks.remove(index).ending(scene.now, &scene.members[carrier.slot]);
         self.lives.note_forgotten(carrier.slot, ending);
+    }
+
+    /// The feed has closed with these members. All that they have brought belongs to the epoch that ends there.
+    pub fn wind_up(&mut self, slots: &[usize], scene: Scene<'_>, teller: &mut Teller<'_>) {
+        if self.lives.keeps_state || !self.tracks.iter().any(|it| slots.contains(&it.carrier.slot)) {
+            return;
+        }
+        for index in 0..self.tracks.len() {
+            if slots.contains(&self.tracks[index].carrier.slot) {
+                self.place(index, (true, true), scene, teller);
+                self.lives.present.pass_gaps_while(|it| it.holds_any(|it| slots.contains(&it.slot)), teller);
+                self.retire_if_whole(Duration::ZERO, scene, teller);
+            }
+        }
+        if let Some(carrier) = spokesman(&self.lives.present, &self.tracks) {
+            self.lives.present.settle_doubt(carrier, &[], scene, teller);
+        }
+    }
+
+    /// A subscription has ended, which is owed what an unheard member may have published by this time.
+    pub fn name_the_uncovered(&mut self, until: Instant, teller: &mut Teller<'_>) {
+        let life = &mut self.lives.present;
+        if let Some(carrier) = spokesman(life, &self.tracks).filter(|_| life.has_begun && life.cover.until < until) {
+            life.pass_gaps_while(|_| true, teller);
+            life.tell_of_open_loss(carrier, Cause::PublisherGone, teller);
+        }
     }
 
     pub fn holds_any_of(&self, slot: usize) -> bool {
@@ -335,6 +370,10 @@ impl Name {
             track.repeated = Some(number);
         }
         track.news.push(held);
+        let (life, track) = (&self.lives.present, &self.tracks[index]);
+        if life.has(track) && life.is_gone_over_by(track, &self.tracks, scene) {
+            self.unplace(index, life.index);
+        }
         self.follow_up(index, scene, teller);
     }
 
@@ -386,7 +425,9 @@ impl Name {
             self.end_present(scene, teller);
         }
         let passed = self.lives.passed_by(carrier.slot);
-        match self.lives.judge(&self.tracks[index], &self.tracks, scene, is_urgent) {
+        let verdict = self.lives.judge(&self.tracks[index], &self.tracks, scene, is_urgent);
+        self.tracks[index].news.only_repeats = verdict == Verdict::Repeats;
+        match verdict {
             Verdict::Join(life) => self.join(index, life, scene, teller),
             Verdict::TakesOver => self.take_over(index, scene, teller),
             Verdict::Past { is_missed } => {
@@ -394,8 +435,14 @@ impl Name {
                     let label = &mut Label { serial: teller.voice.take_serial(), ..Label::default() };
                     teller.tell(label, carrier, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
                 }
-                self.lives.note_passed(&self.tracks[index], passed.map_or(0, |it| it.next), false);
                 let track = &mut self.tracks[index];
+                let passed = self.lives.note_passed(track, passed.map_or(0, |it| it.next), false);
+                if !is_missed
+                    && track.repeated.is_none()
+                    && let Some((_, arrival)) = track.news.first()
+                {
+                    passed.dropped_until = arrival.published_at;
+                }
                 (track.place, track.news) = (if reading.has_ended { Place::Past } else { place }, News::default());
                 // It may be the life whose state is shown.
                 self.numbering += 1;
@@ -409,7 +456,7 @@ impl Name {
                 (self.lives.dropped_until, self.tracks[index].repeated) = (None, None);
                 return self.place(index, (false, is_urgent), scene, teller);
             }
-            Verdict::BeginsAnew | Verdict::FollowsClose | Verdict::Wait => return,
+            Verdict::BeginsAnew | Verdict::FollowsClose | Verdict::Repeats | Verdict::Wait => return,
         }
         self.hand_over(index, scene, teller);
     }
@@ -438,8 +485,9 @@ impl Name {
         self.unplace_holders();
         let (life, track) = (&mut self.lives.present, &self.tracks[index]);
         life.pass_gaps_while(|_| true, teller);
+        life.inherited = life.sequence.last_delivered().or(life.inherited);
         life.sequence.forget_contents();
-        (life.dates, life.follows_on, life.ending, life.retired_since) = Default::default();
+        (life.dates, life.follows_on, life.ending, life.ender, life.retired_since) = Default::default();
         life.is_end_owed &= track.is_retired();
         self.join(index, self.lives.present.index, scene, teller);
     }
@@ -478,7 +526,7 @@ impl Name {
     }
 
     /// The first member to retire the present life ends it, once no other can have more to tell. Says whether anything changed.
-    fn retire_if_whole(&mut self, scene: Scene<'_>, teller: &mut Teller<'_>) -> bool {
+    fn retire_if_whole(&mut self, patience: Duration, scene: Scene<'_>, teller: &mut Teller<'_>) -> bool {
         let (life, tracks) = (&mut self.lives.present, &self.tracks);
         let (here, mut is_whole) = (Place::In(life.index), self.lives.keeps_state);
         for track in tracks
@@ -487,6 +535,7 @@ impl Name {
         {
             let ending = track.ending(scene.now, &scene.members[track.carrier.slot]);
             life.ending = ending.into_iter().chain(life.ending).min_by_key(|it| it.by);
+            life.ender.get_or_insert(scene.members[track.carrier.slot].epoch);
             life.is_end_owed |= track.is_end_owed;
             is_whole |= life.has_last_number(track) && track.in_doubt_until == Instant::default();
         }
@@ -499,19 +548,19 @@ impl Name {
             };
             let is_awaited = life.sequence.first_early().is_some()
                 || life.awaited_for(u64::MAX, end.by, tracks, scene).any(is_needed);
-            if is_awaited && scene.now - *life.retired_since.get_or_insert(scene.now) < scene.patience() {
+            if is_awaited && scene.now - *life.retired_since.get_or_insert(scene.now) < patience {
                 return false;
             }
             let is_refused = tracks.iter().all(|it| it.reading.is_refused);
             if let Some(carrier) = spokesman(life, tracks).filter(|_| life.is_end_owed)
-                && (is_awaited || is_refused || !life.cover.is_whole_until(end.by, scene.history.owed_from))
+                && (is_awaited || is_refused || !life.cover.is_whole_until(end.by, scene.history.ever_owed_from))
             {
                 let cause = life.cover.give_up_doubt().unwrap_or(Cause::PublisherGone);
                 life.pass_gaps_while(|_| true, teller);
                 life.tell_of_open_loss(carrier, cause, teller);
             }
         }
-        if !life.cover.is_whole_until(end.by, scene.history.owed_from)
+        if !life.cover.is_whole_until(end.by, scene.history.ever_owed_from)
             && let Some(carrier) = spokesman(life, tracks)
         {
             life.name_skipped_in_doubt(life.cover.doubt, carrier, teller);

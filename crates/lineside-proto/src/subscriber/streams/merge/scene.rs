@@ -1,5 +1,6 @@
 //! How a feed as a whole stands, as each of its topics needs to know.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -7,7 +8,7 @@ use smallvec::SmallVec;
 use super::cover::{Cover, Witness};
 use super::member::{Member, Members};
 use crate::Instant;
-use crate::member::SKEW;
+use crate::member::{SKEW, tag};
 use crate::time::ms;
 
 /// Members that are there, or that start together, are all met within this time.
@@ -22,6 +23,8 @@ pub struct History {
     pub reviewed_at: Instant,
     /// No subscription is owed what was published before this.
     pub owed_from: Instant,
+    /// The same of those that have ended too, which are still owed their notices.
+    pub ever_owed_from: Instant,
     /// Since then no topic has come to be wanted but by being declared.
     pub subscribed_at: Instant,
     /// The last time at which every member had closed.
@@ -50,6 +53,11 @@ impl<'a> Scene<'a> {
         self.slots.iter().map(move |&slot| (slot, &self.members[slot]))
     }
 
+    /// The member that was last known to be open.
+    pub fn last_open(self) -> Option<(usize, &'a Member)> {
+        self.all().max_by_key(|it| it.1.vitals.open_until)
+    }
+
     /// The longest that any message waits for another member.
     pub fn patience(self) -> Duration {
         self.history.window.saturating_add(GIVEN_UP_WITHIN)
@@ -66,6 +74,12 @@ impl<'a> Scene<'a> {
         }
     }
 
+    /// Whether a member misses a fellow that is not known here.
+    pub fn misses_a_stranger(self, member: &Member) -> bool {
+        let mut known = self.all().map(|it| it.1).filter(|it| it.vitals.born_by <= member.vitals.open_until);
+        member.vitals.has_answered && member.missed().is_some_and(|missed| known.all(|it| tag(&it.name) != missed))
+    }
+
     /// Whether one member or another has been level from this time until now.
     pub fn is_kept_up_since(self, time: Instant) -> bool {
         let History { cover, owed_from, .. } = *self.history;
@@ -73,12 +87,14 @@ impl<'a> Scene<'a> {
             && self.all().any(|(_, it)| it.vitals.is_live && it.whole_since() <= cover.until)
     }
 
-    /// Whether the other members have brought every topic of this time.
-    pub fn has_stand_in(self, slot: usize, from: Instant, until: Instant) -> bool {
-        let others = self.all().filter(|it| it.0 != slot && !it.1.vitals.is_barred).map(|(_, it)| {
-            let witness = self.witness(it, it.whole_since(), it.listed_until());
+    /// Whether the other members have brought every topic of this time. Each counts only for as long as its copies were `taken`.
+    pub fn has_stand_in(self, slot: usize, time: Range<Instant>, taken: impl Fn(usize) -> Range<Instant>) -> bool {
+        let Range { start: from, end: until } = time;
+        let others = self.all().filter(|it| it.0 != slot && !it.1.vitals.is_barred).map(|(other, it)| {
+            let taken = taken(other);
+            let witness = self.witness(it, it.whole_since().max(taken.start), it.listed_until());
             Witness {
-                until: if it.vitals.is_live { Instant::NEVER } else { witness.until },
+                until: if it.vitals.is_live { taken.end } else { witness.until.min(taken.end) },
                 is_awaited: false,
                 ..witness
             }

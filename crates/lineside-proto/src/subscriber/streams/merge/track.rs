@@ -72,6 +72,10 @@ pub struct News {
     pub doubt: Option<Doubt>,
     /// As in a [`Sequence`].
     pub unowed_before: u64,
+    /// Its messages are like some that have been delivered, so nobody waits for them.
+    pub only_repeats: bool,
+    /// Its first messages have been dropped as unowed, so where it now begins shows nothing.
+    pub is_trimmed: bool,
 }
 
 #[derive(Debug)]
@@ -87,6 +91,8 @@ pub struct Track {
     pub open_until: Instant,
     pub sworn_open_at: Instant,
     pub reading: Reading,
+    /// The last review at which it was wanted.
+    pub wanted_at: Instant,
     /// Its stream has told of its retirement, which the application is therefore owed.
     pub is_end_owed: bool,
     /// The number of its message with which an earlier life ended.
@@ -100,6 +106,8 @@ pub struct Track {
     has_jumped: bool,
     /// How many messages it has lost since then, while no number was known.
     unnumbered: Option<(u64, Cause)>,
+    /// When it last lost messages, and why. They may have been of its member's later topics of the name, if those were not known yet.
+    pub last_loss: Option<(Instant, Cause)>,
     /// It may have had numbers until then that no later one has revealed.
     pub in_doubt_until: Instant,
     /// The first number that it has brought since the last review.
@@ -118,6 +126,11 @@ impl News {
     pub fn first(&self) -> Option<(u64, Arrival)> {
         let message = self.messages.front().map(|it| (it.number, it.arrival));
         message.into_iter().chain(self.lost.map(|(lost, arrival)| (lost.first, arrival))).min_by_key(|it| it.0)
+    }
+
+    /// When the first that the application waits for was published.
+    pub fn awaited_since(&self) -> Option<Instant> {
+        self.first().filter(|_| !self.only_repeats).map(|it| it.1.published_at)
     }
 
     pub fn push(&mut self, held: Held) {
@@ -144,10 +157,16 @@ impl News {
 }
 
 impl Track {
-    pub fn new(carrier: Carrier, now: Instant, member: &Member, subscribed_at: Instant) -> Self {
+    pub fn new(
+        carrier: Carrier,
+        (now, retired_at): (Instant, Option<Duration>),
+        member: &Member,
+        subscribed_at: Instant,
+    ) -> Self {
         let listed_until = member.listed_until();
         let is_new = !member.vitals.listed_until.is_zero()
             && listed_until >= subscribed_at
+            && retired_at.is_none_or(|at| at > member.vitals.listed_until)
             && carrier.topic.0 >= member.topics_seen;
         let declared_after = member.vouched_until(listed_until).filter(|_| is_new);
         Self {
@@ -158,7 +177,8 @@ impl Track {
             declared_after: declared_after.filter(|&it| it >= subscribed_at),
             open_until: declared_after.unwrap_or_default(),
             sworn_open_at: member.sworn_until(listed_until).filter(|_| is_new).unwrap_or_default(),
-            reading: Reading { read_until: listed_until, ..Reading::default() },
+            reading: Reading { read_until: listed_until, retired_at, ..Reading::default() },
+            wanted_at: Instant::default(),
             is_end_owed: false,
             repeated: None,
             first: None,
@@ -167,13 +187,14 @@ impl Track {
             before_jump: None,
             has_jumped: false,
             unnumbered: None,
+            last_loss: None,
             in_doubt_until: Instant::default(),
             first_brought: None,
             news: News::default(),
         }
     }
 
-    pub fn read(&mut self, reading: Reading, member: &Member) {
+    pub fn read(&mut self, now: Instant, reading: Reading, member: &Member) {
         let retired_at = reading.retired_at.or(self.reading.retired_at);
         let read_until = match reading.lag {
             Some(_) => reading.read_until,
@@ -182,6 +203,7 @@ impl Track {
             None => member.listed_until(),
         };
         self.reading = Reading { retired_at, read_until, has_ended: reading.has_ended || self.is_end_owed, ..reading };
+        self.wanted_at = if reading.is_wanted { now } else { self.wanted_at };
         if !self.is_retired() {
             self.open_until = member.vouched_until(member.listed_until()).unwrap_or_default();
             self.sworn_open_at = member.sworn_until(member.listed_until()).unwrap_or_default();
@@ -244,7 +266,7 @@ impl Track {
             since: now,
             max_age: self.reading.max_age.unwrap_or(Duration::MAX),
         };
-        let from = member.vouched_until(self.reading.read_until).unwrap_or(self.reading.read_until);
+        let mut from = member.vouched_until(self.reading.read_until).unwrap_or(self.reading.read_until);
         match last {
             Some(last) if cause == Cause::Overtaken => {
                 // The member may have skipped numbers, so its first and its latest bound those between.
@@ -259,13 +281,15 @@ impl Track {
             }
             Some(last) => {
                 self.follow(first);
-                self.seq = last;
+                (self.seq, self.last_loss) = (last, Some((now, cause)));
                 if let Some(reached) = self.reached {
                     let last = reached.saturating_add(last + 1 - first).min(MAX_NUMBER);
                     self.reached = Some(last);
                     return self.news.add_lost(Lost { first: last.min(reached + 1), last, cause }, arrival);
                 }
                 self.unnumbered = Some((self.unnumbered.map_or(0, |it| it.0).saturating_add(last + 1 - first), cause));
+                // They may be owed to a subscription that has ended, which its lag does not count.
+                from = from.min(self.declared_after.unwrap_or_default());
             }
             None if cause == Cause::Refused => (self.reading.is_refused, self.news) = (true, News::default()),
             None => {}

@@ -38,7 +38,7 @@ impl Railway {
         self.run(1000);
     }
 
-    fn cut_desks_off(&mut self, is_cut: bool) {
+    pub fn cut_desks_off(&mut self, is_cut: bool) {
         self.desks().into_iter().for_each(|node| self.bus.nodes[node].is_cut = is_cut);
     }
 

@@ -187,6 +187,48 @@ fn a_member_does_not_keep_a_topic_current_that_it_may_not_publish() {
 }
 
 #[test]
+fn a_topic_that_a_stray_has_retired_is_back_once_that_is_refused() {
+    tell(2, |it| {
+        it.kill(1);
+        let stray = it.start(1, 0).node;
+        it.bus.nodes[stray].host = 7;
+        it.run(1000);
+        it.advance(2);
+        let viewers = std::mem::take(&mut it.viewers);
+        viewers.iter().for_each(|viewer| it.bus.kill(viewer.node));
+        it.bus.is_checked = false;
+        let desk = it.bus.start_desk(lineside_state::Pace::Latest);
+        it.bus.watch(desk, "s.>", &["feed"]);
+        it.run(1000);
+        let (now, topic, feed) = (it.bus.now(), it.bus.declare(stray, STATE), it.bus.feed(stray));
+        feed.keeper.retire(now, &mut feed.publisher, topic).unwrap();
+        it.run(1000);
+        it.member(1).is_hung = true;
+        crate::rights::allow(&mut it.bus, desk, ">", &[0]);
+        it.advance(1);
+        it.run(1000);
+        assert_eq!(it.bus.get(desk, STATE, "k0"), Some(("0.3".to_owned(), true)));
+    });
+}
+
+#[test]
+fn a_busy_topic_comes_again_once_a_member_with_a_far_higher_number_is_refused() {
+    let (mut it, stray) = with_a_stray();
+    let train = it.advance(2);
+    let (now, desk, publisher) = (it.bus.now(), it.readers[0].node, &mut it.bus.feed(stray).publisher);
+    let topic = publisher.declare(now, MESSAGES).unwrap();
+    publisher.publish(now, topic, &100_000_u64.to_le_bytes()).unwrap();
+    it.readers[0].away_until = u64::MAX;
+    (0..20).for_each(|_| _ = it.advance(1));
+    it.bus.desk(desk).subscriber.consume_events(usize::MAX);
+    crate::rights::allow(&mut it.bus, desk, ">", &[0]);
+    (0..5).for_each(|_| _ = it.advance(1));
+    let (now, last) = (it.bus.now(), it.source.trains[train].last());
+    let mut events = it.bus.desk(desk).subscriber.events(now);
+    assert!(events.any(|it| matches!(it, lineside_proto::Event::Message(it) if it.seq.0 == last)));
+}
+
+#[test]
 fn messages_come_again_once_a_member_with_a_far_higher_number_is_refused() {
     let (mut it, stray) = with_a_stray();
     let train = it.advance(2);

@@ -9,10 +9,13 @@
 //! 7. While some member is always level and within reach, a quick reader has no loss, `Behind`, `Stale` or `Unsynced`.
 //! 8. Once the faults end, every desk has the source's state, live.
 
+mod absentees;
+mod backlogs;
 mod cases;
 mod heirs;
 mod railway;
 mod reader;
+mod restarts;
 mod source;
 mod viewer;
 
@@ -34,6 +37,7 @@ struct World {
     skew_ms: u64,
     /// No train begins before then.
     quiet_until: u64,
+    has_state: bool,
 }
 
 impl World {
@@ -44,10 +48,19 @@ impl World {
         let skew_ms = dice.choice([0, 10, MOST_SKEW_MS]).unwrap();
         railway.members.iter_mut().flatten().for_each(|it| it.lag_ms = dice.u64(..=skew_ms));
         railway.bus.jitter_ms = dice.u64(..3);
-        Self { railway, names, is_careful, skew_ms, quiet_until: 0 }
+        Self { railway, names, is_careful, skew_ms, quiet_until: 0, has_state: true }
+    }
+
+    fn asking_the_possible(seed: u64, has_state: bool) -> Self {
+        let mut world = Self { has_state, ..Self::new(seed) };
+        world.railway.asks_only_the_possible = true;
+        world
     }
 
     fn run(&mut self, millis: u64) {
+        if !self.has_state {
+            self.railway.viewers.drain(..).for_each(|it| self.railway.bus.kill(it.node));
+        }
         for _ in 0..millis.div_ceil(10) {
             let Railway { bus, source, members, .. } = &mut self.railway;
             if bus.dice.u8(..25) == 0 && bus.ms >= self.quiet_until {
@@ -57,7 +70,8 @@ impl World {
                     &source.log[members.iter().flatten().map(|it| it.place).min().unwrap_or(source.log.len())..];
                 let is_ending =
                     unread.iter().any(|&(_, train, step)| step == Step::End && source.trains[train].name == name);
-                if source.running(&name).is_none() && !(self.is_careful && is_ending) {
+                let is_left_out = (self.is_careful && is_ending) || (name.starts_with('s') && !self.has_state);
+                if source.running(&name).is_none() && !is_left_out {
                     let train = source.begin(bus.ms, &name);
                     SHOWS_ALL.then(|| println!("{} source begins {train} as {name}", bus.ms));
                 }
@@ -132,7 +146,10 @@ impl World {
         SHOWS_ALL.then(|| println!("{} fault: the desks have trouble {choice}", bus.ms));
         match choice {
             0 | 1 => desks.into_iter().for_each(|node| bus.nodes[node].is_cut = true),
-            2 => (reader.away_until, viewers[0].slow) = (until, (until, 10)),
+            2 => {
+                reader.away_until = until;
+                viewers.iter_mut().take(1).for_each(|it| it.slow = (until, 10));
+            }
             3 | 4 if reader.is_subscribed() => reader.unsubscribe(bus),
             3 | 4 => reader.subscribe(bus, 0, None),
             5 => reader.subscribe(bus, 1000, None),
@@ -198,15 +215,12 @@ fn search(try_world: fn(u64)) {
     assert!(!is_broken.into_inner(), "a rule is broken");
 }
 
-/// A few worlds in a thousand have a false alarm.
 #[test]
-#[should_panic(expected = "a rule is broken")]
 fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails() {
     search(fail_one_member_at_a_time);
 }
 
-fn fail_anything(seed: u64) {
-    let mut world = World::new(seed);
+fn fail_anything(seed: u64, mut world: World) {
     let count = world.railway.members.iter().flatten().count();
     world.railway.bus.loss = world.railway.bus.dice.choice([0.0, 0.02]).unwrap();
     world.run(1000);
@@ -231,16 +245,33 @@ fn fail_anything(seed: u64) {
         world.end_all_trains();
     }
     world.run(2000);
-    // By now each member is a whole spare.
+    // Only a member that was stopped for most of the world still has a backlog. It is no spare until that is published.
+    while world.railway.asks_only_the_possible && world.railway.members.iter().flatten().any(|it| it.step_ms > 0) {
+        world.run(10);
+    }
     world.railway.kill(seed as usize % count);
     world.run(1000);
     world.railway.run(500);
     world.railway.assert_all_is_well();
 }
 
-/// Under one world in a hundred breaks a rule, most after a time in which no member was level.
+/// It asks for more than a desk can know. Few worlds show that, so it begins with one that does.
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    search(fail_anything);
+    let is_kept = std::env::var_os("MEMBER_SEEDS").is_some()
+        || std::panic::catch_unwind(|| absentees::replay_after_a_close(false)).is_ok();
+    assert!(is_kept, "a rule is broken");
+    search(|seed| fail_anything(seed, World::new(seed)));
+}
+
+#[test]
+fn whatever_fails_each_desk_is_right_by_all_that_can_have_reached_it() {
+    for_seeds(0..40, |seed| fail_anything(seed, World::asking_the_possible(seed, true)));
+}
+
+/// Most mistakes show in messages, and such a world takes a fraction of the time.
+#[test]
+fn whatever_fails_in_a_feed_without_state_no_message_is_repeated_or_lost_unsaid() {
+    for_seeds(0..200, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
 }

@@ -15,6 +15,8 @@ pub struct Railway {
     pub viewers: Vec<Viewer>,
     /// By member, whether its last process was killed.
     has_died: [bool; 3],
+    /// A reader is judged only by what can have reached it. `journal/proving-lives.md` says where that differs.
+    pub asks_only_the_possible: bool,
 }
 
 impl Railway {
@@ -23,7 +25,7 @@ impl Railway {
         let mut bus = Bus::new(seed);
         bus.start_feed("bystander");
         let (source, members, readers, viewers, has_died) = Default::default();
-        Self { bus, source, members, readers, viewers, has_died }
+        Self { bus, source, members, readers, viewers, has_died, asks_only_the_possible: false }
     }
 
     /// With so many members, and desks that have met them.
@@ -80,9 +82,14 @@ impl Railway {
             self.bus.feed(member.node).publisher.note_closing(now);
             self.bus.close(member.node);
         }
-        if self.members.iter().all(Option::is_none) && !self.has_died.contains(&true) {
+        let are_all_gone = self.members.iter().all(Option::is_none);
+        if are_all_gone && !self.has_died.contains(&true) {
             self.readers.iter_mut().for_each(Reader::note_that_all_have_closed);
             self.viewers.iter_mut().for_each(|it| it.may_go_back = true);
+        } else if are_all_gone && self.asks_only_the_possible {
+            let dead = Vec::from_iter((0..3).filter(|&it| self.has_died[it]).map(|it| format!("feed/{it}")));
+            let unaware = self.readers.iter_mut().filter(|it| !dead.iter().any(|name| it.members.contains(name)));
+            unaware.for_each(Reader::note_that_all_have_closed);
         }
     }
 
@@ -118,6 +125,9 @@ impl Railway {
         for _ in 0..millis {
             self.members.iter_mut().flatten().for_each(|it| it.run(&mut self.bus, &mut self.source));
             self.bus.run(1);
+            if self.asks_only_the_possible {
+                self.readers.iter_mut().for_each(|it| it.allow_for_the_unheard(&self.bus, &self.source, &self.members));
+            }
             self.readers.iter_mut().for_each(|it| it.run(&mut self.bus, &self.source));
             self.viewers.iter_mut().for_each(|it| it.run(&mut self.bus, &self.source));
         }

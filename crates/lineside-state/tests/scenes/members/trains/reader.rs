@@ -7,7 +7,7 @@ use std::time::Duration;
 use lineside_proto::{Cause, Event, Loss, Message, SubscriptionId, TopicId};
 use lineside_state::Pace;
 
-use super::source::{Source, Train, WITHIN_MS, origin_of};
+use super::source::{Member, Source, Train, WITHIN_MS, origin_of};
 use crate::bus::{Bus, SHOWS_ALL};
 
 /// `behind_after`, the 25 ms that the promise allows, and the time between looks.
@@ -28,6 +28,8 @@ struct Name {
     last_message: Option<(usize, u64)>,
     /// The last number that was delivered or named, since numbers could last begin again.
     cursor: u64,
+    /// A train of it ended between two subscriptions, and events of that may still have been waiting.
+    has_ended_unseen: bool,
     notices: Vec<Notice>,
     is_behind: bool,
 }
@@ -54,6 +56,12 @@ pub struct Reader {
     closed: Vec<Range<u64>>,
     /// By train, the number up to which all that is owed has been told.
     settled: BTreeMap<usize, u64>,
+    /// The members that it has been told of.
+    pub members: BTreeSet<String>,
+    /// The times in which it could hear no member, if it is allowed for those.
+    outages: Vec<Range<u64>>,
+    /// If so, whether the feed has closed. A notice may then name a number that an earlier run had too.
+    is_in_a_later_run: bool,
     /// Each loss and `Behind`.
     pub troubles: Vec<String>,
 }
@@ -118,15 +126,30 @@ impl Reader {
                 let is_excused = ms <= at + MOST_LAG_MS + WITHIN_MS || self.is_behind(&source.trains[id].name);
                 assert!(
                     is_excused || self.met_at.is_none_or(|it| at < it),
-                    "current without a message: {id}.{number} at {ms}"
+                    "current without a message: {id}.{number} at {ms}, desk {}",
+                    self.node
                 );
             }
         }
     }
 
+    /// No `Retired` is owed from between two subscriptions. A notice for `>` lasts as long as its outage.
+    pub fn allow_for_the_unheard(&mut self, bus: &Bus, source: &Source, members: &[Option<Member>]) {
+        if !self.is_subscribed() {
+            let ended = source.trains.iter().filter(|it| it.ended_at == Some(bus.ms - 1));
+            ended.for_each(|it| self.names.entry(it.name.clone()).or_default().has_ended_unseen = true);
+        }
+        self.is_in_a_later_run |= self.has_closed;
+        let is_away = |node: usize| bus.nodes[node].is_cut || bus.nodes[node].is_paused;
+        if is_away(self.node) || members.iter().flatten().all(|it| is_away(it.node)) {
+            let start = self.outages.pop_if(|it| it.end == bus.ms).map_or(bus.ms, |it| it.start);
+            self.outages.push(start..bus.ms + 1);
+        }
+    }
+
     /// Once all is well again.
     pub fn assert_has_all(&mut self, source: &Source) {
-        assert_eq!(self.untold(source, 0), [], "neither delivered nor named");
+        assert_eq!(self.untold(source, 0), [], "neither delivered nor named, desk {}", self.node);
         let behind = Vec::from_iter(self.names.iter().filter(|it| it.1.is_behind).map(|it| it.0));
         assert!(behind.is_empty(), "behind for good: {behind:?}");
     }
@@ -148,6 +171,7 @@ impl Reader {
                     name.cursor = last;
                 } else if let Some(((train, _), last)) = name.last_message.zip(last)
                     && source.trains.iter().filter(|train| train.name == it.stream).count() == 1
+                    && !self.is_in_a_later_run
                 {
                     assert!(
                         self.delivered.range((train, first)..=(train, last)).count() == 0,
@@ -175,6 +199,9 @@ impl Reader {
                 }
             }
             Event::Closed(it) if it.publisher == "feed" => self.closed.push(ms - 100..u64::MAX),
+            Event::NewEpoch(it) if it.publisher.starts_with("feed/") => {
+                self.members.insert(it.publisher.into());
+            }
             Event::Behind(it) => {
                 let was_behind = std::mem::replace(&mut self.names.entry(it.topic.into()).or_default().is_behind, true);
                 assert!(!was_behind, "behind twice: {} at {ms}", it.topic);
@@ -199,7 +226,9 @@ impl Reader {
             ("feed", &source.trains[train].name[..], number)
         );
         assert!(name.last_message < Some((train, number)), "twice or out of order: {train}.{number} at {ms}");
-        assert!(name.cursor < number, "numbers begin again unsaid: {train}.{number} at {ms}");
+        let is_of_this_subscription = source.trains[train].ended_at.is_none_or(|at| at > self.subscribed_at);
+        let is_first_since = is_of_this_subscription && std::mem::take(&mut name.has_ended_unseen);
+        assert!(name.cursor < number || is_first_since, "numbers begin again unsaid: {train}.{number} at {ms}");
         assert!(!self.retired.contains(&train), "a message follows its train's end: {train}.{number} at {ms}");
         assert!(
             is_warned || message.age.as_millis() as u64 <= MOST_LAG_MS,
@@ -237,9 +266,14 @@ impl Reader {
             None if it.ms >= made_at => it.first <= number || self.delivered.range((id, 0)..(id, number)).count() == 0,
             None => it.first <= number && self.delivered.range((id, it.first)..(id, number)).count() == 0,
         };
+        let lasts = |notice: &Notice| {
+            notice.ms + LONGEST_CUT_MS >= published_at
+                || self.outages.iter().any(|it| it.contains(&notice.ms) && it.contains(&published_at))
+        };
         let is_unknown = || self.delivered.range((id, 0)..(id, number)).count() == 0;
         self.closed.iter().any(|it| it.contains(&published_at))
+            || self.outages.first().is_some_and(|it| it.start <= self.owed[0].start && it.contains(&published_at))
             || notices(&train.name).any(names_it)
-            || (notices(Loss::UNNAMED).any(|it| it.ms + LONGEST_CUT_MS >= published_at) && is_unknown())
+            || (notices(Loss::UNNAMED).any(lasts) && is_unknown())
     }
 }

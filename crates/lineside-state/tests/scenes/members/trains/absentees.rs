@@ -1,0 +1,153 @@
+//! Stories in which a member that the desk no longer hears, or never has, publishes what no other does.
+
+use super::cases::{MESSAGES, tell};
+use super::railway::Railway;
+
+impl Railway {
+    pub fn unsubscribe(&mut self) {
+        self.readers[0].unsubscribe(&mut self.bus);
+    }
+
+    pub fn subscribe(&mut self, rewind_ms: u64) {
+        self.readers[0].subscribe(&mut self.bus, rewind_ms, None);
+    }
+
+    /// Member 0 is cut off, and given up by all, before some desks begin.
+    fn open_desks_without_a_member(&mut self) {
+        self.cut(0);
+        self.run(3000);
+        self.open_desks();
+        self.run(1000);
+    }
+}
+
+/// Unless the last member `has_heard` the dead one, nothing tells a new desk that this is no new run.
+pub fn replay_after_a_close(has_heard: bool) {
+    tell(2, |it| {
+        it.kill(0);
+        if !has_heard {
+            it.restart(1);
+        }
+        it.run(3000);
+        it.open_desks();
+        it.run(1000);
+        it.advance(5);
+        it.close(1);
+        it.run(700);
+        it.start(0, usize::MAX);
+    });
+}
+
+#[test]
+fn a_desk_that_never_heard_a_dead_member_is_not_given_its_replay_after_the_other_has_closed() {
+    replay_after_a_close(true);
+}
+
+#[test]
+fn a_desk_that_never_heard_a_cut_off_member_is_warned_when_the_other_hangs_and_closes() {
+    tell(2, |it| {
+        it.open_desks_without_a_member();
+        it.advance(2);
+        it.member(1).is_hung = true;
+        it.make("m.new", 1);
+        it.advance(2);
+        it.run(1000);
+        it.close(1);
+        it.run(500);
+        it.kill(0);
+        it.start(0, 0);
+    });
+}
+
+#[test]
+fn a_subscription_that_begins_after_the_last_member_was_given_up_gets_a_notice_when_another_starts() {
+    tell(1, |it| {
+        it.unsubscribe();
+        it.advance(2);
+        it.cut(0);
+        it.run(3000);
+        it.subscribe(0);
+        (0..5).for_each(|_| _ = it.advance(2));
+        it.start(1, 0);
+        (0..5).for_each(|_| _ = it.advance(2));
+    });
+}
+
+#[test]
+fn a_subscription_that_ends_while_only_an_unheard_member_is_level_gets_a_notice() {
+    for wait in [0, 3000] {
+        tell(2, |it| {
+            it.cut(0);
+            it.run(wait);
+            it.advance(2);
+            it.member(1).is_hung = true;
+            it.advance(2);
+            it.run(1000);
+            it.unsubscribe();
+            it.run(3000);
+            it.heal(1);
+        });
+    }
+}
+
+#[test]
+fn a_rewind_to_the_last_moments_of_a_dead_member_gets_a_notice() {
+    tell(1, |it| {
+        it.advance(2);
+        it.unsubscribe();
+        it.cut(0);
+        it.advance(2);
+        it.kill(0);
+        it.end(MESSAGES);
+        it.start(0, 0);
+        it.run(600);
+        it.subscribe(1000);
+    });
+}
+
+#[test]
+fn a_time_that_only_a_hung_member_could_fill_gets_a_notice_when_it_is_no_longer_awaited() {
+    tell(2, |it| {
+        it.member(1).is_hung = true;
+        it.advance(2);
+        it.run(3000);
+        it.close(0);
+        it.advance(2);
+        it.arrive();
+        it.start(0, 0);
+        it.run(1000);
+        it.heal(1);
+        it.cut(1);
+    });
+}
+
+#[test]
+fn a_feed_is_not_current_after_a_cut_until_a_member_that_began_in_it_would_be_known() {
+    tell(1, |it| {
+        it.advance(2);
+        it.cut_desks_off(true);
+        it.close(0);
+        it.start(1, 0);
+        it.make("m.new", 1);
+        it.run(1000);
+        it.pause(1);
+        it.cut_desks_off(false);
+        it.run(300);
+        it.heal(1);
+    });
+}
+
+#[test]
+fn a_rewind_to_a_train_that_ended_unwanted_is_behind_if_its_member_has_died() {
+    tell(1, |it| {
+        it.advance(2);
+        it.unsubscribe();
+        it.advance(2);
+        it.arrive();
+        it.run(200);
+        it.kill(0);
+        it.subscribe(1000);
+        it.run(3000);
+        it.start(0, 0);
+    });
+}
