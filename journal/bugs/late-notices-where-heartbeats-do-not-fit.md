@@ -28,5 +28,13 @@ Two forms harmed desks that were only cut off, whose lanes then gave way for not
 
 **Cost.** Up to 40 short requests a second to each silent publisher, out of the desk's ration, and only near the window's edge. One constant.
 
-**What is left.** `no_notice_is_late_in_any_draw_…` is expected to fail. Four seeds of 24 still have a late notice or two behind the policer, and eight behind the queue. With a queue of 5 s on that port, about 50 a run are late or still to come when the run ends, where 92 were.
+**Second cause.** A question leaves out the marks that are known, so it usually begins with one that is still to come. The desk threw the answers to all such questions away, and asked 26 times a second until its forecast had run out.
+It now takes them, and asks about three times a second. The guess had been that the answers were lost.
+
+Of 100 draws behind the policer, one was still called late, where 6 of the first 30 were (simulated). There no heartbeat of a publisher came for 23 s. Its open notices were on time, and the exact ones followed `Back` at once.
+The checker forgot an open notice as soon as anything followed it. It now accepts an exact notice within a second of `Back`, if an open one named its messages in time.
+
+**Tests.** `no_notice_is_late_in_any_draw_…`, which was an expected failure, and for the checker `what_an_open_notice_named_in_time_…`.
+
+**What is left.** The ports with queues were not measured again. Before, eight seeds of 24 had a late notice behind 8 KiB, and a queue of 5 s had about 50 a run.
 A desk that is seconds behind its own socket does not ask: the answer would overtake messages that it can still deliver.

@@ -111,6 +111,8 @@ pub struct SubscriberRecord {
     /// The stream, epoch and first number of each notice with the cause `TooOld`.
     #[serde(default)]
     pub(crate) skips: BTreeSet<(usize, u64, u64)>,
+    #[serde(default)]
+    pub(crate) lifted: Vec<Lifted>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -149,6 +151,15 @@ impl SubscriberRecord {
     pub fn slowest_healthy(&self) -> Nanos {
         self.timing.healthy.iter().map(|score| score.all().greatest).max().unwrap_or(0)
     }
+}
+
+/// An open notice that stood until its publisher was `Back`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lifted {
+    pub(crate) stream: usize,
+    pub(crate) epoch: u64,
+    pub(crate) first: u64,
+    pub(crate) stood: Span,
 }
 
 /// One subscription to one topic.

@@ -32,9 +32,7 @@ fn loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats() {
     assert!(judged(TOO_NARROW_FOR_HEARTBEATS, Charges::default()).kept_promises(), "notices were late");
 }
 
-/// In about one draw of six, every answer of some publisher is lost for seconds.
 #[test]
-#[should_panic(expected = "notices were late")]
 fn no_notice_is_late_in_any_draw_of_a_port_too_narrow_for_the_heartbeats() {
     for seed in 1..=100 {
         let report = judged(&format!("seed = {seed}\n{TOO_NARROW_FOR_HEARTBEATS}"), Charges::default());

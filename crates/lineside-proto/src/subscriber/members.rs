@@ -34,7 +34,10 @@ pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor
     if desk.merger.is_empty() {
         return;
     }
-    if desk.merger.is_due(now) {
+    let lag_of =
+        |it: Carrier| read(now, feeds[it.slot].as_ref().filter(|feed| feed.survey.is_merged)?, it, &desk.inbox).lag;
+    let is_fresh = |it| lag_of(it).is_some_and(|lag| !monitor.is_too_much(lag));
+    if desk.merger.is_due(now) || desk.merger.may_have_caught_up(now, monitor.limit(), is_fresh) {
         review(now, feeds, desk);
     }
     for (topic, lag) in desk.merger.lags(now) {

@@ -10,7 +10,7 @@ use super::seen::{Delivery, Notice, Progress};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
 use crate::periods::Periods;
-use crate::record::{Holding, Hole, SubscriberRecord, Tiding, Visit, Witness};
+use crate::record::{Holding, Hole, Lifted, SubscriberRecord, Tiding, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
@@ -97,6 +97,14 @@ impl Ledger {
                 list(&mut self.record).push(Tiding { publisher, epoch, at, was_announced });
             }
             None => self.flag(Breach::Content, at, format_args!("news of {name}, which does not exist")),
+        }
+    }
+
+    pub(super) fn note_back(&mut self, now: Nanos, of: u64) {
+        for (&(stream, epoch), &(_, first, from)) in self.provisional.iter().filter(|(key, _)| key.1 == of) {
+            if self.record.lifted.iter().all(|it| (it.stream, it.stood.from) != (stream, from)) {
+                self.record.lifted.push(Lifted { stream, epoch, first, stood: Span { from, until: now } });
+            }
         }
     }
 

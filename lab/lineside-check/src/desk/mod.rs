@@ -90,6 +90,11 @@ impl Checker {
         self.ledger.note(now, publisher, epoch, |record| &mut record.silences);
     }
 
+    /// The application has been told that an epoch is back.
+    pub fn back(&mut self, now: Nanos, epoch: u64) {
+        self.ledger.note_back(now, epoch);
+    }
+
     /// The application has been told of a spell of this length that no known publisher lived through.
     pub fn blackout(&mut self, now: Nanos, length: Nanos) {
         self.ledger.note_blackout(now, length);

@@ -290,6 +290,14 @@ impl<'a> Audit<'a> {
             let topic = self.plan().streams[debt.stream].topic;
             self.record.holdings.iter().any(|holding| holding.topic == topic && holding.span.contains(oldest))
         };
+        // What an open notice has named in time is named again, exactly, within a second of its publisher's return.
+        let is_late = |&due: &Nanos| {
+            let mut lifted =
+                self.record.lifted.iter().filter(|it| (it.stream, it.epoch) == (debt.stream, debt.life.epoch));
+            notice.at > due
+                && !lifted
+                    .any(|it| it.first <= notice.first && it.stood.from <= due && notice.at <= it.stood.until + SECOND)
+        };
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
@@ -306,7 +314,7 @@ impl<'a> Audit<'a> {
             && !was_held()
         {
             (Breach::WrongRange, format!("reaches {:.3} s before the subscription", seconds(debt.held.from - oldest)))
-        } else if let Some(due) = owed.map(|owed| self.deadline(debt.publisher, owed)).filter(|&due| notice.at > due) {
+        } else if let Some(due) = owed.map(|owed| self.deadline(debt.publisher, owed)).filter(is_late) {
             (Breach::Late, format!("was due by {:.3} s", seconds(due)))
         } else {
             return;

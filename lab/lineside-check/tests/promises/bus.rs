@@ -40,6 +40,7 @@ pub enum Event {
         epoch: u64,
     },
     Silent,
+    Back,
     /// Of publisher 0, on the first LAN.
     Path {
         is_down: bool,
@@ -251,6 +252,7 @@ impl Bus {
                     checker.retired(now, topic);
                 }
                 Event::Refused => checker.refused(now, names(0).0, epoch_of(0, 0)),
+                Event::Back => checker.back(now, epoch_of(0, 0)),
                 Event::Silent => checker.silent(now, names(0).0, epoch_of(0, 0)),
                 Event::Blackout(length) => checker.blackout(now, length),
                 Event::Path { is_down } => checker.path(now, names(0).0, 0, is_down),

@@ -4,7 +4,7 @@ use lineside_check::{Comparison, CpuCosts, Flow, HostTraffic, Purpose, Run, Usag
 use lineside_workload::{DeskGroup, MARGIN, Process, SECOND, nanos};
 
 use crate::bus::{Bus, Event};
-use crate::{CHURN, DESK_CUT, PUBLISHER_CRASH};
+use crate::{CHURN, DESK_CUT, PUBLISHER_CRASH, epoch_of};
 
 #[test]
 fn owed_and_healthy_pairs_are_those_that_the_format_defines() {
@@ -175,6 +175,24 @@ fn a_fault_at_the_end_excuses_no_late_notice_of_an_earlier_loss() {
         ]);
         bus.lose(2.0, 2.1, at_s);
         assert_eq!(bus.report().verdict(), verdict, "at {at_s}");
+    }
+}
+
+#[test]
+fn what_an_open_notice_named_in_time_may_be_named_again_only_just_after_back() {
+    let port = "kind = 'link', on = 'desk', pick = [0, 0], gbit = 0.00001, buffer_kib = 1, at_s = 0";
+    for (open_s, back_s, is_late) in
+        [(6.5, Some(9.5), false), (9.0, Some(9.5), true), (6.5, Some(8.5), true), (6.5, None, true)]
+    {
+        let mut bus = Bus::with(&[port]);
+        bus.withhold(0, 7.5, 12.0);
+        let lost = bus.withhold(0, 4.0, 7.5);
+        let (first, last) = (lost[0].seq, lost.last().map(|it| it.seq));
+        bus.add(10.0, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last });
+        bus.add(open_s, Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: None });
+        back_s.into_iter().for_each(|at_s| bus.add(at_s, Event::Back));
+        let was_late = bus.report().violations_by_kind.contains_key(&lineside_check::Breach::Late);
+        assert_eq!(was_late, is_late, "{open_s} and {back_s:?}");
     }
 }
 

@@ -125,6 +125,7 @@ impl Desk {
                 Event::NewEpoch(source) => self.checker.new_epoch(io.cpu.now, source.publisher, source.epoch.0),
                 Event::Refused(it) => self.checker.refused(io.cpu.now, it.source.publisher, it.source.epoch.0),
                 Event::Silent(source) => self.checker.silent(io.cpu.now, source.publisher, source.epoch.0),
+                Event::Back(source) => self.checker.back(io.cpu.now, source.epoch.0),
                 Event::PathDown(path, _) | Event::PathUp(path) => {
                     let (lan, is_down) =
                         (usize::from(path.interface == INTERFACES[1]), matches!(event, Event::PathDown(..)));

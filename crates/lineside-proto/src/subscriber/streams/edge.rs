@@ -87,7 +87,9 @@ impl EdgeForecast {
 
     /// Says whether this answers a question of its own.
     pub fn hear(&mut self, secret: u64, uptime: Duration, located: &Located<'_>, streams: &Streams) -> bool {
-        let first = u32::try_from(secret.wrapping_sub(located.nonce.0)).ok().filter(|&it| it <= mark_at(uptime));
+        // A question leaves out the marks that are known, so its first may still be to come.
+        let first =
+            u32::try_from(secret.wrapping_sub(located.nonce.0)).ok().filter(|&it| it < mark_at(uptime) + MARKS_ASKED);
         let Some(first) = first else { return false };
         self.answered_at = self.answered_at.max(located.uptime);
         let starts = Vec::from_iter(located.streams.clone().filter(|it| streams.follows_messages(it.stream)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use lineside_proto::Grant;
+use lineside_proto::wire::Body;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -265,4 +266,27 @@ fn topics_that_another_member_ended_are_not_told_of_again_when_a_refused_one_is_
     let [before, after] = retire_while_refused("feed/b");
     assert_eq!(before, ["t 2", "t retired", "u 1", "u retired"]);
     assert_eq!(after, [""; 0]);
+}
+
+#[test]
+fn a_feed_of_very_many_names_is_current_within_25_ms_of_the_heartbeat_that_shows_it() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), bus.start_subscriber(">"));
+    let (publisher, now) = bus.publisher(member);
+    (0..8000).for_each(|n| _ = publisher.declare(now, &format!("t.{n}")).unwrap());
+    bus.run(ms(2000));
+    for gone_ms in [300, 320, 340, 360, 380] {
+        let (publisher, now) = bus.publisher(member);
+        publisher.note_source_gone(now).unwrap();
+        bus.run(ms(gone_ms));
+        assert!(bus.subscriber(desk).0.counters().topics_behind >= 8000);
+        let (publisher, now) = bus.publisher(member);
+        publisher.note_alive(now);
+        let beats = bus.net.record(|it| matches!(it.body(), Body::Heartbeat(_)));
+        while beats.borrow().is_empty() {
+            bus.run(ms(1));
+        }
+        bus.run(ms(26));
+        assert_eq!(bus.subscriber(desk).0.counters().topics_behind, 0, "after {gone_ms} ms");
+    }
 }

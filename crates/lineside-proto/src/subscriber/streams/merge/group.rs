@@ -209,6 +209,11 @@ impl Group {
         self.sweep(members, out);
     }
 
+    pub fn may_have_caught_up(&self, now: Instant, limit: Duration, is_fresh: &impl Fn(Carrier) -> bool) -> bool {
+        let was_late = |lag: Duration| lag.saturating_add(now - self.history.reviewed_at) >= limit;
+        self.active.iter().map(|&key| &self.names[key]).any(|(name, lag)| lag.may_have_ended(name, was_late, is_fresh))
+    }
+
     pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let named = self
             .active

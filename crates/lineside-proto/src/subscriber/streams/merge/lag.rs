@@ -6,6 +6,7 @@ use super::life::read_until;
 use super::member::{Members, Vitals};
 use super::name::Name;
 use super::scene::Scene;
+use super::sequence::Carrier;
 use super::track::{Place, Track};
 use crate::Instant;
 use crate::member::SKEW;
@@ -83,6 +84,18 @@ impl Lag {
         let held =
             ahead.filter_map(|it| it.news.first()).chain(life.sequence.first_early()).map(|it| it.1.published_at);
         self.value = of_members.min().max(held.chain(uncovered).chain(passed_over).min().map(|since| now - since));
+    }
+
+    /// Whether a member is fresh on the name, and either was not at the last review or its numbers have gone on since.
+    pub fn may_have_ended(
+        &self,
+        name: &Name,
+        was_late: impl Fn(Duration) -> bool,
+        is_fresh: impl Fn(Carrier) -> bool,
+    ) -> bool {
+        let has_gone_on = || self.marks[0].0[1] != (name.lives.present.index, name.lives.present.sequence.next());
+        let has_changed = |it: &&Track| it.reading.lag.is_none_or(&was_late) || has_gone_on();
+        self.value.is_some_and(&was_late) && name.tracks.iter().filter(has_changed).any(|it| is_fresh(it.carrier))
     }
 
     pub fn note_who_trails(&mut self, now: Instant, name: &mut Name, members: &mut Members) {

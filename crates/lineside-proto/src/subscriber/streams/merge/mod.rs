@@ -230,6 +230,11 @@ impl Merger {
         now >= self.reviewed_at + (REST_PER_NAME * names as u32).min(LONGEST_REST)
     }
 
+    /// Whether a name that is over the limit by the last review may be current. Its notice cannot wait for the next.
+    pub fn may_have_caught_up(&self, now: Instant, limit: Duration, is_fresh: impl Fn(Carrier) -> bool) -> bool {
+        self.groups.iter().any(|group| group.may_have_caught_up(now, limit, &is_fresh))
+    }
+
     /// A survey shows it every member, and ends in a review. Those of the member's topics are tracked that `matter`.
     pub fn note_member(
         &mut self,
