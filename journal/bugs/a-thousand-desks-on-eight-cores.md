@@ -16,6 +16,7 @@ It now follows the stream, and says `Resumed` if it goes on in order, and `Order
 | Half | 98,835 | 30,738 | 10,230 | 303 | 1, which began 0.285 s before its subscription | 0 |
 
 **Test.** Of the order: `streams_that_go_on_from_an_open_notice_stay_in_order_and_whole`, on the fake clock. In 4,000 more seeds 8,721 streams went on, all in order and whole.
-`disorder_after_an_early_open_notice_is_told_from_resumption` shows that the checker sees the difference. `desks_that_cannot_even_read_the_heartbeats_are_told_in_time` has the late and missing notices in the simulator, and is expected to fail. No fix was tried: a desk cannot name in time what it has no time to read of.
+`disorder_after_an_early_open_notice_is_told_from_resumption` shows that the checker sees the difference. `desks_that_cannot_even_read_the_heartbeats_are_told_in_time` has the late and missing notices in the simulator, and is expected to fail.
+In d4dd6403, a desk that never empties its socket asks by unicast what has left the window. In a like world, unsettled debts fell from about 320 to 78, and late ones from about 1,290 to 1,029. But it delivered 357 messages and not 1,119, so that was not kept (simulated, one draw).
 
 **Since.** [Lateness no longer breeds requests,](../many-desks.md) and joins and the start cost less. A machine that cannot carry the heartbeats still collapses.

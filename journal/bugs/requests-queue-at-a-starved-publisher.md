@@ -26,6 +26,13 @@ Three cores could read about a quarter of the heartbeats alone, and a publisher 
 | Publishers read on, the ration and the clocks | 62% | 42 | 9,306 | 0 | 3,227 | 6,494 | 122,215 |
 | And the witnesses, and first answers kept | 25% | 35 | 3,348 | 1 | 20 | 0 | 153,576 |
 | And free repeats, and desks read on | 36% | 37 | 0 | 0 | 13 | 0 | 190,171 |
+| As landed, without the counting | 19% | 47 | 0 | 0 | 0 | 0 | 114,881 |
+
+The counting cost time too, and most in the first two runs, where all wrote to one file. Without it, on four cores, 38% was lost before and 2.3% after. `Unsettled` fell from 3,480 to 0, `WrongRange` from 14 to 0, `EarlyNotice` from 9 to 1,
+and `Late` from 120,287 to 14,600. The later run had one `publish` of 0.6 s, which was not traced, and six false `Silent` before the feeds began, against one.
+
+With 23 desks, the four cores were also taken away by spinners of the highest priority. After 5 s of that nothing was lost. After 30 s, 1,837 of 424,553 deliveries were named, and no rule but `Late` broke.
+From about 6 s after either, the p99.9 was 157 ms (real, one run each).
 
 **Wrong guess.** That the queue in the socket was all. With only that mended, the witnesses' hellos took every turn that it freed.
 Reading on had at first no limit but 32 batches, so a flood that kept the queue standing left one batch sent for 32 read. It now lasts no longer than the process has been away from its sockets (`a_flood_that_keeps_a_queue_standing_…`).
@@ -36,6 +43,8 @@ Reading on had at first no limit but 32 batches, so a flood that kept the queue 
 - A publisher that has yet to answer and is unheard for 2 s gets the notice for `>`, though it lives.
 - If the network itself delays every request by 800 ms, a dropped topic still brings newer messages. The desk sees the same datagrams at the same times if the delay is all on the way from the publisher,
   and then those messages were published 800 ms before the call, and are owed. So no rule keeps both halves of the promise. `a_dropped_topic_brings_nothing_newer_though_every_request_takes_…` stays expected to fail.
+- `dealt-medley` on six cores still collapses, and breaks much the same rules (real, one run). Its example of `ends-late` is the judge's: those messages were published before the call, while the desk was `Behind`.
+  Its `order` is a notice for `>` that came three times after an 11 s stop, at a desk that keeps subscribing. That and the rest were not traced.
 
 **Cost.** A welcome has one more field, which takes no room unless its hello waited 2 ms. The kernel stamps what a publisher receives. After a pause, one turn may read 32 batches.
 While most publishers are starved, a desk of a large bus repeats a lost fetch up to eight times later.

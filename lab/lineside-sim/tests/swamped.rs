@@ -49,8 +49,7 @@ fn desks_that_were_swamped_together_go_back_to_their_lanes() {
 }
 
 /// Each tick is spread over 100 ms, and takes 120 to read.
-#[test]
-fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read() {
+fn assert_ticks_freeze_for_under(limit_ms: f64) {
     let text = r#"
         duration_s = 7
         feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 96, rate = 60000, tick_ms = 1000, duty = 0.001 }]
@@ -58,6 +57,18 @@ fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read
     "#;
     for seed in 1..=3 {
         let report = judged((seed, 8000.0), text, drop);
-        assert!(report.kept_promises() && report.freeze_ms.is_some_and(|ms| ms < 400.0), "{report}");
+        assert!(report.kept_promises(), "{report}");
+        assert!(report.freeze_ms.is_some_and(|ms| ms < limit_ms), "a tick froze a desk: {report}");
     }
+}
+
+#[test]
+fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read() {
+    assert_ticks_freeze_for_under(400.0);
+}
+
+#[test]
+#[should_panic(expected = "a tick froze a desk")]
+fn ticks_that_overflow_a_stock_buffer_freeze_no_desk() {
+    assert_ticks_freeze_for_under(250.0);
 }
