@@ -28,4 +28,6 @@ With the changes of the third column, seeds 301 to 350 of `outside/own_links.py`
 
 **Cost.** About 25 kB a second of a full link at most, while desks keep asking.
 
-**Left.** In the last column's runs the desk was told `Silent` 1 to 6 times. That was not traced, and the emulator was starved.
+**Left.** In the last column's runs the desk was told `Silent` 1 to 6 times. Four publishers were later run on idle cores, once at each speed. At 3 Mbit/s there was none.
+At 1 Mbit/s there were seven, though a capture showed no gap of over 340 ms between heartbeats. One packet there takes longer than CoDel's target, and the queue dropped a sixth of all packets.
+So the likely cause is that the answers to fetches were dropped for half a second, for which `Silent` is promised. Every message arrived.

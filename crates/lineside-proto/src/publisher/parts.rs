@@ -67,6 +67,8 @@ pub struct Publisher {
     pub(super) scheduler: Scheduler,
     /// Whether every listener was sent copies, at the last heartbeat.
     pub(super) is_all_unicast: bool,
+    /// One of its two LANs has ceased to reach any desk.
+    pub(super) has_lost_a_lan: bool,
     pub(super) max_rate: MaxRate,
     pub(super) roll_call: RollCall,
     /// Which host the next Inquiry is told of. Publishers begin at different ones.
@@ -133,6 +135,7 @@ impl Publisher {
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::new(settings.window),
             is_all_unicast: true,
+            has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),
             roll_call: RollCall::default(),
             witness: Witness::new(now, (name, epoch), rng.random()),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::parts::{Life, Publisher};
 use super::scheduler::{LaneState, Turn};
+use crate::lans::Reach;
 use crate::time::ms;
 use crate::{Destination, Instant, Transmit};
 
@@ -51,6 +52,11 @@ impl Publisher {
     pub fn note_full_link(&mut self, now: Instant) {
         self.lanes.playhead.pacer.note_full_link(now);
         self.scheduler.note_full_link();
+    }
+
+    /// For a driver on two LANs: what each is to the [listeners](Self::listeners).
+    pub fn note_reach(&mut self, reach: [Reach; 2]) {
+        self.has_lost_a_lan = reach.contains(&Reach::Nobody) && reach.contains(&Reach::Sole);
     }
 
     /// Whether, since the last call, a message has left the window while a subscriber waited for it to be sent again.
@@ -113,6 +119,14 @@ impl Publisher {
         match turn {
             Turn::Lanes => {
                 let is_busy = self.scheduler.are_lanes_busy();
+                // A LAN that has failed may have carried far more than the other. New messages would only wait behind that.
+                if is_busy
+                    && self.has_lost_a_lan
+                    && usize::from(self.catch_up.askers) >= self.audience.size()
+                    && let Some(backlog) = self.take_turn(now, Turn::CatchUp, buffer)
+                {
+                    return Some(backlog);
+                }
                 self.max_rate.admit(now, || self.lanes.poll_transmit(now, is_busy, &self.window, buffer))
             }
             Turn::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lineside_proto::lans::Reach;
+
 use crate::harness::Told::Silent;
 use crate::harness::{Bus, Node, ms};
 
@@ -101,4 +103,21 @@ fn desks_that_return_from_a_long_cut_do_not_hold_back_a_feed_that_fits_its_link(
     bus.net.heal();
     bus.run(ms(12_000));
     assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
+}
+
+/// The quick LAN takes 7,000 messages with it, and the other carries 1,000 a second of a flood.
+#[test]
+fn what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood() {
+    let (mut bus, feed, desk) = Bus::pair();
+    bus.keep_publishing(feed, "a", 1100, ms(1) / 10);
+    bus.run(ms(500));
+    bus.net.lose(move |it| it.from == feed && it.purpose != lineside_proto::Purpose::Control);
+    bus.run(ms(700));
+    bus.net.heal();
+    bus.narrow_own_link(feed, 1000);
+    bus.publisher(feed).0.note_reach([Reach::Nobody, Reach::Sole]);
+    bus.run(ms(1000));
+    bus.stop_publishing();
+    bus.run(ms(25_000));
+    bus.assert_got_all(desk, feed, "a");
 }
