@@ -388,8 +388,8 @@ end
 local function dissect_datagram(tvb, pinfo, root)
     -- A beacon follows a label: B, and the address of its bus's first group.
     if tostring(pinfo.dst) == "224.0.0.1" and tvb:len() > 5 and tvb(0, 1):string() == "B" then tvb = tvb(5):tvb() end
-    -- So does a relayed answer: R, and the address and port that it is for.
-    if tvb:len() > 7 and tvb(0, 1):string() == "R" then tvb = tvb(7):tvb() end
+    -- So does a relayed answer: R, the address and port that it is for, its part and its number. Halves are not joined.
+    if tvb:len() > 12 and tvb(0, 1):string() == "R" and tvb(7, 1):uint() == 0 then tvb = tvb(12):tvb() end
     if is_labelled(tvb) then return dissect_labelled(tvb, pinfo, root) end
     local dissect = choose(tvb, pinfo)
     if not dissect then return 0 end

@@ -27,6 +27,6 @@ That is `outside/crowded_subnet.py`: the real `pub` on Debian's kernel in QEMU, 
 **Tests.** `too_many_hosts_leave_room_in_the_neighbour_table` and `a_host_that_has_no_room_in_the_neighbour_table_is_answered_through_the_control_group`. They use made-up readings, since the real table belongs to the whole machine.
 
 **Cost.** As 769 to 1,008 hosts start, some are relayed for up to 10 s, which every desk receives. One of them that has no multicast waits its turn, and among more than 1,008 may never get one.
-A relayed datagram is 7 bytes over `max_datagram` at most. With no key it shows its addressee's token to that subnet.
+A full datagram is relayed in two halves, to keep within `max_datagram`. With no key a relayed welcome shows its addressee's token to that subnet.
 
 **Left.** A host's own ARP request holds an entry for 5 s, and no unprivileged process can prevent that. Entries of other network namespaces are not seen.

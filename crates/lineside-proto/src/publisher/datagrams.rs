@@ -109,7 +109,7 @@ impl Publisher {
         let had_room = match request {
             Body::Hello(hello) => {
                 if hello.token != token {
-                    self.audience.count_newcomer(now, from);
+                    self.audience.count_newcomer(now, from, hello.token != wire::Hello::ONLOOKER);
                     self.roster.note_other_token(from, hello.token);
                 }
                 if hello.token == token {

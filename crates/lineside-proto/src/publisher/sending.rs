@@ -89,6 +89,11 @@ impl Publisher {
         self.audience.listeners().map(|it| it.0)
     }
 
+    /// The subscribers that have lately asked for their first answer. Their addresses are unproven.
+    pub fn newcomers(&self) -> impl Iterator<Item = std::net::SocketAddrV4> {
+        self.audience.new_desks()
+    }
+
     /// Whether it is routed and new, and as yet multicasts only on the control group.
     pub fn is_starting_quietly(&self) -> bool {
         self.quiet_start.is_some()

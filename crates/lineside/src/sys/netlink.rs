@@ -87,12 +87,15 @@ pub(crate) struct Port {
     pub(crate) drops: u32,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// From the least likely to be an uplink.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum PortKind {
+    Tap,
+    /// A veth whose other end is in this namespace.
+    Patch,
+    Veth,
     /// Or anything else that leads off the machine, such as a bond or a tunnel.
     Card,
-    Veth,
-    Tap,
 }
 
 /// This waits for a lock that the whole machine shares.
@@ -117,6 +120,7 @@ fn ports_of(bridge: u32) -> io::Result<Vec<Port>> {
     let drops = queue_drops().unwrap_or_default();
     let read = |link: LinkMessage| {
         let kind = match kind_and_lower(&link).0 {
+            Some(InfoKind::Veth) if kind_and_lower(&link).1.is_some() => PortKind::Patch,
             Some(InfoKind::Veth) => PortKind::Veth,
             Some(InfoKind::Tun) => PortKind::Tap,
             _ => PortKind::Card,

@@ -57,6 +57,7 @@ struct Refusal {
     problem: String,
     /// The host has lost the address or the interface.
     is_total: bool,
+    is_firewall: bool,
 }
 
 impl Refusals {
@@ -98,6 +99,7 @@ impl Refusals {
             since: now,
             first_message_at: None,
             shortest: length,
+            is_firewall: code == Some(libc::EPERM),
             is_total: matches!(code, Some(libc::ENETUNREACH | libc::EADDRNOTAVAIL | libc::ENODEV)),
             problem: explain(is_multicast, error, interface),
         });
@@ -161,7 +163,9 @@ impl Refusals {
     /// stopped a full link or no desk has come by another way.
     pub(super) fn cut_off_groups(&self, was_link_full_at: impl FnOnce(Instant) -> bool) -> bool {
         let [for_peers, for_groups] = self.standing.each_ref().map(|it| it.as_ref().filter(|it| it.shortest == 0));
-        for_groups.is_some_and(|it| it.is_total || for_peers.is_some() || !self.has_desks || was_link_full_at(it.since))
+        for_groups.is_some_and(|it| {
+            it.is_total || for_peers.is_some() || (it.is_firewall && !self.has_desks) || was_link_full_at(it.since)
+        })
     }
 
     fn all_arrears(&mut self) -> impl Iterator<Item = &mut Arrears> {
@@ -201,7 +205,7 @@ impl Refusals {
                 self.expired.get_or_insert(over.problem);
             }
         }
-        self.expired = self.expired.take().or(self.shut_out.forget_before(now - self.window));
+        self.shut_out.forget_before(now - self.window);
         for (logged, standing) in self.logged.iter_mut().zip(&self.standing) {
             if logged.take_if(|at| standing.is_none() && now - *at >= QUIET).is_some() {
                 log::info(format!("sending on {interface} again"));
@@ -376,18 +380,19 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_was_long_refused_answers_fails_a_close_if_it_is_a_desk_or_never_gets_to_say() {
-        for is_answered in [true, false] {
+    fn a_peer_that_was_long_refused_answers_fails_a_close_only_if_it_is_known_for_a_desk() {
+        for is_desk in [true, false] {
             let (answer, error) = (for_desk(Purpose::Control), io::Error::from_raw_os_error(libc::EPERM));
             let mut refusals = refused(answer, libc::EPERM);
             refusals.note_sent(at(101), &[on_lane(Purpose::Data, b"message")]);
             (101..114).for_each(|time| refusals.note_refused(at(time), &answer, &error, "eth0"));
-            if is_answered {
-                refusals.note_sent(at(114), &[answer]);
+            refusals
+                .note_sent(at(114), &[Datagram { to: Destination::Peer("192.0.2.2:1".parse().unwrap()), ..answer }]);
+            if is_desk {
                 refusals.note_desks(&["192.0.2.1:1".parse().unwrap()]);
             }
             refusals.tend(at(150), "eth0");
-            assert!(refusals.verdict(at(200), WINDOW).is_some_and(|it| it.contains("firewall")));
+            assert_eq!(refusals.verdict(at(200), WINDOW).is_some_and(|it| it.contains("firewall")), is_desk);
         }
     }
 

@@ -82,10 +82,9 @@ impl ShutOut {
         desks.iter().copied().find(|desk| self.0.get(desk).is_some_and(|it| it.has_outlasted)).map(explain_loss)
     }
 
-    /// Those that have not asked since then have gone. One that was never answered had no way to show that it is a desk.
-    pub(super) fn forget_before(&mut self, time: Instant) -> Option<String> {
-        let gone = self.0.extract_if(.., |_, spell| spell.last_at < time);
-        gone.filter(|(_, it)| it.has_outlasted && it.refusals >= LEAST_REFUSALS).last().map(|it| explain_loss(it.0))
+    /// Those that have not asked since then have gone.
+    pub(super) fn forget_before(&mut self, time: Instant) {
+        self.0.retain(|_, spell| spell.last_at >= time);
     }
 
     /// Names one that has been shut out since this time, or longer.

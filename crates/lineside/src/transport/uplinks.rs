@@ -1,6 +1,7 @@
 //! The ways out of a bridge of several ports. The bridge takes every datagram, and keeps its carrier while any port has one.
 //!
-//! Its uplinks are its cards, or its veths if it has no card. Any other port is a guest's, whose troubles are its own.
+//! Its uplinks are its cards, or its veths if it has no card. Any other port is a guest's, whose troubles are its own. So
+//! may one of several uplinks be, and that counts only while it may have been the way to every desk.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -20,63 +21,68 @@ pub(super) struct Uplinks {
 struct Uplink {
     port: Port,
     has_left: bool,
-    is_running: bool,
-    /// Present from the loss of its carrier until some host has been heard, and all of these, which had desks then.
-    unheard: Option<BTreeSet<Ipv4Addr>>,
+    outage: Option<Outage>,
+}
+
+#[derive(Default)]
+struct Outage {
+    /// The hosts that had desks as it began, and have not been heard since.
+    unheard: BTreeSet<Ipv4Addr>,
+    is_a_desk_heard: bool,
 }
 
 impl Uplinks {
-    /// Takes in all the bridge's ports. Says whether the queue of an uplink has dropped anything since the last reading.
+    /// Takes in all the bridge's ports. Says whether the queue of a sure uplink has dropped anything since the last reading.
     pub(super) fn take_reading(&mut self, mut ports: Vec<Port>, is_running: impl Fn(&str) -> bool) -> bool {
-        let has_card = ports.iter().chain(self.all.iter().map(|it| &it.port)).any(|it| it.kind == PortKind::Card);
-        ports.retain(|it| it.kind == if has_card { PortKind::Card } else { PortKind::Veth });
-        let (mut has_dropped, mut gone) = (false, std::mem::take(&mut self.all));
-        let is_none_running = !ports.iter().any(|it| is_running(&it.name));
-        for port in ports {
-            let known = gone.iter().position(|it| it.port.index == port.index).map(|place| gone.remove(place));
-            has_dropped |= known.as_ref().is_some_and(|it| port.drops > it.port.drops);
-            self.all.push(match known {
-                Some(known) => Uplink { port, has_left: false, ..known },
-                // One that has never had a carrier is a spare, unless there is no other.
-                None => Uplink { port, has_left: false, is_running: is_none_running, unheard: None },
-            });
-        }
-        self.all.iter_mut().for_each(|it| it.note(is_running(&it.port.name), &self.desks));
         // A veth goes with its container, but a card that has left the bridge is missed.
-        for mut card in gone.into_iter().filter(|it| it.port.kind == PortKind::Card) {
-            card.note(false, &self.desks);
-            card.has_left = true;
-            self.all.extend(card.unheard.is_some().then_some(card));
+        let is_present = |uplink: &Uplink| ports.iter().any(|it| it.index == uplink.port.index);
+        self.all.iter_mut().for_each(|it| it.has_left = !is_present(it));
+        let has_card = ports.iter().any(|it| it.kind == PortKind::Card);
+        self.all.retain(|it| !it.has_left || (it.port.kind == PortKind::Card && !has_card));
+        let kinds = ports.iter().chain(self.all.iter().map(|it| &it.port)).map(|it| it.kind);
+        let kind = kinds.fold(PortKind::Patch, PortKind::max);
+        ports.retain(|it| it.kind == kind);
+        self.all.retain(|it| it.port.kind == kind);
+        let (are_sure, mut has_dropped) = (kind == PortKind::Card || ports.len() == 1, false);
+        for port in ports {
+            match self.all.iter_mut().find(|it| it.port.index == port.index) {
+                Some(known) => has_dropped |= port.drops > std::mem::replace(&mut known.port, port).drops,
+                None => self.all.push(Uplink { port, has_left: false, outage: Some(Outage::default()) }),
+            }
         }
-        has_dropped
+        self.all.iter_mut().for_each(|it| it.follow(&is_running, &self.desks));
+        are_sure && has_dropped
     }
 
     pub(super) fn follow_carriers(&mut self, is_running: impl Fn(&str) -> bool) {
-        for uplink in self.all.iter_mut().take(CLOSELY_WATCHED).filter(|it| !it.has_left) {
-            uplink.note(is_running(&uplink.port.name), &self.desks);
-        }
+        self.all.iter_mut().take(CLOSELY_WATCHED).for_each(|it| it.follow(&is_running, &self.desks));
     }
 
     /// Another host has sent a request.
     pub(super) fn hear(&mut self, host: Ipv4Addr) {
-        for uplink in &mut self.all {
-            uplink.unheard.take_if(|hosts| {
-                hosts.remove(&host);
-                hosts.is_empty()
-            });
+        for outage in self.all.iter_mut().filter_map(|it| it.outage.as_mut()) {
+            outage.unheard.remove(&host);
+            outage.is_a_desk_heard = outage.is_a_desk_heard || self.desks.contains(&host);
         }
     }
 
-    /// One that carries nothing, and may be the only way to some desk.
+    /// One that carries nothing, and may be the only way to the desks.
     pub(super) fn lost(&self) -> Option<&Port> {
-        self.all.iter().find(|it| it.unheard.is_some()).map(|it| &it.port)
+        let is_missed = |it: &Outage| match self.all.iter().any(|other| other.outage.is_none()) {
+            true => !it.is_a_desk_heard && !it.unheard.is_empty(),
+            false => !it.is_a_desk_heard || !it.unheard.is_empty(),
+        };
+        self.all.iter().find(|it| it.outage.as_ref().is_some_and(is_missed)).map(|it| &it.port)
     }
 }
 
 impl Uplink {
-    fn note(&mut self, is_running: bool, desks: &[Ipv4Addr]) {
-        if std::mem::replace(&mut self.is_running, is_running) != is_running {
-            self.unheard = (!is_running).then(|| desks.iter().copied().collect());
+    fn follow(&mut self, is_running: impl Fn(&str) -> bool, desks: &[Ipv4Addr]) {
+        if !self.has_left && is_running(&self.port.name) {
+            self.outage = None;
+        } else {
+            self.outage
+                .get_or_insert_with(|| Outage { unheard: desks.iter().copied().collect(), is_a_desk_heard: false });
         }
     }
 }
@@ -99,27 +105,38 @@ mod tests {
     }
 
     #[test]
-    fn a_guest_that_stops_is_no_lost_uplink() {
-        for (kinds, is_lost) in [([Card, Veth], false), ([Veth, Tap], false), ([Veth, Card], true), ([Veth; 2], true)] {
+    fn a_guest_or_a_spare_that_stops_is_no_lost_uplink() {
+        for kinds in [[Card, Veth], [Veth, Tap], [Veth, Card], [Patch, Veth], [Veth; 2], [Card; 2]] {
             let mut uplinks = running(&kinds);
             uplinks.follow_carriers(|name| name == "0");
-            assert_eq!(uplinks.lost().is_some(), is_lost);
+            assert_eq!(uplinks.lost().is_some(), kinds[1] > kinds[0]);
             uplinks.take_reading(ports(&kinds[..1]), |_| true);
             uplinks.follow_carriers(|_| true);
-            assert_eq!(uplinks.lost().is_some(), kinds[1] == Card);
+            assert_eq!(uplinks.lost().is_some(), kinds == [Veth, Card]);
         }
     }
 
     #[test]
-    fn an_uplink_is_not_missed_once_every_desk_has_been_heard_without_it() {
-        let mut uplinks = running(&[Card; 2]);
-        uplinks.desks = [1, 2].map(|host| Ipv4Addr::new(192, 0, 2, host)).into();
-        uplinks.follow_carriers(|name| name == "0");
-        for host in uplinks.desks.clone() {
-            assert!(uplinks.lost().is_some());
-            uplinks.hear(host);
+    fn an_only_uplink_is_missed_until_every_desk_is_heard_and_one_of_several_until_any_is() {
+        for (kinds, needed) in [([Veth, Card], 2), ([Card; 2], 1), ([Veth; 2], 1)] {
+            let mut uplinks = running(&kinds);
+            uplinks.desks = [1, 2].map(|host| Ipv4Addr::new(192, 0, 2, host)).into();
+            uplinks.follow_carriers(|name| name == "0");
+            for host in uplinks.desks.clone().into_iter().take(needed) {
+                assert!(uplinks.lost().is_some());
+                uplinks.hear(host);
+            }
+            assert!(uplinks.lost().is_none());
         }
-        assert!(uplinks.lost().is_none());
+    }
+
+    #[test]
+    fn drops_do_not_count_at_a_port_that_may_be_a_slow_guests() {
+        for (kinds, do_count) in [([Card; 2], true), ([Patch, Veth], true), ([Veth; 2], false), ([Card, Veth], false)] {
+            let mut reading = ports(&kinds);
+            reading[1].drops = 1;
+            assert_eq!(running(&kinds).take_reading(reading, |_| true), do_count);
+        }
     }
 
     #[test]

@@ -302,7 +302,7 @@ impl Witness {
         let hello = Hello {
             nonce: life.nonce,
             stamp: Tag(now.as_nanos()),
-            token: Tag::default(),
+            token: Hello::ONLOOKER,
             report: Default::default(),
             needs: Default::default(),
             interests: &[],

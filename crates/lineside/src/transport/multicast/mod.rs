@@ -42,6 +42,7 @@ use super::marking::Marking;
 use super::memberships::{Channel, Memberships};
 use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
+use super::parcels::Parcels;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
 use super::{Datagram, Destination, Group, Interface, Room, SocketCounters, Transport};
@@ -93,6 +94,7 @@ pub struct Multicast {
     gauge: Option<Gauge>,
     ground: Ground,
     relay: Relay,
+    parcels: Parcels,
     has_local_desk: bool,
     refusals: Refusals,
     neighbours: NeighbourWatch,
@@ -174,6 +176,7 @@ impl Multicast {
             has_local_desk: false,
             ground: Ground::default(),
             relay: Relay::default(),
+            parcels: Parcels::new(config.max_datagram, crate::clock::now().as_nanos() as u32),
             carrier_seen_at: Instant::default(),
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),

@@ -29,7 +29,7 @@ impl Multicast {
                 match arrival {
                     Some((from, bytes, waited)) => {
                         let Some(bytes) = unlabelled(bytes, self.addresses.first_group) else { continue };
-                        let Some(bytes) = super::relay::unlabelled(bytes, self.local_address) else { continue };
+                        let Some(bytes) = self.parcels.open(from, self.local_address, bytes) else { continue };
                         self.follower.hear(*from.ip());
                         self.fresh_port.hear(from);
                         if self.is_publishers

@@ -13,9 +13,6 @@ use crate::rereader::Rereader;
 use crate::transport::crowd::{Crowd, Reading};
 use crate::transport::{Datagram, Destination, Purpose};
 
-/// No other datagram begins with it. The address and the port follow.
-const MARKER: u8 = b'R';
-
 /// A smaller subnet cannot fill half of a stock table.
 const LONGEST_PREFIX: u8 = 22;
 
@@ -69,10 +66,13 @@ impl Multicast {
         else {
             return self.counters.send_failures += 1;
         };
-        if self.to_groups.set_multicast_ttl_v4(1).is_ok() && self.send_labelled(Group::CONTROL, &label(peer), datagram)
-        {
-            let time = Duration::from_secs_f64(datagram.bytes.len() as f64 / BYTES_PER_SECOND);
-            self.relay.paid_for_at = self.relay.paid_for_at.max(now) + time;
+        for (label, bytes) in self.parcels.wrap(peer, datagram.bytes) {
+            if self.to_groups.set_multicast_ttl_v4(1).is_ok()
+                && self.send_labelled(Group::CONTROL, &label, &Datagram { bytes, ..*datagram })
+            {
+                let time = Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_SECOND);
+                self.relay.paid_for_at = self.relay.paid_for_at.max(now) + time;
+            }
         }
         _ = self.to_groups.set_multicast_ttl_v4(ttl);
     }
@@ -81,15 +81,4 @@ impl Multicast {
 /// Messages leave half of a burst for the short answers that keep a desk in touch.
 fn is_spent(paid_for_at: Instant, datagram: &Datagram<'_>) -> bool {
     paid_for_at - clock::now() > if datagram.purpose == Purpose::Control { BURST } else { BURST / 2 }
-}
-
-fn label(addressee: SocketAddrV4) -> [u8; 7] {
-    let ([a, b, c, d], [high, low]) = (addressee.ip().octets(), addressee.port().to_be_bytes());
-    [MARKER, a, b, c, d, high, low]
-}
-
-/// A datagram without its label, if it has one. One for another process is nothing.
-#[inline]
-pub(super) fn unlabelled(bytes: &[u8], own_address: SocketAddrV4) -> Option<&[u8]> {
-    if bytes.first() == Some(&MARKER) { bytes.strip_prefix(&label(own_address)) } else { Some(bytes) }
 }
