@@ -22,7 +22,7 @@ impl Watches {
     /// Forgets each such publisher a window after it has stopped lingering, unless a watch expects it.
     pub(super) fn forget_absentees(&mut self, now: Instant, subscriber: &Subscriber) {
         let listened = subscriber.listened();
-        let until = Some(listened.saturating_add(subscriber.longest_wait()));
+        let until = Some(listened.saturating_add(self.longest_wait));
         for life in subscriber.state_sources().filter(|it| it.is_closed() && it.feed().is_none()).map(|it| it.source())
         {
             if !self.roster.has_forgotten(life.epoch) {

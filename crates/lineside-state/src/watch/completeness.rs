@@ -3,22 +3,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lineside_proto::{Instant, Subscriber, member};
+use lineside_proto::{Instant, StateSource, Subscriber, member};
 
 use super::freshness::{is_fresh, vouchers};
 use super::outbox::Queued;
-use super::roster::PATIENCE;
+use super::roster::{PATIENCE, is_running};
 use super::stream::{Stream, Voucher};
 use super::update::{Pace, Status, WatchId};
 use super::view::Standing;
-use super::{Watch, Watches};
+use super::{LONGEST_REST, Watch, Watches};
 
 impl Watches {
     /// How far a watch can be trusted, or `None` if there is no such watch.
     pub fn status(&self, now: Instant, subscriber: &Subscriber, id: WatchId) -> Option<Status> {
         let watch = self.watches.get(&id)?;
         let streams = self.table.watched_by(id, &watch.pattern);
-        let (publishers, waiting_for) = self.roll_call(watch, &streams);
+        let (mut publishers, mut waiting_for) = self.roll_call(watch, &streams);
+        // There is no review while events wait for a slow application, and publishers may have gone since the last.
+        let has_gone = |name: &mut String| {
+            let has_name = |it: StateSource<'_>| it.feed().unwrap_or(it.source().publisher) == name;
+            now > self.reviewed_at + LONGEST_REST
+                && !subscriber.state_sources().any(|it| has_name(it) && is_running(it))
+        };
+        let gone = publishers.extract_if(.., has_gone).map(|name| waiting_for.push(name)).count();
+        waiting_for.sort();
         let lag_of = |Voucher { source: (epoch, id), .. }| Some(subscriber.freshness_of(now, epoch, id)?.lag);
         let lags = streams.iter().filter_map(|it| vouchers(now, it).filter_map(lag_of).min());
         // A topic that is not known yet lags too.
@@ -30,8 +38,9 @@ impl Watches {
         // A poll may end before a topic begins, and until the next the application can be told nothing of its age.
         let is_withheld = self.outbox.withheld_since().is_some_and(|it| now - it >= subscriber.behind_after());
         Some(Status {
-            is_complete: watch.covers.is_some(),
+            is_complete: watch.covers.is_some() && gone == 0,
             is_fresh: is_listed
+                && gone == 0
                 && !is_withheld
                 && watch.unplaced.is_empty()
                 && streams.iter().all(|it| is_fresh(now, subscriber, it)),

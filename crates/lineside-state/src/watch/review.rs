@@ -21,6 +21,7 @@ const COUNTED_FOR: Duration = Duration::from_secs(10);
 impl Watches {
     pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
         let since_last = std::mem::replace(&mut self.reviewed_at, now)..=now;
+        self.longest_wait = subscriber.longest_wait();
         self.forget_absentees(now, subscriber);
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);

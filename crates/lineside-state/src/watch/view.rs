@@ -54,9 +54,9 @@ impl View {
         }
     }
 
-    /// Passes on the change that led to this version.
+    /// Passes on the change that led to this version, with whether its key had a value.
     #[inline]
-    pub fn tell_change(&mut self, slot: usize, (epoch, seq): Version, change: Change<'_>, outbox: &mut Outbox) {
+    pub fn tell_change(&mut self, slot: usize, (epoch, seq): Version, change: (Change<'_>, bool), outbox: &mut Outbox) {
         self.told = Some((epoch, seq));
         outbox.push_change((self.watch, slot, epoch), change, Some(Seq(seq)));
     }
@@ -105,12 +105,13 @@ impl View {
         if told.is_none() {
             self.begins_at = outbox.stop_at_barrier();
         }
-        let mut tell_key = |key: &str| {
-            outbox.push_change(to, Change { key, value: replica.values().get(key).map(Value::as_slice) }, None);
+        let mut tell_key = |key: &str, had_value| {
+            let value = replica.values().get(key).map(Value::as_slice);
+            outbox.push_change(to, (Change { key, value }, had_value), None);
         };
         match told {
-            None => replica.values().keys().for_each(|key| tell_key(key)),
-            Some(_) => std::mem::take(&mut self.changed).into_iter().for_each(|(key, _)| tell_key(&key)),
+            None => replica.values().keys().for_each(|key| tell_key(key, false)),
+            Some(_) => std::mem::take(&mut self.changed).into_iter().for_each(|(key, had)| tell_key(&key, had)),
         }
         let has_moved = told != self.told || (standing == Standing::InStep && !self.is_in_step());
         if has_moved && standing != Standing::Removed {

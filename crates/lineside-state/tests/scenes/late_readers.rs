@@ -1,6 +1,6 @@
 //! An application that is late by just about `behind_after`, where each of its streams turns stale at another moment.
 
-use lineside_state::{Pace, Update};
+use lineside_state::{Pace, Update, WatchId};
 
 use crate::bus::{Bus, Desk};
 
@@ -70,4 +70,88 @@ fn a_watcher_with_twice_the_feeds_speed_catches_up_on_many_quiet_topics() {
     }
     let waiting = bus.desk(desk).watches.updates().len();
     assert!(waiting < 100, "{waiting} updates still wait");
+}
+
+/// An application that takes 20 ms over each update of a thousand a second. Returns the two publishers, the desk and its watch.
+fn slow_watcher() -> (Bus, [usize; 2], usize, WatchId) {
+    let mut bus = Bus::new(1);
+    let feeds = ["trains", "signals"].map(|name| {
+        let feed = bus.start_feed(name);
+        bus.put(feed, name, "time", "0");
+        bus.complete(feed);
+        feed
+    });
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, ">", &["trains", "signals"]);
+    bus.run(1000);
+    (bus.desk(desk).update_us, bus.desk(desk).portion) = (20_000, 1);
+    (bus, feeds, desk, watch)
+}
+
+#[test]
+fn a_slow_watcher_is_given_no_change_that_has_waited_for_a_window_and_a_half() {
+    let (mut bus, [trains, _], desk, watch) = slow_watcher();
+    for millis in 0..12_000 {
+        bus.put(trains, "trains", "time", &millis.to_string());
+        bus.run(1);
+        let pane = bus.pane(desk, watch, "trains", "trains");
+        let shown: u64 = String::from_utf8_lossy(&pane.keys["time"]).parse().unwrap();
+        assert!(millis - shown < 3200, "{shown} is shown at {millis}");
+        assert!(millis >= 2000 || pane.lapses == 0, "changes were skipped at {millis}");
+    }
+    bus.desk(desk).update_us = 0;
+    bus.run(500);
+    bus.assert_shows(desk, watch, trains, "trains");
+    assert_eq!(bus.synced(desk, watch).as_deref(), Some("signals trains"));
+    assert!(bus.desk(desk).subscriber.counters().state_losses > 0);
+}
+
+#[test]
+fn a_watch_is_not_complete_with_a_dead_publisher_though_its_events_wait() {
+    let (mut bus, [trains, signals], desk, watch) = slow_watcher();
+    bus.desk(desk).leave_unread();
+    bus.put(trains, "trains", "time", "1");
+    bus.run(600);
+    assert!(bus.status(desk, watch).is_complete);
+    bus.kill(signals);
+    bus.run(600);
+    let status = bus.status(desk, watch);
+    assert!(!status.is_complete && status.waiting_for == ["signals"] && status.publishers == ["trains"], "{status:?}");
+}
+
+/// The bus checks every update.
+#[test]
+fn changes_that_expire_unread_leave_each_watch_an_exact_picture() {
+    crate::members::for_seeds(0..20, |seed| {
+        let (mut bus, mut feeds, desk, watch) = slow_watcher();
+        bus.dice = fastrand::Rng::with_seed(seed);
+        let mut second = bus.watch(desk, "*.0", &[]);
+        for _ in 0..15_000 {
+            let index = bus.dice.usize(..2);
+            let (feed, name) = (feeds[index], ["trains", "signals"][index]);
+            let (topic, key) = (format!("{name}.{}", bus.dice.u8(..3)), bus.dice.u8(..6).to_string());
+            match bus.dice.u32(..4000) {
+                0 => {
+                    bus.kill(feed);
+                    feeds[index] = bus.start_feed(name);
+                    bus.complete(feeds[index]);
+                }
+                1 => {
+                    bus.unwatch(desk, second);
+                    second = bus.watch(desk, "*.0", &[]);
+                }
+                2 => bus.nodes[desk].is_cut = bus.dice.bool(),
+                ..1000 => bus.delete(feed, &topic, &key),
+                _ => bus.put(feed, &topic, &key, &bus.ms.to_string()),
+            }
+            bus.run(1);
+        }
+        bus.heal(desk);
+        bus.desk(desk).update_us = 0;
+        bus.run(3000);
+        for feed in feeds {
+            bus.feed(feed).topics.clone().keys().for_each(|topic| bus.assert_shows(desk, watch, feed, topic));
+        }
+        assert_eq!(bus.synced(desk, watch).as_deref(), Some("signals trains"));
+    });
 }

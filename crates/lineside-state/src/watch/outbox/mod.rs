@@ -1,5 +1,7 @@
 //! Updates that the application has not yet taken. They are stored as numbers, with keys and values end to end.
 
+mod expiry;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -8,6 +10,7 @@ use compact_str::CompactString;
 use lineside_proto::{Epoch, Instant, Seq};
 use rustc_hash::FxHashMap;
 
+use self::expiry::Expiry;
 use super::alarms::Alarm;
 use super::update::{Lapse, Origin, Update, WatchId};
 use crate::change::Change;
@@ -23,7 +26,7 @@ pub(super) type Address = (WatchId, usize, Epoch);
 
 #[derive(Debug, Clone)]
 pub(super) enum News {
-    Change { key: Range<usize>, value: Option<Range<usize>>, seq: Option<Seq> },
+    Change { key: Range<usize>, value: Option<Range<usize>>, seq: Option<Seq>, had_value: bool },
     InStep(Seq),
     OutOfDate(Lapse),
     Removed,
@@ -54,6 +57,7 @@ pub(super) struct Outbox {
     stops: VecDeque<u64>,
     /// By slot, the runs of changes that were published together: the number after the last of each, and when.
     ages: FxHashMap<usize, VecDeque<(u64, Instant)>>,
+    expiry: Expiry,
     keys: String,
     values: Vec<u8>,
     /// How many bytes have been dropped from the front of each.
@@ -130,13 +134,18 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn push_change(&mut self, to: Address, Change { key, value }: Change<'_>, seq: Option<Seq>) {
+    pub fn push_change(
+        &mut self,
+        to: Address,
+        (Change { key, value }, had_value): (Change<'_>, bool),
+        seq: Option<Seq>,
+    ) {
         let ends = |it: &Self| (it.dropped.0.wrapping_add(it.keys.len()), it.dropped.1.wrapping_add(it.values.len()));
         let (key_at, value_at) = ends(self);
         self.keys.push_str(key);
         self.values.extend_from_slice(value.unwrap_or_default());
         let (key, value) = (key_at..ends(self).0, value.map(|_| value_at..ends(self).1));
-        self.push(Queued::Stream(to, News::Change { key, value, seq }));
+        self.push(Queued::Stream(to, News::Change { key, value, seq, had_value }));
     }
 
     /// The last updates are of a change to this stream that was published then.
@@ -172,9 +181,14 @@ impl Outbox {
         self.barred = self.barred.saturating_sub(count);
         let (mut keys, mut values) = (0, 0);
         for queued in self.queue.drain(..count) {
-            if let Queued::Stream(_, News::Change { key, value, .. }) = queued {
-                keys = key.end.wrapping_sub(self.dropped.0);
-                values = value.map_or(values, |value| value.end.wrapping_sub(self.dropped.1));
+            match queued {
+                Queued::Stream(_, News::Change { key, value, .. }) => {
+                    keys = key.end.wrapping_sub(self.dropped.0);
+                    values = value.map_or(values, |value| value.end.wrapping_sub(self.dropped.1));
+                }
+                Queued::Synced(watch, _) => _ = self.expiry.synced.insert(watch),
+                Queued::Unsynced(watch) => _ = self.expiry.synced.remove(&watch),
+                _ => {}
             }
         }
         if self.queue.is_empty() {
@@ -223,14 +237,19 @@ impl Outbox {
         let numbered = (self.position..).zip(self.queue.range(self.barred + self.urgent..));
         let withdrawn = Vec::from_iter(numbered.filter(|(_, it)| !is_kept(it)).map(|(number, _)| number));
         let renumber = move |old: u64| old + (withdrawn.len() - withdrawn.partition_point(|&it| it < old)) as u64;
-        let runs = self.ages.values_mut().flatten().map(|run| &mut run.0);
-        let numbers = runs.chain(&mut self.stops).chain([&mut self.position, &mut self.barrier]);
-        numbers.for_each(|number| *number = renumber(*number));
-        self.stops.retain(|&stop| stop > self.position);
+        self.renumber(&renumber);
+        self.expiry.synced.remove(&watch);
         self.urgent = self.queue.range(self.barred..self.barred + self.urgent).filter(|it| is_kept(it)).count();
         self.barred = self.queue.range(..self.barred).filter(|it| is_kept(it)).count();
         self.queue.retain(is_kept);
         renumber
+    }
+
+    #[inline]
+    fn change(&self, key: &Range<usize>, value: &Option<Range<usize>>) -> Change<'_> {
+        let within = |it: &Range<usize>, dropped| it.start.wrapping_sub(dropped)..it.end.wrapping_sub(dropped);
+        let value = value.as_ref().map(|it| &self.values[within(it, self.dropped.1)]);
+        Change { key: &self.keys[within(key, self.dropped.0)], value }
     }
 
     /// `names` gives the publisher and topic of the stream in a slot.
@@ -245,17 +264,11 @@ impl Outbox {
         };
         let (publisher, topic) = names(slot);
         let origin = Origin { watch, publisher, epoch, topic };
-        let within = |it: Range<usize>, dropped| it.start.wrapping_sub(dropped)..it.end.wrapping_sub(dropped);
-        match news.clone() {
-            News::Change { key, value: Some(value), seq } => Update::Put {
-                origin,
-                key: &self.keys[within(key, self.dropped.0)],
-                value: &self.values[within(value, self.dropped.1)],
-                seq,
+        match *news {
+            News::Change { ref key, ref value, seq, .. } => match self.change(key, value) {
+                Change { key, value: Some(value) } => Update::Put { origin, key, value, seq },
+                Change { key, value: None } => Update::Delete { origin, key, seq },
             },
-            News::Change { key, value: None, seq } => {
-                Update::Delete { origin, key: &self.keys[within(key, self.dropped.0)], seq }
-            }
             News::InStep(seq) => Update::InStep { origin, seq },
             News::OutOfDate(cause) => Update::OutOfDate { origin, cause },
             News::Removed => Update::Removed { origin },
