@@ -23,13 +23,21 @@ impl Subscriber {
 
     /// Whether some publisher hears more publishers of state than the desk does, or it is too early to take the bus for empty.
     pub fn may_miss_a_keeper(&self) -> bool {
-        let heard = || self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
         let has_named_all = |it: &Feed| it.standing == Standing::Current && !it.may_lack_wanted_names();
-        let known = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent() || has_named_all(it));
-        match heard().map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max() {
-            Some(keepers) => keepers > known.filter(|it| it.state_topics > 0).count(),
-            None => self.listened < SILENT_AFTER,
-        }
+        self.lacks_keepers(has_named_all).unwrap_or(self.listened < SILENT_AFTER)
+    }
+
+    /// The same, though every life counts that has gone so lately that the others may still count it. Absent if nobody is heard.
+    pub fn misses_a_keeper(&self, now: Instant) -> Option<bool> {
+        self.lacks_keepers(|it| now - it.contact.heard_at() < it.liveness.window() || !it.is_over())
+    }
+
+    /// `is_known` says which of the silent ones count.
+    fn lacks_keepers(&self, is_known: impl Fn(&Feed) -> bool) -> Option<bool> {
+        let heard = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
+        let keepers = heard.map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max()?;
+        let known = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent() || is_known(it));
+        Some(keepers > known.filter(|it| it.state_topics > 0).count())
     }
 
     /// Takes in what a heartbeat says of other lives. It counts only if its sender has answered and it is not an old one.

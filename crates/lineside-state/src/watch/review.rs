@@ -14,7 +14,7 @@ use super::update::{Lapse, Pace};
 use super::view::{Standing, View};
 use super::{MOST_UNNAMED, Watches};
 
-/// For so long a new desk compares the publishers of state that it hears with the count that each of them gives.
+/// For so long a desk is in doubt that is new or has come to hear fewer publishers of state than one of them counts.
 /// By then they have named any that it misses, through almost any loss.
 const COUNTED_FOR: Duration = Duration::from_secs(10);
 
@@ -25,6 +25,12 @@ impl Watches {
         self.forget_absentees(now, subscriber);
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
+        if let Some(misses) = subscriber.misses_a_keeper(now) {
+            self.short_since = misses.then(|| self.short_since.unwrap_or((now, self.listed_at)));
+        }
+        let short_within = |time| self.short_since.filter(|it| now < it.0 + time).map(|it| it.1);
+        roster.has_strangers |= short_within(PATIENCE).is_some();
+        let uncounted_since = short_within(COUNTED_FOR).map(|it| it.max(now - subscriber.listened()));
         // On a lossy link it can take long to hear which one is missed. After the first second the watch is only not fresh.
         let is_short = subscriber.listened() < COUNTED_FOR && subscriber.may_miss_a_keeper();
         let is_discovering = subscriber.is_discovering() || (subscriber.listened() < PATIENCE && is_short);
@@ -67,7 +73,7 @@ impl Watches {
         let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
         let remembered = remembered.filter(|&it| stand_ins(now, it, subscriber).next().is_none());
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
-        let unheard = unheard.chain(is_short.then(|| now - subscriber.listened()));
+        let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
         self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
         self.review_streams(now, subscriber);
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
@@ -94,7 +100,8 @@ impl Watches {
         let mut refused = self.slots(|it| {
             let epoch = it.source.map(|it| it.0).or(it.replica.version().map(|it| it.0));
             let from = epoch.and_then(|epoch| sources.get(&epoch));
-            it.standing != Standing::Removed && from.is_some_and(|from| !from.may_publish(&it.topic))
+            let hosts = from.map_or(it.hosts, |from| from.hosts()).filter(|_| it.standing != Standing::Removed);
+            hosts.is_some_and(|hosts| !subscriber.would_permit(&it.publisher, hosts, &it.topic))
         });
         refused.retain(|slot| !self.table.merges.contains_key(slot));
         for slot in refused {
@@ -259,7 +266,12 @@ impl Watches {
         self.watches.values_mut().for_each(|watch| watch.unnamed.retain(|name| !is_gone(name)));
         let mut gone =
             self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && is_gone(&it.publisher));
-        gone.retain(|slot| !self.table.merges.contains_key(slot));
+        // A life's lack of a topic that it may not publish shows nothing.
+        let is_refused = |it: &Stream| {
+            let from = self.roster.epoch_of(&it.publisher).and_then(|epoch| sources.get(&epoch));
+            from.is_some_and(|from| !from.may_publish(&it.topic))
+        };
+        gone.retain(|slot| !self.table.merges.contains_key(slot) && !is_refused(&self.table.streams[*slot]));
         gone.into_iter().for_each(|slot| self.remove_stream(now, slot));
         self.let_feeds_go(now, subscriber, &forgetting);
     }

@@ -65,6 +65,8 @@ pub struct Node {
     pub lacks_multicast: bool,
     /// Its multicast reaches only publishers.
     pub is_shut_out: bool,
+    /// The same for all that it sends.
+    pub is_unheard_by_desks: bool,
     /// The speed of the link towards it.
     pub bytes_per_ms: Option<u64>,
     link_free_at_us: u64,
@@ -338,7 +340,7 @@ impl Bus {
 
     fn send(&mut self, from: usize, to: Destination, mut bytes: Vec<u8>) {
         let is_mute = self.nodes[from].is_cut || self.nodes[from].is_mute;
-        let is_shut_out = self.nodes[from].is_shut_out;
+        let Node { is_shut_out, is_unheard_by_desks, .. } = self.nodes[from];
         let sender = self.nodes[from].address(from);
         if self.forgery > 0.0 && self.dice.f64() < self.forgery {
             let at = self.dice.usize(..bytes.len());
@@ -346,6 +348,7 @@ impl Bus {
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let is_addressed = match to {
+                _ if is_unheard_by_desks && node.desk.is_some() => false,
                 Destination::Group(_) if is_shut_out && node.desk.is_some() => false,
                 Destination::Group(group) => node.groups.contains(&group) && !node.lacks_multicast,
                 Destination::Peer(peer) => peer == node.address(index),

@@ -141,7 +141,7 @@ fn changes_that_expire_unread_leave_each_watch_an_exact_picture() {
                     second = bus.watch(desk, "*.0", &[]);
                 }
                 2 => bus.nodes[desk].is_cut = bus.dice.bool(),
-                ..1000 => bus.delete(feed, &topic, &key),
+                3..1000 => bus.delete(feed, &topic, &key),
                 _ => bus.put(feed, &topic, &key, &bus.ms.to_string()),
             }
             bus.run(1);

@@ -154,3 +154,46 @@ fn a_watch_begun_as_a_replaced_publisher_stops_lingering_counts_no_loss() {
         assert_eq!(bus.desk(desk).subscriber.counters().state_losses, 0, "desk {desk}");
     }
 }
+
+/// Its desk gets the same datagrams as one on an empty bus, whose watch is complete and fresh.
+#[test]
+#[should_panic(expected = "sound and empty")]
+fn a_new_watch_that_is_cut_off_is_not_complete_and_fresh() {
+    let mut bus = Bus::new(1);
+    start_box(&mut bus, "north");
+    let (desk, watch) = start_watch(&mut bus, "signal.>");
+    bus.nodes[desk].is_cut = true;
+    for millis in 0..4000 {
+        bus.nodes[desk].is_cut = millis < 2000;
+        bus.run(1);
+        let status = bus.status(desk, watch);
+        assert!(
+            !(status.is_complete && status.is_fresh) || status.publishers == ["north"],
+            "sound and empty at {millis}"
+        );
+    }
+    assert!(bus.status(desk, watch).is_fresh);
+}
+
+#[test]
+fn a_running_watch_is_not_fresh_without_a_new_publisher_that_only_the_others_hear() {
+    for seed in 0..10 {
+        let mut bus = Bus::new(seed);
+        (0..8).for_each(|it| _ = start_box(&mut bus, &format!("box{it}")));
+        let (desk, watch) = start_watch(&mut bus, "signal.>");
+        bus.run(11_000);
+        let south = bus.start_feed("south");
+        bus.nodes[south].is_unheard_by_desks = true;
+        bus.put(south, "signal.south", "17", "danger");
+        bus.complete(south);
+        // The first heartbeats that name it are lost.
+        bus.nodes[desk].is_cut = true;
+        bus.run(150);
+        bus.heal(desk);
+        bus.run(250);
+        for millis in 400..3000 {
+            assert!(!bus.status(desk, watch).is_fresh, "seed {seed}: fresh after {millis} ms");
+            bus.run(1);
+        }
+    }
+}

@@ -102,3 +102,37 @@ fn a_dispute_ends_when_one_of_its_sides_is_refused() {
     bus.run(30);
     assert_danger_for(&mut bus, desk, 1000, true);
 }
+
+#[test]
+fn a_new_list_removes_the_keys_of_a_stray_that_closed_long_before() {
+    let mut bus = Bus::new(1);
+    let [_, stray, other] = [("box", 0), ("stray", 7), ("other", 1)].map(|it| start(&mut bus, it.0, it.1, "danger"));
+    bus.put(stray, TOPIC, "N99", "clear");
+    bus.put(other, TOPIC, "N98", "clear");
+    let desk = bus.start_desk(Pace::Every);
+    let watch = bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    [stray, other].into_iter().for_each(|it| bus.close(it));
+    bus.run(70_000);
+    assert_eq!(bus.desk(desk).subscriber.state_sources().count(), 1, "the desk has forgotten both");
+    allow(&mut bus, desk, "signal.>", &[0, 1]);
+    bus.run(100);
+    assert_eq!(["N99", "N98"].map(|key| bus.get(desk, TOPIC, key)), [None, Some(("clear".into(), false))]);
+    assert_eq!(bus.status(desk, watch).waiting_for, ["other"]);
+}
+
+#[test]
+fn a_publisher_that_restarts_with_fewer_rights_keeps_up_the_topic_that_it_may_publish() {
+    let mut bus = Bus::new(1);
+    let (elder, desk) = (start(&mut bus, "box", 0, "danger"), bus.start_desk(Pace::Every));
+    bus.put(elder, "free", "K", "old");
+    allow(&mut bus, desk, "signal.>", &[0]);
+    bus.watch(desk, ">", &["box"]);
+    bus.run(1000);
+    bus.kill(elder);
+    let feed = start(&mut bus, "box", 7, "clear");
+    bus.put(feed, "free", "K", "new");
+    bus.run(5000);
+    assert_eq!(bus.get(desk, "free", "K"), Some(("new".into(), true)));
+    assert_danger_for(&mut bus, desk, 1, false);
+}

@@ -700,3 +700,45 @@ fn follow_values_that_recur(seed: u64) {
 fn only_the_value_of_the_latest_put_is_live_though_values_recur_within_cuts() {
     crate::members::for_seeds(0..30, follow_values_that_recur);
 }
+
+#[test]
+fn after_a_cut_an_old_value_is_not_live_while_a_new_standbys_first_heartbeats_are_lost() {
+    for lost_ms in [0, 150, 300, 600] {
+        let mut bus = Bus::new(1);
+        let (desk, _) = (bus.start_desk(Pace::Every), start_feed(&mut bus, "primary", "clear"));
+        bus.watch(desk, "signal.>", &[]);
+        // The primary names each of these in turn.
+        let others = Vec::from_iter((0..20).map(|it| bus.start_feed(&format!("other{it}"))));
+        bus.run(1000);
+        bus.nodes[desk].is_cut = true;
+        others.into_iter().for_each(|it| bus.nodes[it].is_unheard_by_desks = true);
+        bus.run(500);
+        let standby = start_feed(&mut bus, "standby", "danger");
+        bus.run(1000);
+        bus.heal(desk);
+        bus.nodes[standby].is_unheard_by_desks = true;
+        let mut seen = looks(&mut bus, desk, lost_ms);
+        bus.nodes[standby].is_unheard_by_desks = false;
+        seen.extend(looks(&mut bus, desk, 2000));
+        assert!(!seen.contains(&"clear live".into()), "{lost_ms} ms: {seen:?}");
+    }
+}
+
+/// What the desk missed may have been a later value of any key that the primary had.
+#[test]
+fn a_primary_that_dies_with_unfetched_changes_leaves_only_its_own_keys_disputed_and_only_until_it_is_forgotten() {
+    for names in NAMES {
+        let (mut bus, [primary, standby], desk) = pair(1, names);
+        bus.put(standby, TOPIC, "own", "clear");
+        bus.run(500);
+        bus.nodes[desk].bytes_per_ms = Some(100);
+        (0..500).for_each(|it| bus.put(primary, TOPIC, "busy", &format!("{it:1000}")));
+        bus.run(1000);
+        bus.kill(primary);
+        bus.heal(desk);
+        assert_eq!(looks(&mut bus, desk, 5000).last().unwrap(), "clear disputed");
+        assert_eq!(bus.get(desk, TOPIC, "own"), Some(("clear".into(), true)));
+        bus.desk(desk).watches.forget(names[0]);
+        assert_eq!(looks(&mut bus, desk, 500).last().unwrap(), "clear live");
+    }
+}

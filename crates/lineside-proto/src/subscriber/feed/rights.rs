@@ -26,7 +26,7 @@ impl Feed {
 
     /// A life on one LAN publishes nothing once its host is renumbered, so all that it serves is from the address at which
     /// it was met. One on two LANs goes on publishing, and needs the rights of its new address.
-    fn proven_hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
+    pub fn proven_hosts(&self, name: SocketAddrV4) -> [Ipv4Addr; 2] {
         match (self.hosts(name), &self.streams.refusals.pass) {
             ([first, second], Some(pass)) if first == second && name != pass.met_as && !self.contact.has_two_lans => {
                 [first, pass.hosts[usize::from(pass.hosts[1] != first)]]

@@ -1,6 +1,7 @@
 //! One feed from several members. `MEMBER_SEEDS=FROM..TO` in the environment runs other random worlds.
 
 mod changeovers;
+mod restarts;
 mod trains;
 mod world;
 

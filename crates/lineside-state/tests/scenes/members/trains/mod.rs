@@ -13,6 +13,7 @@ mod absentees;
 mod backlogs;
 mod cases;
 mod heirs;
+mod leftovers;
 mod railway;
 mod reader;
 mod restarts;
