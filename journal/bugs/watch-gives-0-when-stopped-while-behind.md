@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `watch_gives_3_if_it_is_stopped_while_cut_off_and_0_if_not`.
 
 **Cost.** `watch` takes about a heartbeat longer to stop, and 2 s if it is behind or incomplete.
+
+**Attacked by someone else.** `watch --expect` then gave 3 after its feed had retired every topic and closed, since a name with no streams passed for one that was never met. And it still gave 0 after a whole life in a cut, for want of the other commands' `Vigil`. Both are mended: `watch_gives_3_only_if_its_link_was_down_…`.

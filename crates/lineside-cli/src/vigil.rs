@@ -6,7 +6,7 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use lineside::{Deafness, Event, Subscriber};
+use lineside::{Deafness, Event, Subscriber, Watcher};
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
@@ -24,6 +24,8 @@ pub struct Vigil {
     /// Whether the latest spell with no publisher had a fault.
     has_fault: bool,
     has_had_blackout_in_fault: bool,
+    /// A watcher's, at the last look.
+    blackouts: u64,
     looked_at: Option<Instant>,
     /// The subscriber's, at the last look in that spell.
     address: Option<Ipv4Addr>,
@@ -54,6 +56,15 @@ impl Vigil {
             self.has_fault |= has_moved || address.is_some_and(|it| !is_connected(it));
             (self.looked_at, self.address) = (Some(Instant::now()), address.filter(|_| self.is_deaf));
         }
+    }
+
+    /// For a watcher, which hands over no events: both of the above.
+    pub fn follow(&mut self, watcher: &Watcher) {
+        let (subscriber, hearing) = watcher.hearing();
+        self.has_had_blackout_in_fault |=
+            std::mem::replace(&mut self.blackouts, hearing.blackouts) < hearing.blackouts && self.has_fault;
+        self.note(&hearing.deafness.map_or(Event::Hearing, Event::Deaf));
+        self.look(subscriber);
     }
 
     /// For a command that has had all the messages that it wants: waits to learn whether a cut that has just ended hid a life.

@@ -12,5 +12,5 @@ mod watch;
 pub use change::{Change, MAX_KEY_BYTES};
 pub use keeper::{DEFAULT_STATE_BYTES, Keeper};
 pub use watch::{
-    Changes, DEFAULT_WATCHED_BYTES, Entry, Lapse, Origin, Pace, Status, Update, Updates, WatchId, Watches,
+    Changes, DEFAULT_WATCHED_BYTES, Entry, Hearing, Lapse, Origin, Pace, Status, Update, Updates, WatchId, Watches,
 };

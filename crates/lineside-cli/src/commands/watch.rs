@@ -12,6 +12,7 @@ use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Patterns, StateLine};
 use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
+use crate::vigil::{CUT_OFF, Vigil};
 
 #[derive(clap::Args)]
 #[command(
@@ -64,13 +65,14 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             Ok(Some(lines))
         })
     } else {
-        let mut watcher = Watcher::open(config)?;
+        let (mut watcher, mut vigil) = (Watcher::open(config)?, Vigil::default());
         for pattern in &arguments.patterns {
             patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
         let code = follow(&arguments, || {
             let Some(wait) = stopping.next_wait(&mut [&mut Watching(&mut watcher, &patterns)]) else { return Ok(None) };
             let lines = lines(&patterns, watcher.poll(wait)?);
+            vigil.follow(&watcher);
             disputes.report(
                 &lines,
                 |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed),
@@ -81,7 +83,11 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         if stopping.has_given_up() {
             crate::say(format_args!("# {STOPPED_BEHIND}"));
         }
-        let may_lack_any = stopping.has_given_up() || watcher.counters().state_losses > 0;
+        let was_cut_off = vigil.was_cut_off(watcher.hearing().0);
+        if was_cut_off {
+            crate::say(format_args!("# {CUT_OFF}"));
+        }
+        let may_lack_any = was_cut_off || stopping.has_given_up() || watcher.counters().state_losses > 0;
         Ok(if may_lack_any { ExitCode::from(super::EXIT_LOSS) } else { code })
     }
 }

@@ -1,4 +1,4 @@
-//! What `sub` and `record` say of a time in which they heard no publisher.
+//! What `sub`, `record` and `watch` say of a time in which they heard no publisher.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use lineside_testnet::{Link, Network};
 use serde_json::Value;
 
-use crate::shell::{counter, eventually, feed, finish, parse_lines, run, start};
+use crate::shell::{counter, eventually, feed, finish, follow, parse_lines, run, start};
 
 /// Both commands run on host 1, and hear a publisher from before and one from after what happens `meanwhile`. That is given
 /// a way to start the second.
@@ -97,4 +97,28 @@ fn a_cut_further_off_that_hides_a_whole_publisher_is_recorded_as_a_blackout() {
     let mut later = tape.iter().skip_while(|it| it["event"] != "message");
     assert!(later.any(|it| it["event"] == "blackout" && it["length_us"].as_u64() >= Some(1_000_000)), "{tape:?}");
     assert_eq!(codes, [0, 0]);
+}
+
+#[test]
+fn watch_gives_3_only_if_its_link_was_down_after_its_feed_retired_everything_and_closed() {
+    for (is_cut_off, code) in [(false, 0), (true, 3)] {
+        let network = Network::with_hosts(2).unwrap();
+        let config = lineside::Config { close_linger: Some(Duration::from_secs(2)), ..Default::default() };
+        let signal_box = network.host(0).run(|| lineside::Publisher::open(&config, "box")).unwrap();
+        let train = signal_box.declare_state("train").unwrap();
+        signal_box.put(train, "at", b"Crewe").unwrap();
+        signal_box.mark_complete();
+        let mut desk = start(network.host(1), "watch train --expect box --json --timeout 2min");
+        let mut updates = follow(&mut desk);
+        assert!(updates.any(|it| it["event"] == "synced"));
+        signal_box.retire(train).unwrap();
+        assert!(updates.any(|it| it["event"] == "removed"));
+        signal_box.close().unwrap();
+        eventually("it hears nobody", || (counter(&desk, "deaf") == 1).then_some(()));
+        if is_cut_off {
+            network.host(1).shell("ip link set eth0 down; sleep 1").unwrap();
+        }
+        desk.terminate().unwrap();
+        assert_eq!(desk.wait().unwrap().code(), Some(code));
+    }
 }

@@ -56,8 +56,14 @@ impl Watches {
         let streams = self.table.watched_by(id, &watch.pattern);
         let has_left_all = |name: &String| {
             let mut own = streams.iter().filter(|it| it.publisher == name).peekable();
-            let is_listed = !self.roster.lives.contains_key(name.as_str()) && !watch.unnamed.contains(name);
-            is_listed && own.peek().is_some() && own.all(|it| it.has_last_state)
+            let is_listed = !self.roster.lives.contains_key(name.as_str())
+                && !watch.unnamed.contains(name)
+                && !watch.unplaced.contains(name)
+                && !self.unreadable.contains(name);
+            is_listed
+                && ((watch.was_ever_complete && watch.expected.contains(name) && !self.roster.has_life_of(name))
+                    || own.peek().is_some())
+                && own.all(|it| it.has_last_state)
         };
         let (_, waiting_for) = self.roll_call(watch, &streams);
         watch.covers.is_some() || (!waiting_for.is_empty() && waiting_for.iter().all(has_left_all))
@@ -94,6 +100,7 @@ impl Watches {
             let is_unlisted = self.listed_at < watch.began_at.min(fresh_from);
             let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted);
             watch.covers = covers.filter(|_| !is_held);
+            watch.was_ever_complete |= watch.covers.is_some();
             self.is_holding |= is_held;
         }
         if self.pace == Pace::Every {

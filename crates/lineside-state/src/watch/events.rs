@@ -1,6 +1,6 @@
 //! Takes in the subscriber's events: changes, losses, ends and alarms.
 
-use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, Subscriber, TopicKind, member};
+use lineside_proto::{Cause, Deafness, Event, Instant, Loss, Message, Path, PathFault, Subscriber, TopicKind, member};
 
 use super::Watches;
 use super::alarms::Alarm;
@@ -8,7 +8,21 @@ use super::dates::Span;
 use super::update::{Lapse, WatchId};
 use crate::change::{Change, split_age};
 
+/// What the subscriber has said of times in which it heard no publisher.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Hearing {
+    /// Why it hears none now.
+    pub deafness: Option<Deafness>,
+    /// How many such times could have hidden a whole life.
+    pub blackouts: u64,
+}
+
 impl Watches {
+    /// As of the events that have been taken in.
+    pub fn hearing(&self) -> Hearing {
+        self.hearing
+    }
+
     /// Takes in one of the subscriber's events.
     #[inline]
     pub fn handle_event(&mut self, now: Instant, subscriber: &Subscriber, event: Event<'_>) {
@@ -53,6 +67,9 @@ impl Watches {
                     .for_each(|id| self.alarms.raise(id, it.source.publisher, alarm.clone()));
                 self.has_news = true;
             }
+            Event::Deaf(why) => (self.hearing.deafness, self.has_news) = (Some(why), true),
+            Event::Hearing => (self.hearing.deafness, self.has_news) = (None, true),
+            Event::Blackout(_) => (self.hearing.blackouts, self.has_news) = (self.hearing.blackouts + 1, true),
             _ => self.has_news = true,
         }
     }

@@ -45,13 +45,21 @@ impl Skips {
         self.ranges.is_empty() && self.singles.is_none()
     }
 
-    pub fn has(&self, seq: u64) -> bool {
-        let has_single = |words: &VecDeque<(u64, u64)>| {
-            let place = words.binary_search_by_key(&(seq - seq % 64), |word| word.0);
-            place.is_ok_and(|place| words[place].1 >> (seq % 64) & 1 == 1)
-        };
-        self.ranges.get(self.ranges.partition_point(|it| it.end <= seq)).is_some_and(|it| it.contains(&seq))
-            || self.singles.as_ref().is_some_and(|it| has_single(&it.words))
+    /// The first message from which all were skipped, up to but not including `end`.
+    pub fn unbroken_before(&self, mut end: u64) -> u64 {
+        while let Some(last) = end.checked_sub(1) {
+            let range = self.ranges.get(self.ranges.partition_point(|it| it.end <= last));
+            let in_range = range.map_or(0, |it| end.saturating_sub(it.start));
+            let in_word = self.singles.as_ref().and_then(|it| {
+                let place = it.words.binary_search_by_key(&(last - last % 64), |word| word.0).ok()?;
+                Some((it.words[place].1 << (63 - last % 64)).leading_ones().into())
+            });
+            match in_range.max(in_word.unwrap_or(0)) {
+                0 => break,
+                skipped => end -= skipped,
+            }
+        }
+        end
     }
 
     pub fn add(&mut self, new: Range<u64>) {

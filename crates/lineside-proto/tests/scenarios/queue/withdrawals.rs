@@ -60,6 +60,24 @@ fn a_withdrawn_message_does_not_put_its_topic_behind_once_that_is_subscribed_to_
 }
 
 #[test]
+fn a_withdrawn_message_overtakes_nothing_that_a_later_rewind_asks_for() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
+    let mut reader = Reader::of(&mut bus, desk);
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1000));
+    let brief = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(50));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(50));
+    bus.unsubscribe(desk, brief);
+    bus.subscribe(desk, "a", ms(3000));
+    bus.run(ms(1000));
+    reader.poll_all(&mut bus);
+    assert_eq!((Vec::from_iter(reader.got.iter().map(|it| it.seq)), reader.lost.len()), (Vec::from_iter(1..=6), 0));
+}
+
+#[test]
 fn silences_that_end_behind_a_backlog_are_told_at_the_next_poll_but_after_the_start_of_their_epoch() {
     for has_read_start in [true, false] {
         let mut bus = Bus::new();

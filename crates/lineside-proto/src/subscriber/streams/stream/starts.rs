@@ -91,8 +91,8 @@ impl Stream {
     /// These messages, which ascend and were waiting for the application, have been withdrawn.
     pub fn withdraw(&mut self, messages: &[u64]) {
         messages.iter().for_each(|&seq| self.skips.add(seq..seq + 1));
-        while messages.first().is_some_and(|&first| first < self.told_until) && self.skips.has(self.told_until - 1) {
-            self.told_until -= 1;
+        if !messages.is_empty() {
+            self.told_until = self.skips.unbroken_before(self.told_until);
         }
         self.last_shown.1 = self.last_shown.1.min(self.told_until - 1);
     }
