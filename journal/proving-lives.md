@@ -45,7 +45,7 @@ What is left is b having begun after a went, as the desk did. Then:
 A third publisher that saw a go could still tell of it, so even these are not impossible on every bus. That was weighed and not built: one killed spare would then make each later close of its feed inexact at every new desk, for as long as any witness lives.
 To put `>` behind whenever a feed has no level member was tried, and taken out. It greys every other publisher's topics for as long as one source is away.
 
-The first search is unchanged, and expected to fail. Those beside it set `asks_only_the_possible`, which differs in five things:
+The first search is unchanged, and expected to fail. Those beside it set `asks_only_the_possible`, which differs in six things:
 
 | The first search assumes | Why that is too much |
 |---|---|
@@ -54,3 +54,4 @@ The first search is unchanged, and expected to fail. Those beside it set `asks_o
 | Each member is level 4 s after the faults end | One that was paused for 36 s is not, and the other was then killed |
 | Numbers begin again only after `Retired` | None is owed for a train that ended between two subscriptions, though its last message may be read in the second |
 | No exact notice names a number that was ever delivered | After a close, the next run may lose a number that the last had too |
+| The first `NewEpoch` after a close is the next run's | At a desk that was cut off it can be the closed run's own |

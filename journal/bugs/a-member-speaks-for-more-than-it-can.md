@@ -13,6 +13,7 @@ Status: fixed
 | `a-refused-strays-retirement-stands` | Nothing recorded who had ended a life | The topics that go on are the next life, once that member is refused |
 | `a-feed-stands-in-for-a-plain-publisher-with-a-slash` | Any name with a `/` passed for a member's | The desk or a fellow must have heard it as one |
 | `a-restarted-member-makes-a-late-topic-current` | A time that had been given up no longer counted as lag | It does while a member that was level then is being read |
+| `a-restarted-member-costs-a-cut-desk-a-train`, `…-retires-a-train-unread` | The restarted member was read first, and no time proved the other's topic to be the same life | It is, if both were level as they retired it, and no other of that member's ended within 250 ms |
 
 **Cost.** After a crash of all members, a new run's first messages wait for as long as they are just those of the last. A spare with a new name that comes and closes unheard brings a notice for `>`.
 

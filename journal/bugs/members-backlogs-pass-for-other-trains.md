@@ -16,6 +16,9 @@ Status: fixed
 | A closed feed's last messages came in an epoch of their own | They still waited when `Closed` was told | They are told first |
 | `Stale` or `Unsynced` for 20 to 40 ms as a member came back | Members moved to a new numbering one at a time, and a new topic's change of cause counted as a lapse | They move together, and it does not count |
 
+**Wrong at first.** Every later train of the name shared a loss, which gave a false notice in 3 of 2,000 worlds with one fault at a time. Only one that was unknown then does.
+A new train also waited two windows for the end of one whose member had died before that was read.
+
 **Cost.** None is known.
 
 **Tests.** Those of `scenes/members/trains/backlogs.rs`. The last two rows have only the searches in `mod.rs` beside it.

@@ -267,7 +267,7 @@ impl Group {
             }
         };
         let last_loss = predecessor.and_then(|topic| self.names[key].0.track(Carrier { topic, ..carrier })?.last_loss);
-        track.last_loss = last_loss.filter(|it| it.0 > track.predecessor.0);
+        track.last_loss = last_loss.filter(|it| it.0 > track.predecessor.0.max(member.listed_until()));
         if let Some((_, cause)) = track.last_loss {
             track.note_loss(MemberLoss { first: 1, last: None, cause }, scene.now, member);
         }

@@ -210,7 +210,24 @@ impl Case<'_> {
         // A member may go through a backlog within its pledge.
         let may_be_backlog = self.ending.is_some_and(|it| it.by - SKEW < self.dates.clear_since);
         (life.follows_on && self.follows(life))
+            || life.ending.is_some_and(|end| life.ender.is_some() && self.is_alone_in_ending_at(end))
             || (!may_be_backlog && self.dates.is_no_later_than(dates) && dates.is_no_later_than(self.dates))
+    }
+
+    /// Whether a level member ended a life then, and of all that this member has had, only this one ended near that time.
+    fn is_alone_in_ending_at(&self, end: Ending) -> bool {
+        let Self { track, tracks, member, scene, .. } = *self;
+        let near = end.by - SKEW..end.by + SKEW;
+        let ends_near =
+            |it: &Track| it.ending(scene.now, member).is_some_and(|it| it.after < near.end && near.start <= it.by);
+        let mut others =
+            tracks.iter().filter(|it| it.carrier.slot == track.carrier.slot && it.carrier != track.carrier);
+        (end.after == end.by
+            && self.is_timely
+            && track.reading.retired_at.is_some()
+            && ends_near(track)
+            && !others.any(ends_near))
+            && (self.dates.clear_since < near.start && member.sworn_until(member.listed_until()) > Some(near.end))
     }
 
     /// Whether it is the present life, for all but a coincidence. Proof takes a while, and messages would wait for it.
@@ -351,7 +368,8 @@ impl Case<'_> {
         let is_awaited =
             !lives.keeps_state && can_wait && !has_next_number && awaited.any(|it| life.has(it) && has_more(it));
         let ended_before = |it: &Track| {
-            let ending = it.ending(scene.now, &scene.members[it.carrier.slot]);
+            let holder = &scene.members[it.carrier.slot];
+            let ending = it.ending(scene.now, holder).filter(|_| it.reading.has_ended || !holder.vitals.is_gone);
             life.has(it) && ending.is_some_and(|end| end.by + SKEW < self.dates.kept_until)
         };
         if !is_urgent && (is_awaited || tracks.iter().any(|it| (goes_on(it) && !self.goes_over) || ended_before(it))) {

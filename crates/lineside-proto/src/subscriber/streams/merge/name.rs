@@ -247,7 +247,9 @@ impl Name {
             }
         }
         for life in ended.iter_mut().chain([&mut *present]).filter(|_| is_rewind) {
-            life.sequence.unowed_before = 0;
+            if std::mem::take(&mut life.sequence.unowed_before) > 1 {
+                life.skipped_until = life.skipped_until.max(life.resumed_at);
+            }
         }
         if is_new {
             present.sequence.resume_from(from);
@@ -421,8 +423,9 @@ impl Name {
         if self.lives.is_ahead(carrier.slot) {
             if !is_urgent {
                 return;
+            } else if !self.retire_if_whole(Duration::ZERO, scene, teller) {
+                self.end_present(scene, teller);
             }
-            self.end_present(scene, teller);
         }
         let passed = self.lives.passed_by(carrier.slot);
         let verdict = self.lives.judge(&self.tracks[index], &self.tracks, scene, is_urgent);

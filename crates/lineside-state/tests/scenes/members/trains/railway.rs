@@ -82,13 +82,13 @@ impl Railway {
             self.bus.feed(member.node).publisher.note_closing(now);
             self.bus.close(member.node);
         }
-        let are_all_gone = self.members.iter().all(Option::is_none);
-        if are_all_gone && !self.has_died.contains(&true) {
+        if self.members.iter().all(Option::is_none) && !self.has_died.contains(&true) {
             self.readers.iter_mut().for_each(Reader::note_that_all_have_closed);
             self.viewers.iter_mut().for_each(|it| it.may_go_back = true);
-        } else if are_all_gone && self.asks_only_the_possible {
-            let dead = Vec::from_iter((0..3).filter(|&it| self.has_died[it]).map(|it| format!("feed/{it}")));
-            let unaware = self.readers.iter_mut().filter(|it| !dead.iter().any(|name| it.members.contains(name)));
+        } else if self.asks_only_the_possible {
+            let unclosed = (0..3).filter(|&it| self.has_died[it] || self.members[it].is_some());
+            let unclosed = Vec::from_iter(unclosed.map(|it| format!("feed/{it}")));
+            let unaware = self.readers.iter_mut().filter(|it| !unclosed.iter().any(|name| it.members.contains(name)));
             unaware.for_each(Reader::note_that_all_have_closed);
         }
     }

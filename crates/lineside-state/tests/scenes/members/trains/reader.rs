@@ -62,6 +62,8 @@ pub struct Reader {
     outages: Vec<Range<u64>>,
     /// If so, whether the feed has closed. A notice may then name a number that an earlier run had too.
     is_in_a_later_run: bool,
+    /// The epoch that has closed may yet be told as new. Only the one after that may repeat it.
+    is_close_untold: bool,
     /// Each loss and `Behind`.
     pub troubles: Vec<String>,
 }
@@ -198,7 +200,10 @@ impl Reader {
                     self.retired.clear();
                 }
             }
-            Event::Closed(it) if it.publisher == "feed" => self.closed.push(ms - 100..u64::MAX),
+            Event::Closed(it) if it.publisher == "feed" => {
+                self.closed.push(ms - 100..u64::MAX);
+                self.has_closed |= self.is_in_a_later_run && std::mem::take(&mut self.is_close_untold);
+            }
             Event::NewEpoch(it) if it.publisher.starts_with("feed/") => {
                 self.members.insert(it.publisher.into());
             }
@@ -214,7 +219,7 @@ impl Reader {
     }
 
     pub fn note_that_all_have_closed(&mut self) {
-        self.has_closed = true;
+        (self.has_closed, self.is_close_untold) = (true, true);
     }
 
     fn take_message(&mut self, ms: u64, message: &Message<'_>, source: &Source) {

@@ -57,22 +57,29 @@ fn a_member_does_not_stand_in_for_the_time_in_which_it_had_no_source() {
 
 /// While the desks are cut off a train begins, one member restarts, and the train has so many more numbers and ends.
 fn restart_within_a_train_in_a_cut(more: u64) {
-    for phase in (0..50).step_by(10) {
-        tell(2, |it| {
-            it.cut_desks_off(true);
-            let train = it.make(MESSAGES, 20);
-            it.run(300 + phase);
-            it.kill(1);
-            it.start(1, 0);
-            it.run(100);
-            it.make(MESSAGES, more);
-            it.run(if more == 0 { 500 } else { 1 });
-            it.end(MESSAGES);
-            it.run(400);
-            it.cut_desks_off(false);
-            it.run(1000);
-            it.assert_delivered(train, 1..=20 + more);
-        });
+    for seed in 0..4 {
+        let mut it = Railway::new(seed);
+        it.bus.settings = Default::default();
+        (0..2).for_each(|index| _ = it.start(index, 0));
+        it.open_desks();
+        it.run(1000);
+        it.cut_desks_off(true);
+        let train = it.make(MESSAGES, 20);
+        it.run(1000 + 7 * seed);
+        it.kill(1);
+        it.start(1, 0);
+        it.run(100);
+        it.make(MESSAGES, more);
+        it.run(if more == 0 { 600 } else { 1 });
+        it.end(MESSAGES);
+        it.run(1500 + 11 * seed);
+        it.cut_desks_off(false);
+        // The restarted one is read first.
+        it.cut(0);
+        it.run(200);
+        it.heal(0);
+        it.run(1000);
+        it.assert_delivered(train, 1..=20 + more);
     }
 }
 
