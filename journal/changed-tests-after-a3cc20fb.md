@@ -47,3 +47,8 @@ A reader who wrote none of the changes compared a3cc20fb with a9dfb442. Nothing 
 | `a_desk_that_follows_one_publisher_of_many_…`, which is old | It failed once at a load of 190, with a notice for `>`, and was not traced | Trace it |
 | `pub_on_two_lans_fails_if_the_cable_…` | The message comes over 2.5 s after the pull, when the desk may be forgotten. The kernel alone can take a second | Publish while waiting for `NO-CARRIER` |
 | `test_a_slow_loop_ends_once_…` | A stall of a second outlasts the window, and `let_arrive` never has its count | Use the default window, by which the desk expires events anyway |
+
+## Since then
+
+P32 [is as it was in the last release](bugs/a-silence-that-ends-unread-is-not-told.md). P46 is not. db2342bd holds back the next `Synced` while a feed's new topic is out of step or unplaced.
+Its test, in which another publisher retires its last topic meanwhile, fails with and without that change, and was not traced.

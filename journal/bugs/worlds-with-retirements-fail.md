@@ -27,3 +27,12 @@ Status: open
 |---|---|---|
 | Healthy desks lose messages. The two that were looked at have a hold of 64 KiB and a `max_age` | 504927, 519367, 524431 | `healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick` |
 | Messages that could have been saved are lost after a fault | 501207, 525188, 539943, 552341, and earlier 3153, 107764, 115464, 159093 | `desks_catch_up_within_the_window_after_a_spell_of_heavy_loss` |
+
+Ten worlds with savable losses were followed at one desk each. The causes lie in recovery, and none was mended here:
+
+| What the trace showed | Seeds |
+|---|---|
+| Loss still counts as heavy for up to 2 s after it has ended, since few packets come at the speed that it leaves | 107764, 552341, 1019221, 1019595 |
+| A crowd takes heavy loss for a policer. Its gain then goes by the packets that come, so the speed stays at 0.1 for a second with no loss (the cause is by reading) | 1036283 |
+| Requests are still spaced by 0.4 to 0.5 s for over a second after the way back has healed. In the first, a desk so falls seconds behind the publisher's names | 159093, 1031079, 1042969 |
+| The speed gains about as fast as the rate of a feed that has stopped fades | 525188 |
