@@ -1,6 +1,6 @@
 # A desk that is offered more than it can read delivers a fraction of that
 
-Status: fixed, but for ticks
+Status: partly fixed
 
 **Found by:** an outside test of load, on real processes.
 
@@ -23,14 +23,19 @@ After a shorter overflow it catches up at the speed at which it has just read. F
 | And back on them if fetching brought less than they had | 84,000 to 372,000 in seven runs |
 | And only if its socket is not overflowing, with the speed eased towards what it reads | 395,000, 435,000, 548,000 |
 
-The last three lost nothing. Simulated, a desk that can take 106,000 and is offered 200,000 delivered 71,000, and now over 96,000.
+The last three lost nothing. In turn with the old build, the final one delivered 314,000, 418,000 and 513,000 and lost nothing. The old delivered 133,000 to 142,000, and lost 1.0 to 1.3 million.
+That machine's ceiling varied too much to say whether this is nine tenths of it. Simulated, a desk that can take 106,000 and is offered 200,000 delivered 71,000, and now over 96,000.
 
 **Wrong guess.** That reading less off the lanes meant a narrow path. The desk was fetching at twice what it could read, and the drops took its core again.
 A draft also forgot that desks which fetch together divide their speeds. Four simulated ones then took 4.1 s to get over a second of overload, and now 1.6.
 
 **Tests.** All three of `lab/lineside-sim/tests/swamped.rs` fail without it.
 
-**Still open.** Ticks that take a core 130 ms to read made desks 315 and 357 ms late, in two real runs, which is still over `behind_after`. The simulator does not charge for drops, so it shows less of the collapse than a kernel does.
+**Still open.** Ticks that take a core 130 ms to read still freeze desks. In nine real runs each, in turn, the worst wait was 347 to 877 ms (median 486), and 406 to 708 before (median 577).
+`ticks_that_overflow_a_stock_buffer_freeze_no_desk` is expected to fail. The simulator does not charge for drops, so it shows less of the collapse than a kernel does.
+
+**It also still collapses if its publishers' cores are full,** since they then answer few fetches. In five such real runs it delivered 46,000 to 173,000 a second, and lost 0.7 to 2.5 million.
+The old build delivered 101,000 and 118,000 beside them, and lost 1.4 and 1.7 million. So this case may have got worse, though only the old build had link-time optimisation. It has no test.
 
 **Stalled applications.** Three desks at 400,000 a second that stall for 8 s lost nothing, in two runs before and two after. Taking the backlog fills their cores, and one run before was then 2 s behind its lanes.
 At 420,000 a draft lost 314,135 while its publishers' cores were full, and the old build none. That is why a desk goes back to its lanes if fetching brings less. Ten desks on fresh memory have not been run again.
