@@ -6,6 +6,7 @@ use lineside_check::Report;
 use lineside_sim::swarm::{scenario, trial};
 use lineside_sim::{Charges, Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
+use rayon::prelude::*;
 
 fn judged(text: &str, charges: Charges) -> Report {
     let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
@@ -34,10 +35,10 @@ fn loss_notices_are_on_time_at_a_port_too_narrow_for_the_heartbeats() {
 
 #[test]
 fn no_notice_is_late_in_any_draw_of_a_port_too_narrow_for_the_heartbeats() {
-    for seed in 1..=100 {
+    (1..=100).into_par_iter().for_each(|seed| {
         let report = judged(&format!("seed = {seed}\n{TOO_NARROW_FOR_HEARTBEATS}"), Charges::default());
         assert!(report.kept_promises(), "seed {seed}: notices were late");
-    }
+    });
 }
 
 #[test]
