@@ -225,6 +225,17 @@ impl Lans {
         Some(if second == Some(name) { [name, first.unwrap_or(name)] } else { [first.or(second)?, second.or(first)?] })
     }
 
+    /// The same. One LAN can bring both of a peer's addresses by turns, so one that was `known` stays while its label names it.
+    pub(crate) fn heard_from_besides(&self, name: SocketAddrV4, known: &[SocketAddrV4]) -> Option<[SocketAddrV4; 2]> {
+        let heard @ [last, other] = self.heard_from(name)?;
+        let is_kept = |it: &&SocketAddrV4| **it != last && self.peers[&name].vouches_for(**it);
+        Some(match known.iter().find(is_kept).filter(|_| last == other) {
+            Some(&kept) if last == name => [last, kept],
+            Some(&kept) => [kept, last],
+            None => heard,
+        })
+    }
+
     /// Whether it keeps anything for any peer.
     pub(crate) fn has_peers(&self) -> bool {
         !self.peers.is_empty()

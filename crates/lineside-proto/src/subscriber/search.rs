@@ -70,7 +70,8 @@ impl Subscriber {
             return;
         }
         for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
-            if lans.heard_from(feed.contact.address).is_some_and(|it| feed.contact.note_aliases(it)) {
+            let heard = lans.heard_from_besides(feed.contact.address, feed.contact.aliases());
+            if heard.is_some_and(|it| feed.contact.note_aliases(it)) {
                 feed.judge_if_moved(now, &mut self.desk);
                 feed.contact.has_two_lans |= lans.is_on_two(feed.contact.address);
                 self.timers.set(slot, feed.deadline());

@@ -334,3 +334,23 @@ fn renumber(bus: &mut Bus, feed: Node, desk: Node) {
         bus.run(ms(1));
     }
 }
+
+#[test]
+fn a_desk_that_hears_both_of_a_lifes_addresses_on_one_lan_follows_their_renumbering() {
+    let mut bus = Bus::new();
+    let desk = bus.start_subscriber("a");
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2, 8]))]);
+    let feed = start_on(&mut bus, 2);
+    let (first, [old, new]) = (feed.address(), ["192.0.2.8:1", "192.0.2.9:1"].map(|it| it.parse().unwrap()));
+    let mut lans = Lans::one(Role::Subscriber);
+    for (source, second) in [(old, old), (first, old), (first, new)] {
+        let label = Lans::two(Role::Publisher, first, [first, second], [1; 32]).next_label(Destination::Peer(first));
+        let ((subscriber, now), label) = (bus.subscriber(desk), label.unwrap());
+        let arrival = lans.screen(now, 0, source, &label).unwrap();
+        lans.admit(now, &arrival, arrival.contents);
+        subscriber.note_addresses(now, &lans);
+    }
+    set_grants(&mut bus, desk, [(">", on_hosts(&[2, 9]))]);
+    bus.run(ms(1000));
+    assert!(matches!(bus.story(desk)[..], [NewEpoch(_), Got(..)]), "{:?}", bus.story(desk));
+}
