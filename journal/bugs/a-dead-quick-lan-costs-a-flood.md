@@ -9,7 +9,7 @@ But the rest of the flood went first: catch-up had one packet in sixteen for 5 s
 
 **Fix.** While a LAN is lost and every listener is fetching, backlogs go before busy lanes. New messages would only wait behind the holes.
 
-**Test.** `what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood`.
+**Test.** `what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood`. The script then passed 3 runs of 3.
 
 **Left.** If the quick LAN is about twenty times the quicker, half a second of it cannot be sent again within a window. If it drops only long frames (`FAULT=mtu`), desks are still heard on it, and the publisher keeps to its pace. The close fails in both cases.
 To keep to the slow LAN's pace throughout would cure both, and would let a crawling spare hold up every desk.

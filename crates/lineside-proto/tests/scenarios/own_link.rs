@@ -121,3 +121,21 @@ fn what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood() {
     bus.run(ms(25_000));
     bus.assert_got_all(desk, feed, "a");
 }
+
+/// On a slow link that several publishers fill, that happens again and again until the message expires.
+#[test]
+#[should_panic(expected = "it threw away what it had")]
+fn a_desk_keeps_half_of_a_large_message_through_a_short_silence() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let mut pieces = 0..;
+    bus.net.lose(move |it| it.purpose != lineside_proto::Purpose::Control && pieces.next() > Some(70));
+    bus.try_publish(feed, "a", 100_000).unwrap();
+    bus.run(ms(200));
+    bus.net.cut(desk);
+    bus.run(ms(1000));
+    bus.net.heal();
+    let replays = bus.net.record(|it| it.purpose == lineside_proto::Purpose::CatchUp);
+    bus.run(ms(5000));
+    bus.assert_got_all(desk, feed, "a");
+    assert!(replays.borrow().len() < 50, "it threw away what it had");
+}
