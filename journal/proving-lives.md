@@ -55,3 +55,5 @@ The first search is unchanged, and expected to fail. Those beside it set `asks_o
 | Numbers begin again only after `Retired` | None is owed for a train that ended between two subscriptions, though its last message may be read in the second |
 | No exact notice names a number that was ever delivered | After a close, the next run may lose a number that the last had too |
 | The first `NewEpoch` after a close is the next run's | At a desk that was cut off it can be the closed run's own |
+
+By those rules, 6 of about 3,200 fresh worlds without state still fail (simulated): seeds 100703, 100773, 101668, 102157, 102753 and 103015, at about f0c30cd5. They were not traced. Five skip a message unsaid, and one retires a running train.

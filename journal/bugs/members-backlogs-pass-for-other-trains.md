@@ -1,6 +1,6 @@
 # A train in a member's backlog passes for another, or is dropped unsaid
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the random worlds of `scenes/members/trains`.
 
@@ -15,10 +15,13 @@ Status: fixed
 | A whole train expired, and got `Retired` with no notice | The loss was dated too late, or put down to its predecessor | It is dated from the declaration, and a successor that was unknown shares it |
 | A closed feed's last messages came in an epoch of their own | They still waited when `Closed` was told | They are told first |
 | `Stale` or `Unsynced` for 20 to 40 ms as a member came back | Members moved to a new numbering one at a time, and a new topic's change of cause counted as a lapse | They move together, and it does not count |
+| An empty picture was live for a moment | Its member's backlog and first sign of life bore the same time | State must be from after that time |
 
 **Wrong at first.** Every later train of the name shared a loss, which gave a false notice in 3 of 2,000 worlds with one fault at a time. Only one that was unknown then does.
 A new train also waited two windows for the end of one whose member had died before that was read.
 
 **Cost.** None is known.
 
-**Tests.** Those of `scenes/members/trains/backlogs.rs`. The last two rows have only the searches in `mod.rs` beside it.
+**Tests.** Those of `scenes/members/trains/backlogs.rs`. That of the fourth row passes without its fix too. The last row shows in `absentees.rs`, and the two before it only in the searches of `mod.rs`.
+
+**Left.** An old train that resumes by chance at just the next number can still pass for the running one.

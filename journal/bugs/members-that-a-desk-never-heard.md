@@ -18,4 +18,4 @@ Status: partly fixed
 
 **Left.** [A member that neither the desk nor any fellow has heard](../proving-lives.md#the-argument-checked).
 
-**Tests.** Those of `scenes/members/trains/absentees.rs`.
+**Tests.** Those of `scenes/members/trains/absentees.rs`. That of the second row passes without its fix too, which only a random world showed to be needed.
