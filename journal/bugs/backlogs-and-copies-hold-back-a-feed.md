@@ -12,13 +12,14 @@ But any full link made the lanes count as busy, and a feed that needed more than
 **Fix.** Lanes are *late* when their oldest packet has waited for 40 ms, or 1 MiB waits. They then go first: fetches get one packet in sixteen, and copies of lanes are dropped and not repaired.
 Only lanes that stay late for a quarter of a window are outrunning the link, and share it as before. A backlog's age no longer counts.
 
-| The healthy desk's worst delay, in one real run | Before | After |
+| `desks-back-from-a-cut-…`, one real run each | Before | After |
 |---|---|---|
-| `desks-back-from-a-cut-hold-back-a-healthy-one` | 1.6 s, as found | 88 ms |
+| The healthy desk's worst delay | 1,421 ms | 80 ms |
+| Lost at each desk that was cut off, of 19,000 missed | 6,700 | 13,600 |
 
 **Tests.** `desks_that_return_from_a_long_cut_do_not_hold_back_…` and `copies_that_do_not_fit_a_publishers_link_…`. `…loses_nothing_of_a_file_beside_one_that_has_it` guards the earlier fix.
 
-**Cost.** Beside a desk with multicast, one without must fetch the first 2.5 s of a file that fills the link, and stays seconds behind until that ends.
+**Cost.** Desks whose backlog does not fit beside the feed lose more of it. Beside a desk with multicast, one without must fetch the first 2.5 s of a file that fills the link, and stays seconds behind until that ends.
 A feed of over 15/16 of its link counts as a file, and so does one that takes over a quarter of a window to make up for a pause.
 
 **Wrong guesses.** Repairs of the dropped copies took a quarter of the link, and made the feed pass for a file. Copies were first rationed like fetches. Heartbeats then waited 7 s behind them, so their desk did not know what it lacked, and lost it.
