@@ -1,6 +1,6 @@
 # Large messages expire on a slow link that several publishers fill
 
-Status: open
+Status: partly fixed
 
 **Found by** seeds 9101 to 9150 of `outside/own_links.py` at 454af09a, four at a time on four cores. Six failed, all with three or four publishers and a desk behind 1 or 3 Mbit/s.
 
@@ -16,6 +16,6 @@ Status: open
 3. Those came one in 1.8 s, and were thrown away again before the message was whole. Why they came so seldom was not traced.
 4. The close succeeded. Nothing had been refused or dropped on the host.
 
-**Test.** `a_desk_keeps_half_of_a_large_message_through_a_short_silence` shows the second step, and is expected to fail.
+**Test.** `a_desk_keeps_half_of_a_large_message_through_a_short_silence` guards the second step.
 
-**A trial** kept the pieces unless the hold was crowded. The three seeds with large messages then passed 8 runs of 9, where they had passed 1 of 6. It deals new draws to simulated worlds with large messages, which have not been run with it.
+**Fix.** The pieces are kept unless the hold is crowded. The three seeds with large messages then passed 8 runs of 9, where they had passed 1 of 6. It deals new draws to simulated worlds with large messages, which have not been run with it.

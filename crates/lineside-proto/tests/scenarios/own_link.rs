@@ -122,9 +122,8 @@ fn what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood() {
     bus.assert_got_all(desk, feed, "a");
 }
 
-/// On a slow link that several publishers fill, that happens again and again until the message expires.
+/// On a slow link that several publishers fill, silences come again and again.
 #[test]
-#[should_panic(expected = "it threw away what it had")]
 fn a_desk_keeps_half_of_a_large_message_through_a_short_silence() {
     let (mut bus, feed, desk) = Bus::pair();
     let mut pieces = 0..;

@@ -69,7 +69,7 @@ impl Feed {
                 &mut sink,
             );
         }
-        if self.liveness.is_silent() && !was_silent {
+        if self.liveness.is_silent() && desk.hold.is_crowded() {
             self.streams.abandon_assemblies(&mut desk.hold);
         }
         self.make_room_for_heartbeats(now, desk);
