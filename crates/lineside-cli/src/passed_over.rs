@@ -80,6 +80,11 @@ impl PassedOver {
         Ok(())
     }
 
+    /// The last change that the watcher has given of this line's stream.
+    pub fn reached(&self, line: &StateLine) -> u64 {
+        self.in_step.get(&self.place_of(line)).map_or(0, |it| it.reached)
+    }
+
     /// To be called after the watcher's updates, which may have some of them after all.
     pub fn take(&mut self) -> Vec<StateLine> {
         let mut lines = Vec::new();

@@ -103,6 +103,15 @@ pub enum End {
     CutShort,
 }
 
+impl End {
+    pub fn at(&self) -> Option<Duration> {
+        match *self {
+            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) => Some(at),
+            Self::CutShort => None,
+        }
+    }
+}
+
 /// A recording, open at its next event.
 pub struct Recording {
     pub header: Header,

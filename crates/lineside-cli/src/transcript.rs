@@ -3,10 +3,12 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use lineside::{Change, Epoch, Event, Loss, TopicKind};
+use lineside::Cause::PublisherGone;
+use lineside::{Change, Epoch, Event, Loss, Seq, Source, TopicKind};
 
 use crate::passed_over::PassedOver;
-use crate::state_output::StateLine;
+use crate::recording::Recorded;
+use crate::state_output::{Cause, StateLine, Stream};
 
 #[derive(Default)]
 pub struct Transcript {
@@ -14,6 +16,12 @@ pub struct Transcript {
     members: HashSet<Epoch>,
     unwritten: Vec<StateLine>,
     has_state: bool,
+    /// The lives that the subscriber has met, and so gives any notice for.
+    met: HashSet<Epoch>,
+    /// The watcher's count of losses, and how many of them may be the cause of an update that is yet to come.
+    state_losses: (u64, u64),
+    /// The streams of lives that crashed, and that only the watcher has met, each with the first change that it lacks.
+    crashed: Vec<(Stream, Seq)>,
 }
 
 impl Transcript {
@@ -22,6 +30,7 @@ impl Transcript {
         match event {
             // A member's changes are only copies of its feed's, and the watcher says when the feed lacks any.
             Event::Loss(it) => return it.stream == Loss::UNNAMED || !self.members.contains(&it.source.epoch),
+            Event::NewEpoch(it) | Event::NameConflict(it) => _ = self.met.insert(it.epoch),
             Event::SpareLost(it) => _ = self.members.insert(it.epoch),
             Event::Message(it) if it.kind != TopicKind::Plain => {
                 let is_numbered = it.kind == TopicKind::State && Change::number_in(it.payload).is_some();
@@ -36,16 +45,32 @@ impl Transcript {
         true
     }
 
+    /// A watcher's updates are the same for a close and a crash, but it counts the latter. Call this before noting them.
+    pub fn note_state_losses(&mut self, count: u64, has_updates: bool) {
+        let (counted, unclaimed) = self.state_losses;
+        self.state_losses = (count, count - counted + if has_updates { unclaimed } else { 0 });
+    }
+
     pub fn note_update(&mut self, line: StateLine) -> Result<()> {
         self.has_state |= line.stream().is_some();
+        if let StateLine::OutOfDate { stream, cause: Cause::EpochEnded } = &line
+            && self.state_losses.1 > 0
+            && !self.met.contains(&stream.epoch()?)
+        {
+            self.crashed.push((stream.clone(), Seq(self.passed_over.reached(&line) + 1)));
+        }
         self.passed_over.note_update(&line)?;
         self.unwritten.push(line);
         Ok(())
     }
 
     /// A bus without state is not worth a `synced`, so that waits until there is some.
-    pub fn take(&mut self) -> impl Iterator<Item = StateLine> {
-        let has_state = self.has_state;
-        self.passed_over.take().into_iter().chain(self.unwritten.extract_if(.., move |_| has_state))
+    pub fn take(&mut self, mut write: impl FnMut(Recorded<'_>) -> Result<()>) -> Result<()> {
+        let mut lines = self.passed_over.take().into_iter().chain(self.unwritten.extract_if(.., |_| self.has_state));
+        lines.try_for_each(|line| write(Recorded::State(&line)))?;
+        self.crashed.drain(..).try_for_each(|(stream, next)| {
+            let source = Source { publisher: &stream.publisher, epoch: stream.epoch()? };
+            write(Recorded::Event(Event::Loss(Loss::new(source, &stream.topic, next, None, PublisherGone))))
+        })
     }
 }

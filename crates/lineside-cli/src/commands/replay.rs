@@ -69,6 +69,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let length_bytes = if arguments.onto.is_some() { metadata.len() } else { u64::MAX };
     let open = || Recording::open(&arguments.file, length_bytes);
     let recording = open()?;
+    let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
     let mut output = match arguments.onto {
         Some(bus) => {
             ensure!(
@@ -76,11 +77,10 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
                 "desks on `{bus}` would take old messages for live ones; name another bus"
             );
             let config = Config { bus, ..config };
-            Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, open)?))
+            Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, until, open)?))
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),
     };
-    let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
     let standing = arguments.from.map(|at| standing_notices(open()?, at)).transpose()?.unwrap_or_default();
     let (mut started, mut saw_loss, mut length) = (None, false, Duration::ZERO);
     // Begins the replay if it has not begun, and says whether this time of the recording came.
@@ -114,9 +114,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         saw_loss |= recorded.is_loss();
         output.play(cue, recorded).map(|()| true)
     });
-    if let Ok(End::Whole(at) | End::Behind(at) | End::CutOff(at)) = outcome {
-        length = at;
-    }
+    length = outcome.as_ref().ok().and_then(End::at).unwrap_or(length);
     if outcome.is_ok() && length < from {
         crate::say(format_args!(
             "# the recording ENDS at {length:.1?}, before --from, so any state is that of its end"

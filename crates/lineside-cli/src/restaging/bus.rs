@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use lineside::transport::{Multicast, open_on_each_lan};
+use lineside::transport::{Multicast, Transport, open_for_publisher, open_on_each_lan};
 use lineside::{Config, Publisher, Result, TopicId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -42,14 +42,14 @@ impl<'a> Bus<'a> {
     }
 
     /// To wait for a closing publisher's port would freeze all the others. Desks with `peers` hear of any other from them.
-    fn open(&mut self, name: &str) -> Result<Publisher> {
+    fn open_transport(&mut self) -> Result<Box<dyn Transport>> {
         self.join(0);
         self.join((1 + self.publishers.len() + self.leaving.len()).saturating_sub(self.most_publishers));
         let taken = self.publishers.len() + self.leaving.len();
         if self.config.unicast_ports.is_some() || taken < self.config.publisher_ports().iter().count() {
-            return Publisher::open(&self.config, name);
+            return open_for_publisher(&self.config);
         }
-        Publisher::with_transport(&self.config, name, open_on_each_lan(&self.config, Multicast::open)?)
+        open_on_each_lan(&self.config, Multicast::open)
     }
 
     /// Takes the outcome of the first so many closes, and of any that have finished.
@@ -88,8 +88,10 @@ impl Stage for Bus<'_> {
     }
 
     fn perform(&mut self, part: PartId, step: &Step) -> Result<()> {
-        if let Step::Open { name } = step {
-            let publisher = self.open(name)?;
+        if let Step::Open { name } | Step::OpenDeaf { name } = step {
+            let transport = self.open_transport()?;
+            let publisher =
+                Publisher::stage_open(&self.config, name, transport, matches!(step, Step::OpenDeaf { .. }))?;
             self.publishers.insert(part, (publisher, HashMap::new()));
         }
         let Some((publisher, ids)) = self.publishers.get_mut(&part) else { return Ok(()) };
@@ -108,7 +110,9 @@ impl Stage for Bus<'_> {
             Step::Complete => publisher.mark_complete(),
             Step::Stall | Step::Resume => publisher.stage_stall(matches!(step, Step::Stall)),
             Step::End(ending) => self.end(part, *ending),
-            Step::Open { .. } | Step::ShowStall => {}
+            Step::ShortenStall(length) => publisher.stage_stall_of(*length),
+            Step::Hear => publisher.stage_hearing(),
+            Step::Open { .. } | Step::OpenDeaf { .. } | Step::ShowStall | Step::Pause | Step::AwaitFetches => {}
         }
         Ok(())
     }

@@ -12,29 +12,38 @@ use super::lifetime::Lifetime;
 use super::loading::{Completeness, Loading};
 use super::script::{Direction, Part, Script, unrecorded_topic};
 use super::step::{Ending, Kind, PartId, Topics};
+use super::unknown::UnknownTopics;
 use crate::recording::{Cue, Recorded, Recording};
 use crate::state_output::{Cause, StateLine, Stream};
 
 /// A recorder meets a running publisher within this time, both as a subscriber and as a watcher.
 const MEETING_TIME: Duration = Duration::from_secs(1);
 
-pub fn cast(open: impl Fn() -> Result<Recording>) -> Result<Script> {
-    let (feeds, recording, mut casting) = (RecordedFeeds::find(open()?)?, open()?, Casting::default());
+/// No change that was recorded after `until` is played.
+pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Script> {
+    let (feeds, recording, mut casting) =
+        (RecordedFeeds::find(open()?)?, open()?, Casting { until, ..Casting::default() });
     casting.completeness.patterns = recording.header.patterns.clone();
-    recording.each(|cue, recorded| {
+    let mut unknown = UnknownTopics::default();
+    let end = recording.each(|cue, recorded| {
+        if let Recorded::Event(event) = recorded {
+            unknown.note(cue, event);
+        }
         match feeds.of_member(recorded) {
             Some((feed, event)) => casting.note_member(cue, feed, event),
             None => casting.note(cue, feeds.as_played(recorded, &mut None), &feeds),
         }
         Ok(true)
     })?;
-    let lacking = casting.completeness.lasting_gaps(!casting.followed.is_empty());
-    Ok(Script { feeds, lacking, ..casting.finish() })
+    let kept = casting.script.parts.iter().flat_map(|it| it.first_sums.keys()).collect();
+    let lacking = casting.completeness.lasting_gaps(&kept);
+    Ok(Script { feeds, lacking, unknown_state: unknown.finish(end.at()), ..casting.finish() })
 }
 
 #[derive(Default)]
 struct Casting {
     script: Script,
+    until: Duration,
     lives: Vec<Life>,
     /// The lives of each name, in the order in which lines first named them.
     namesakes: BTreeMap<String, Vec<PartId>>,
@@ -81,6 +90,7 @@ impl Casting {
         if let Recorded::Event(Event::Loss(it)) = recorded
             && self.script.part_of(it.source).is_none()
         {
+            self.completeness.note_stranger(cue);
             let id = self.add_life(cue, it.source.publisher);
             self.script.ids.entry(it.source.publisher.to_owned()).or_default().insert(it.source.epoch, id);
         }
@@ -108,6 +118,7 @@ impl Casting {
                 }
             }
             (Recorded::State(StateLine::Unsynced { pattern }), _) => self.completeness.note_unsynced(cue, pattern),
+            (Recorded::State(StateLine::Unreadable { .. }), _) => self.completeness.note_stranger(cue),
             (Recorded::State(StateLine::Removed(stream)), _) => self.note_removed(cue, stream, feeds),
             (Recorded::State(line), Some(id)) => self.note_state(cue, id, line),
             (_, None) => {}
@@ -167,7 +178,7 @@ impl Casting {
         let life = &mut self.lives[id];
         let is_replaced = !life.time.is_twin && self.met.get(loss.source.publisher).is_some_and(|&last| last != id);
         if loss.last.is_none() && loss.cause == lineside::Cause::PublisherGone {
-            life.time.note_end(cue, Ending::Crash);
+            life.time.note_open_notice(cue);
         } else if life.time.first.is_some() && !is_replaced {
             life.time.note_busy(cue);
         }
@@ -250,7 +261,10 @@ impl Casting {
             StateLine::Early { stream, seq, .. } if life.first_pictures.contains_key(&stream.topic) => {
                 let is_summed = *seq <= self.script.parts[id].first_sums[&stream.topic];
                 let picture = life.first_pictures[&stream.topic];
-                if is_summed && life.retired.get(&stream.topic).is_none_or(|it| it.0.line < picture) {
+                if is_summed
+                    && cue.at <= self.until
+                    && life.retired.get(&stream.topic).is_none_or(|it| it.0.line < picture)
+                {
                     self.script.before.entry(picture).or_default().push((id, Direction::Early(line.clone())));
                 }
             }
@@ -401,7 +415,7 @@ impl Casting {
                 self.script.before.entry(line).or_default().push((id, direction));
             }
         }
-        Script { patterns, ..self.script }
+        self.script
     }
 
     /// Writes down the beginnings and ends of the lives of one name.
@@ -423,7 +437,7 @@ impl Casting {
             let end = life.time.end(beginnings.get(at + 1).copied());
             (part.rank, (part.end, part.outlasts_rank)) = (life.time.rank().unwrap_or_default(), end.unzip());
             self.script.before.entry(beginnings[at].line).or_default().push((id, Direction::Begin));
-            part.closes = life.time.has_closed || life.guessed_from.is_some();
+            part.closes = life.time.closes() || life.guessed_from.is_some();
             let ending = if part.closes { Ending::Close } else { Ending::Crash };
             let complete = life.loading.complete_at().map(|line| (line, Direction::Complete));
             for (line, direction) in complete.into_iter().chain(part.end.map(|it| (it.line, Direction::End(ending)))) {

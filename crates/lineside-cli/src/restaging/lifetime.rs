@@ -22,6 +22,7 @@ pub struct Lifetime {
     /// It was heard beside another life of its name.
     pub is_twin: bool,
     pub has_closed: bool,
+    has_open_notice: bool,
     busy_until: Cue,
     /// Since when it has not been heard, and the last line that gave it up.
     gone_since: Option<Cue>,
@@ -60,6 +61,16 @@ impl Lifetime {
             self.given_up_at = Some(cue.line);
             self.has_closed |= ending == Ending::Close;
         }
+    }
+
+    pub fn note_open_notice(&mut self, cue: Cue) {
+        self.has_open_notice = true;
+        self.note_end(cue, Ending::Crash);
+    }
+
+    /// The watcher has no line for a close, but a crash has its notice.
+    pub fn closes(&self) -> bool {
+        self.has_closed || (self.met_at.is_none() && !self.has_open_notice)
     }
 
     /// A feed ends as the last of its members did.

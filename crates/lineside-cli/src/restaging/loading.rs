@@ -2,12 +2,14 @@
 //!
 //! It is complete once the recorder has every topic that it had loaded. Desks would take any sooner for the whole.
 
-use std::collections::{BTreeMap, HashSet};
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use lineside_proto::topic;
 
-use super::script::unrecorded_topic;
+use super::script::{unrecorded_siblings, unrecorded_topic};
 use crate::recording::Cue;
 
 /// A recorder may never be complete, for want of another publisher. A topic that comes later than this is then a new one.
@@ -15,6 +17,9 @@ const LONGEST_FETCH: Duration = Duration::from_secs(10);
 
 /// Lines that one review of the watcher brings about are no further apart than this.
 const AT_ONCE: Duration = Duration::from_millis(250);
+
+/// Of the topics that are made up for what a stranger may have kept. Those that stand for most recorded ones come first.
+const MOST_SIBLINGS: usize = 4096;
 
 #[derive(Default)]
 pub struct Loading {
@@ -38,7 +43,9 @@ pub struct Completeness {
     /// Of each that has ever been complete, since when it is not.
     unsynced_since: BTreeMap<String, Option<Cue>>,
     /// The spells without it that have lasted and ended, by their lines.
-    gaps: Vec<(String, u64, u64)>,
+    gaps: Vec<(String, Cue, u64)>,
+    /// The lines that tell of a publisher whose topics it never knew.
+    strangers: Vec<Cue>,
 }
 
 impl Loading {
@@ -101,11 +108,15 @@ impl Completeness {
     /// One from before any state is written late, with the first.
     pub fn note_synced(&mut self, cue: Cue, pattern: &str, is_on_time: bool) {
         let since = self.unsynced_since.insert(pattern.to_owned(), None).unwrap_or(is_on_time.then(Cue::default));
-        self.gaps.extend(since.filter(|it| cue.at > it.at + AT_ONCE).map(|it| (pattern.to_owned(), it.line, cue.line)));
+        self.gaps.extend(since.filter(|it| cue.at > it.at + AT_ONCE).map(|it| (pattern.to_owned(), it, cue.line)));
     }
 
     pub fn note_unsynced(&mut self, cue: Cue, pattern: &str) {
         self.unsynced_since.insert(pattern.to_owned(), Some(cue));
+    }
+
+    pub fn note_stranger(&mut self, cue: Cue) {
+        self.strangers.push(cue);
     }
 
     pub fn is_whole(&self) -> bool {
@@ -118,18 +129,33 @@ impl Completeness {
         patterns.map(|it| it.1.map_or(u64::MAX, |since| since.line)).max().unwrap_or(0)
     }
 
-    /// For [`Script::lacking`](super::script::Script::lacking).
-    pub fn lasting_gaps(&self, has_state: bool) -> BTreeMap<u64, Vec<(String, bool)>> {
+    /// For [`Script::lacking`](super::script::Script::lacking). `kept` are the recorded topics of state.
+    pub fn lasting_gaps(&self, kept: &BTreeSet<&String>) -> BTreeMap<u64, Vec<(String, bool)>> {
         let mut turns = BTreeMap::<_, Vec<_>>::new();
-        let ended =
-            self.gaps.iter().flat_map(|(pattern, first, last)| [(pattern, *first, true), (pattern, *last, false)]);
-        let standing = self.patterns.iter().filter_map(|pattern| {
-            let since = self.unsynced_since.get(pattern).copied().unwrap_or(has_state.then(Cue::default))?;
-            Some((pattern, since.line, true))
-        });
-        for (pattern, line, lacks) in ended.chain(standing) {
-            turns.entry(line).or_default().extend(unrecorded_topic(pattern, 0).map(|topic| (topic, lacks)));
+        for (pattern, number) in self.patterns.iter().zip(0..) {
+            // A stranger keeps every watch with a wildcard from being complete, and not only one as wide as this.
+            let siblings = LazyCell::new(|| most_common_siblings(pattern, number, kept));
+            let ended = self.gaps.iter().filter(|it| it.0 == *pattern).map(|it| (it.1, Some(it.2)));
+            let standing = self.unsynced_since.get(pattern).copied().unwrap_or((!kept.is_empty()).then(Cue::default));
+            for (since, end) in ended.chain(standing.map(|it| (it, None))) {
+                let stranger = self.strangers.get(self.strangers.partition_point(|it| it.at + AT_ONCE < since.at));
+                let lacks_any = stranger.is_some_and(|it| end.is_none_or(|end| it.line < end));
+                let siblings = if lacks_any { siblings.clone() } else { Vec::new() };
+                for topic in unrecorded_topic(pattern, number).into_iter().chain(siblings) {
+                    turns.entry(since.line).or_default().push((topic.clone(), true));
+                    end.into_iter().for_each(|line| turns.entry(line).or_default().push((topic.clone(), false)));
+                }
+            }
         }
         turns
     }
+}
+
+fn most_common_siblings(pattern: &str, number: u64, kept: &BTreeSet<&String>) -> Vec<String> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    let selected = kept.iter().filter(|it| topic::matches(pattern, it));
+    selected.flat_map(|it| unrecorded_siblings(it, number)).for_each(|it| *counts.entry(it).or_default() += 1);
+    let mut siblings = Vec::from_iter(counts);
+    siblings.sort_by_key(|it| Reverse(it.1));
+    siblings.into_iter().take(MOST_SIBLINGS).map(|it| it.0).collect()
 }

@@ -9,6 +9,7 @@
 
 mod bus;
 mod casting;
+mod contests;
 mod director;
 mod feeds;
 mod lifetime;
@@ -20,6 +21,7 @@ mod step;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod unknown;
 
 use std::time::Duration;
 
@@ -38,8 +40,8 @@ pub struct Restaging<S> {
 
 impl<S: Stage> Restaging<S> {
     /// `open` must give the same lines each time.
-    pub fn prepare(config: &Config, stage: S, open: impl Fn() -> Result<Recording>) -> Result<Self> {
-        let director = Director::new(casting::cast(open)?, config.behind_after, stage.own_name());
+    pub fn prepare(config: &Config, stage: S, until: Duration, open: impl Fn() -> Result<Recording>) -> Result<Self> {
+        let director = Director::new(casting::cast(open, until)?, config.behind_after, stage.own_name());
         Ok(Self { director, prompter: Prompter::new(config, stage) })
     }
 

@@ -17,6 +17,9 @@ const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 /// Two heartbeats, in which desks notice that a stall has made them late, or that it has ended.
 const NOTICING_TIME: Duration = Duration::from_millis(100);
 
+/// In bytes a second. Desks are given time to fetch state no faster than this.
+const FETCH_RATE: f64 = 10e6;
+
 const MOST_HELD_BYTES: usize = 64 << 20;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(5);
@@ -51,6 +54,8 @@ pub struct Prompter<S> {
 struct Actor {
     name: String,
     topics: Topics,
+    deaf_since: Option<Duration>,
+    changed_bytes: usize,
     stalled_at: Option<Duration>,
     /// Desks fall behind on a new topic only from its declaration. These are those times, and the last of them all.
     declared_in_stall: HashMap<String, Duration>,
@@ -76,7 +81,7 @@ impl<S: Stage> Prompter<S> {
     }
 
     pub fn perform(&mut self, part: PartId, step: Step) -> Result<()> {
-        if let Step::Open { name } = &step {
+        if let Step::Open { name } | Step::OpenDeaf { name } = &step {
             self.wait_until(self.turned_at.get(name).map(|&at| at + BETWEEN_LIVES));
             self.actors.insert(part, Actor { name: name.clone(), ..Actor::default() });
         }
@@ -109,6 +114,9 @@ impl<S: Stage> Prompter<S> {
     }
 
     pub fn finish(mut self) -> S {
+        for (&part, _) in self.actors.iter().filter(|it| it.1.deaf_since.is_some()) {
+            _ = self.stage.perform(part, &Step::Hear);
+        }
         // `Closed` would say that every message is accounted for.
         let ending = |actor: &Actor| if actor.stalled_at.is_some() { Ending::Crash } else { Ending::Close };
         for (part, ending) in Vec::from_iter(self.actors.iter().map(|it| (*it.0, ending(it.1)))) {
@@ -134,13 +142,22 @@ impl<S: Stage> Prompter<S> {
     }
 
     fn await_desks(&mut self, part: PartId, step: &Step) -> Result<()> {
-        let Actor { last_stalled_at, busy_at, .. } = self.actors[&part];
+        let Actor { last_stalled_at, busy_at, deaf_since, changed_bytes, .. } = self.actors[&part];
+        let deafness_shows_at = deaf_since.map(|at| at + self.behind_after + NOTICING_TIME);
         let stall_shows_at = last_stalled_at.map(|at| at + self.behind_after);
         // The stall may be for the messages of another publisher, which desks have yet to meet.
         let all_is_read_at = busy_at.unwrap_or_default().max(self.opened_at + self.behind_after);
         let stall_is_noticed_at = stall_shows_at.map(|at| at.max(all_is_read_at) + NOTICING_TIME);
         match step {
-            Step::Complete => self.wait_until(stall_shows_at),
+            Step::Complete => self.wait_until(stall_shows_at.max(deafness_shows_at)),
+            Step::Hear | Step::End(Ending::Crash) if deaf_since.is_some() => self.wait_until(deafness_shows_at),
+            Step::Pause => self.wait_until(Some(self.stage.now() + NOTICING_TIME)),
+            Step::AwaitFetches => {
+                let time =
+                    self.settling_time.max(SETTLING_TIME) + Duration::from_secs_f64(changed_bytes as f64 / FETCH_RATE);
+                let sent_at = self.drain(part)?.or(busy_at);
+                self.wait_until(sent_at.map(|at| at + time));
+            }
             Step::ShowStall => self.wait_until(stall_shows_at.map(|at| at + NOTICING_TIME)),
             Step::Resume => self.wait_until(stall_is_noticed_at),
             Step::Lose { topic, .. } => {
@@ -181,19 +198,27 @@ impl<S: Stage> Prompter<S> {
                 self.turned_at.insert(name.clone(), now);
                 self.opened_at = now;
             }
+            Step::OpenDeaf { .. } => actor.deaf_since = Some(now),
+            Step::Hear => actor.deaf_since = None,
             Step::Declare { topic, kind } => {
                 actor.topics.add(topic, kind.clone());
                 actor.last_stalled_at = actor.stalled_at.and(Some(now));
                 actor.declared_in_stall.extend(actor.stalled_at.map(|_| (topic.clone(), now)));
             }
             Step::Publish { topic, .. } | Step::Change { topic, .. } => {
-                _ = actor.streams_busy_at.insert(actor.stream_of(topic).to_owned(), now)
+                actor.streams_busy_at.insert(actor.stream_of(topic).to_owned(), now);
+                actor.changed_bytes += if matches!(step, Step::Change { .. }) { step.bytes() } else { 0 };
             }
             Step::Retire { topic } => _ = actor.topics.remove(topic),
             Step::Stall => (actor.stalled_at, actor.last_stalled_at) = (Some(now), Some(now)),
             Step::Resume => (actor.stalled_at, actor.last_stalled_at, actor.declared_in_stall) = Default::default(),
             Step::End(_) => return self.turned_at.extend(self.actors.remove(&part).map(|it| (it.name, now))),
-            Step::Lose { .. } | Step::Complete | Step::ShowStall => {}
+            Step::Lose { .. }
+            | Step::Complete
+            | Step::ShowStall
+            | Step::ShortenStall(_)
+            | Step::Pause
+            | Step::AwaitFetches => {}
         }
         if !matches!(step, Step::Open { .. } | Step::Stall | Step::Resume) {
             actor.busy_at = Some(now);

@@ -15,6 +15,7 @@ pub struct Role {
     pub seniority: u64,
     pub topics: Topics,
     pub is_complete: bool,
+    pub is_deaf: bool,
     pub ending: Option<Ending>,
     values: HashMap<String, Values>,
     /// The topics that have had their whole state.
@@ -37,9 +38,16 @@ pub enum Doubt {
     Behind,
     StaleOrOutOfDate,
     MembersDiffer,
+    /// Not the recorder's: the replay is beginning, and has yet to order the changes of keys that others have too.
+    Unordered,
 }
 
 impl Role {
+    pub fn open(&mut self, name: &str) {
+        let name = name.to_owned();
+        self.steps.push(if self.is_deaf { Step::OpenDeaf { name } } else { Step::Open { name } });
+    }
+
     /// A feed that has started again may use a name for something else.
     pub fn declare(&mut self, topic: &str, kind: Kind) {
         if self.topics.kind_of(topic) != Some(&kind) {
@@ -143,7 +151,7 @@ impl Role {
 
     /// Takes the shortest way to the same topics, values and doubt.
     pub fn catch_up(&mut self, name: &str) {
-        self.steps.push(Step::Open { name: name.to_owned() });
+        self.open(name);
         self.steps.extend((!self.doubts.is_empty() || self.ending.is_some()).then_some(Step::Stall));
         self.steps.extend(self.topics.iter().map(|it| Step::Declare { topic: it.0.clone(), kind: it.1.clone() }));
         for (topic, _) in self.topics.iter() {

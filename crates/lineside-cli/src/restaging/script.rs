@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use lineside::{Epoch, Source};
+use lineside_proto::topic;
 
 use super::feeds::RecordedFeeds;
 use super::step::{Ending, Kind, PartId};
@@ -11,7 +12,6 @@ use crate::state_output::StateLine;
 
 #[derive(Default)]
 pub struct Script {
-    pub patterns: Vec<String>,
     pub feeds: RecordedFeeds,
     pub parts: Vec<Part>,
     pub ids: HashMap<String, HashMap<Epoch, PartId>>,
@@ -20,6 +20,8 @@ pub struct Script {
     pub after: BTreeMap<u64, Vec<(PartId, Direction)>>,
     /// The lines at which the recorder began or ceased to lack some state, each with a topic that stands for that.
     pub lacking: BTreeMap<u64, Vec<(String, bool)>>,
+    /// The lines from which a publisher that it had not met may have kept any state, or no longer.
+    pub unknown_state: BTreeMap<u64, bool>,
 }
 
 #[derive(Default)]
@@ -57,4 +59,12 @@ impl Script {
 /// Makes up a topic that a pattern selects, if it has a wildcard.
 pub fn unrecorded_topic(pattern: &str, number: u64) -> Option<String> {
     Some(pattern.replace(['*', '>'], &format!("unrecorded-{number}"))).filter(|topic| topic != pattern)
+}
+
+/// Makes up topics such that any pattern with a wildcard selects one, if it selects this topic.
+pub fn unrecorded_siblings(topic: &str, number: u64) -> impl Iterator<Item = String> {
+    (0..topic.split('.').count()).filter_map(move |place| {
+        let tokens = topic.split('.').enumerate().map(|(at, token)| if at == place { "*" } else { token });
+        unrecorded_topic(&Vec::from_iter(tokens).join("."), number).filter(|it| topic::check_topic(it).is_ok())
+    })
 }

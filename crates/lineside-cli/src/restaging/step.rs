@@ -1,6 +1,7 @@
 //! What a publisher of a replay can be told to do.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 /// Numbers the publishers of a replay. Each recorded epoch is one, and so is each feed with members.
 pub type PartId = usize;
@@ -10,6 +11,11 @@ pub enum Step {
     Open {
         name: String,
     },
+    /// It is heard and answers nobody, so desks cannot learn its topics.
+    OpenDeaf {
+        name: String,
+    },
+    Hear,
     Declare {
         topic: String,
         kind: Kind,
@@ -36,6 +42,12 @@ pub enum Step {
     Stall,
     /// Waits until they have.
     ShowStall,
+    /// It is now stalled only for so long, so that its next changes bear a later time than any before the last `Pause`.
+    ShortenStall(Duration),
+    /// Waits for long enough that desks can tell what follows from what came before.
+    Pause,
+    /// Waits until running desks have fetched its state.
+    AwaitFetches,
     Resume,
     End(Ending),
 }

@@ -28,6 +28,7 @@ impl Publisher {
     pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
         self.counters.packets_received += 1;
         match Packet::parse(bytes) {
+            _ if self.is_deaf => {}
             Err(reason) => {
                 self.counters.count_malformed(reason);
                 self.other_formats.hear(now, from, bytes, |it| it == self.epoch || self.witness.has_answered(it));

@@ -39,6 +39,7 @@ pub struct Publisher {
     pub(super) collected_until: Instant,
     /// In a replay: nothing seems to have been published since.
     pub(super) stalled_at: Option<Instant>,
+    pub(super) is_deaf: bool,
     pub(super) watchdog: Option<Watchdog>,
     pub(super) life: Life,
     /// The latest time that it was told while it was open.
@@ -111,6 +112,7 @@ impl Publisher {
             born_at: now,
             collected_until: Instant::NEVER,
             stalled_at: None,
+            is_deaf: false,
             watchdog: None,
             life: Life::Open,
             open_until: now,

@@ -82,6 +82,16 @@ impl Publisher {
         self.stalled_at = is_stalled.then(|| self.stalled_at.unwrap_or(now));
     }
 
+    /// For a replay: a stall that began sooner now counts from this time.
+    pub fn shorten_stall(&mut self, since: Instant) {
+        self.stalled_at = self.stalled_at.map(|at| at.max(since));
+    }
+
+    /// For a replay: while it is deaf it takes in no datagram, so subscribers hear it and cannot learn its topics.
+    pub fn set_deaf(&mut self, is_deaf: bool) {
+        self.is_deaf = is_deaf;
+    }
+
     /// Promises that the application will publish, or [say that it is alive](Self::note_alive), at least so often. A
     /// member must say so, has a [name](crate::member::name) of its feed's, and numbers its payloads. Call it first.
     pub fn pledge(&mut self, within: Duration, is_member: bool) -> Result<(), Error> {

@@ -3,13 +3,39 @@
 use std::thread::{self, JoinHandle};
 
 use lineside_proto::TopicId;
+use std::time::Duration;
 
 use super::Publisher;
 use super::rhythm::ROUND;
-use crate::Result;
+use crate::transport::Transport;
+use crate::{Config, Result};
 
 #[doc(hidden)]
 impl Publisher {
+    /// One that is deaf answers nobody until [`stage_hearing`](Self::stage_hearing), so its topics stay unknown.
+    pub fn stage_open(config: &Config, name: &str, transport: Box<dyn Transport>, is_deaf: bool) -> Result<Self> {
+        Self::start(config, name, transport, |protocol| {
+            protocol.set_deaf(is_deaf);
+            Ok(())
+        })
+    }
+
+    /// Ends its deafness.
+    pub fn stage_hearing(&self) {
+        _ = self.engine.change(|protocol, _, _| {
+            protocol.set_deaf(false);
+            Ok(())
+        });
+    }
+
+    /// Shortens its stall so far to this length.
+    pub fn stage_stall_of(&self, length: Duration) {
+        _ = self.engine.change(|protocol, _, now| {
+            protocol.shorten_stall(now - length);
+            Ok(())
+        });
+    }
+
     /// Makes subscribers lose so many messages of a topic's stream, and any earlier ones that they still lack.
     pub fn stage_loss(&self, topic: TopicId, count: u32) -> Result<()> {
         while !self.engine.change(|protocol, intake, now| {

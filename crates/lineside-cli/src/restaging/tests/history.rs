@@ -11,10 +11,12 @@ use crate::restaging::step::{Ending, Kind, PartId, Step};
 pub const FEED: &str = "line";
 
 /// Also returns the times at which only one half of the recorder was paused or cut off, or was catching up after that.
-pub fn record(seed: u64) -> (String, Vec<Range<Duration>>) {
+/// With strangers, half of all lives answer nobody at first.
+pub fn record(seed: u64, has_strangers: bool) -> (String, Vec<Range<Duration>>) {
     let mut history = History {
         network: Network::new(seed),
         dice: fastrand::Rng::with_seed(!seed),
+        has_strangers,
         parts: 0,
         serial: 0,
         split: Vec::new(),
@@ -44,6 +46,7 @@ pub fn record(seed: u64) -> (String, Vec<Range<Duration>>) {
 struct History {
     network: Network,
     dice: fastrand::Rng,
+    has_strangers: bool,
     parts: PartId,
     /// No two messages or values are alike.
     serial: u64,
@@ -70,6 +73,10 @@ impl History {
             source.parts.push(self.parts);
             let open = Step::Open { name: format!("{}{member}", source.name) };
             self.network.perform_as(self.parts, &open, (source.name == FEED).then_some(0)).unwrap();
+            if self.has_strangers && self.dice.bool() {
+                let until = self.network.now() + Duration::from_millis([400, 1500, 5000][self.dice.usize(..3)]);
+                self.network.nodes.get_mut(&self.parts).unwrap().deaf_until = until;
+            }
         }
         (0..self.dice.usize(..5)).for_each(|_| self.change(source));
         if self.dice.u8(..4) > 0 {

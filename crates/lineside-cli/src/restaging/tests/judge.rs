@@ -20,6 +20,10 @@ pub fn compare(recorded: &str, span: &RangeInclusive<Duration>, replayed: &str) 
     ensure!(desk.plain == recorder.plain, "messages and retirements {:?}, not {:?}", desk.plain, recorder.plain);
     ensure!(recorder.has_twins || !desk.has_twins, "a restart made twins");
     ensure_within(&recorder.lossy, &desk.lossy, "the desk had no loss notice for")?;
+    // Desks have the doubt that a death brings only for a window, and not of one before the span.
+    ensure!(desk.lacks_names || !recorder.lacks_names || !recorder.gone.is_empty(), "the desk is not behind on `>`");
+    ensure!(desk.has_lost_unnamed || !recorder.has_lost_unnamed, "the desk had no notice for `>`");
+    ensure!(recorder.has_lost_unnamed || !desk.has_lost_a_stand_in, "only the desk had a notice for `>`");
     if *span.end() == Duration::MAX {
         ensure_within(&desk.crashed, &recorder.ended_badly, "only the desk saw a crash of")?;
     }
@@ -84,6 +88,9 @@ struct Seen {
     /// The plain streams that surely lost messages within it.
     lossy: BTreeSet<String>,
     has_twins: bool,
+    /// It had a notice for `>` within it, and one of a publisher that the replay made up.
+    has_lost_unnamed: bool,
+    has_lost_a_stand_in: bool,
     /// The publishers that were given up, and those that so much as fell silent.
     crashed: BTreeSet<String>,
     ended_badly: BTreeSet<String>,
@@ -95,6 +102,7 @@ struct Seen {
     passed_over: BTreeSet<String>,
     /// The rest is as of the end of the span.
     behind: BTreeSet<String>,
+    lacks_names: bool,
     /// The publishers that are not heard, and whether each closed.
     gone: BTreeMap<String, bool>,
     /// The last life of each that the subscriber met, and that the watcher did.
@@ -135,6 +143,16 @@ impl Seen {
         let text = |field: &str| line[field].as_str().unwrap_or_default().to_owned();
         let (topic, publisher) = (text("topic"), text("publisher").split('/').next().unwrap().to_owned());
         let is_plain = !topic.contains("state") && !text("stream").contains("state") && topic != ">";
+        match &*text("event") {
+            event @ ("behind" | "current") if topic == ">" => self.lacks_names = event == "behind",
+            "loss" if text("stream") == ">" && is_within => {
+                self.has_lost_unnamed = true;
+                if publisher.starts_with("replay-") {
+                    return self.has_lost_a_stand_in = true;
+                }
+            }
+            _ => {}
+        }
         match &*text("event") {
             "silent" | "closed" => _ = self.gone.insert(publisher.clone(), text("event") == "closed"),
             "loss" if line["last"].is_null() && self.epochs.get(&publisher) == Some(&text("epoch")) => {

@@ -7,9 +7,10 @@ mod history;
 mod judge;
 mod network;
 mod scenes;
+mod standbys;
 
 use std::io::Cursor;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use lineside::Config;
@@ -21,27 +22,47 @@ use crate::recording::Recording;
 
 #[test]
 fn a_whole_replay_gives_desks_what_the_recorder_got() {
-    check_histories(|_, _| Duration::ZERO..=Duration::MAX);
+    check_histories(seeds(), false, |_, _| Duration::ZERO..=Duration::MAX);
 }
 
 #[test]
 fn a_replay_until_any_quiet_moment_leaves_desks_as_the_recorder_was() {
-    check_histories(|dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
+    check_histories(seeds(), false, |dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
 }
 
 #[test]
 fn a_replay_from_any_moment_gives_desks_what_the_recorder_got() {
-    check_histories(|dice, moments| {
-        let until = moments[dice.usize(..moments.len())];
-        until.mul_f64((dice.f64() * 1.2).min(1.0))..=until
-    });
+    check_histories(seeds(), false, any_span);
 }
 
-fn check_histories(span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInclusive<Duration>) {
+#[test]
+fn a_replay_of_publishers_that_did_not_answer_gives_desks_what_the_recorder_got() {
+    check_histories(seeds(), true, any_span);
+}
+
+#[test]
+fn a_change_that_was_recorded_after_the_end_of_a_replay_is_not_played() {
+    check_histories(30_541..30_542, false, any_span);
+}
+
+fn any_span(dice: &mut fastrand::Rng, moments: &[Duration]) -> RangeInclusive<Duration> {
+    let until = moments[dice.usize(..moments.len())];
+    until.mul_f64((dice.f64() * 1.2).min(1.0))..=until
+}
+
+fn seeds() -> Range<u64> {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..60".to_owned());
     let (first, end) = seeds.split_once("..").unwrap();
-    let failures = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed: u64| {
-        let ((recorded, split), mut dice) = (history::record(seed), fastrand::Rng::with_seed(seed));
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn check_histories(
+    seeds: Range<u64>,
+    has_strangers: bool,
+    span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInclusive<Duration>,
+) {
+    let failures = Vec::from_iter(seeds.filter_map(|seed| {
+        let ((recorded, split), mut dice) = (history::record(seed, has_strangers), fastrand::Rng::with_seed(seed));
         let mut moments = judge::quiet_moments(&recorded);
         // No bus can show what the two halves had then.
         moments.retain(|moment| !split.iter().any(|it| it.contains(moment)));
@@ -60,11 +81,15 @@ fn check_histories(span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInc
 
 /// Returns what the desk has recorded, a while into `--hold`.
 fn replay(seed: u64, recorded: &str, span: &RangeInclusive<Duration>, speed: f64) -> anyhow::Result<String> {
+    Ok(hold(seed, recorded, span, speed)?.stop_recorder())
+}
+
+fn hold(seed: u64, recorded: &str, span: &RangeInclusive<Duration>, speed: f64) -> anyhow::Result<Network> {
     let mut network = Network::new(!seed);
     network.start_recorder();
     network.wait(Duration::from_millis(500));
     let config = Config { window: WINDOW, ..Config::default() };
-    let mut restaging = Restaging::prepare(&config, network, || Ok(open(recorded)))?;
+    let mut restaging = Restaging::prepare(&config, network, *span.end(), || Ok(open(recorded)))?;
     open(recorded).each(|cue, line| Ok(cue.at < *span.start() && restaging.skip(cue, line).map(|()| true)?))?;
     restaging.begin()?;
     let started = restaging.prompter.stage.now();
@@ -80,7 +105,7 @@ fn replay(seed: u64, recorded: &str, span: &RangeInclusive<Duration>, speed: f64
     })?;
     restaging.run_out()?;
     restaging.prompter.stage.wait(WINDOW + Duration::from_secs(1));
-    Ok(restaging.prompter.stage.stop_recorder())
+    Ok(restaging.prompter.stage)
 }
 
 fn open(text: &str) -> Recording {

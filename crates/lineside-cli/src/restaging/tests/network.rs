@@ -8,7 +8,7 @@ use std::time::Duration;
 use lineside_proto::{
     Destination, Group, Instant, Membership, Publisher, Received, Settings, Sockets, Subscriber, TopicId,
 };
-use lineside_state::{Change, Keeper, Pace, Watches};
+use lineside_state::{Change, Keeper, Pace, Status, Watches};
 
 use crate::recording::{self, Header, Recorded};
 use crate::restaging::prompter::Stage;
@@ -38,6 +38,8 @@ pub struct Network {
 #[derive(Default)]
 pub struct Node {
     pub cut_until: Duration,
+    /// It sends, and receives nothing.
+    pub deaf_until: Duration,
     pub paused_until: Duration,
     groups: BTreeSet<Group>,
     socket: Vec<(SocketAddrV4, Vec<u8>)>,
@@ -87,11 +89,28 @@ impl Network {
         String::from_utf8(file).unwrap()
     }
 
+    /// What a lookup at the recorder gives, and whether that is live.
+    pub fn look_up(&self, topic: &str, key: &str) -> Option<(String, bool)> {
+        let (subscriber, watches) = &self.recorder.as_ref()?.watcher;
+        let entry = watches.get(self.instant(), subscriber, topic, key)?;
+        Some((String::from_utf8_lossy(entry.value).into_owned(), entry.is_live))
+    }
+
+    /// How a further watch of the recorder's stands after a while.
+    pub fn try_watch(&mut self, pattern: &str) -> Status {
+        let (now, (subscriber, watches)) = (self.instant(), &mut self.recorder.as_mut().unwrap().watcher);
+        let watch = watches.watch(now, subscriber, pattern, &[]).unwrap();
+        self.wait(Duration::from_millis(1500));
+        let (subscriber, watches) = &self.recorder.as_ref().unwrap().watcher;
+        watches.status(self.instant(), subscriber, watch).unwrap()
+    }
+
     /// With a number, it is a member of a feed that takes the step.
     pub fn perform_as(&mut self, part: PartId, step: &Step, number: Option<u64>) -> Result<(), lineside_proto::Error> {
         let now = self.instant();
-        if let Step::Open { name } = step {
+        if let Step::Open { name } | Step::OpenDeaf { name } = step {
             let mut publisher = Publisher::new(settings(), name, self.seed(), now)?;
+            publisher.set_deaf(matches!(step, Step::OpenDeaf { .. }));
             number.map_or(Ok(()), |_| publisher.pledge(Duration::from_millis(500), true))?;
             self.feeds.insert(part, Feed { publisher, keeper: Keeper::new(1 << 20, WINDOW), ids: HashMap::new() });
             self.nodes.insert(part, Node { groups: [Group::CONTROL].into(), ..Node::default() });
@@ -122,7 +141,9 @@ impl Network {
                 publisher.stall(now, false);
             }
             Step::End(Ending::Crash) => _ = (self.feeds.remove(&part), self.nodes.remove(&part)),
-            Step::Open { .. } | Step::ShowStall => {}
+            Step::ShortenStall(length) => publisher.shorten_stall(now - *length),
+            Step::Hear => publisher.set_deaf(false),
+            Step::Open { .. } | Step::OpenDeaf { .. } | Step::ShowStall | Step::Pause | Step::AwaitFetches => {}
         }
         Ok(())
     }
@@ -145,7 +166,9 @@ impl Network {
         let sent =
             self.nodes.iter_mut().map(|(&from, node)| (from, node.cut_until <= time, std::mem::take(&mut node.sent)));
         for (from, _, sent) in Vec::from_iter(sent.filter(|it| it.1 && !it.2.is_empty())) {
-            for (&index, node) in self.nodes.iter_mut().filter(|it| *it.0 != from && it.1.cut_until <= time) {
+            for (&index, node) in
+                self.nodes.iter_mut().filter(|it| *it.0 != from && it.1.cut_until.max(it.1.deaf_until) <= time)
+            {
                 let is_addressed = |(to, _): &&(Destination, _)| match to {
                     Destination::Group(group) => node.groups.contains(group),
                     Destination::Peer(peer) => *peer == address(index),
@@ -213,14 +236,13 @@ impl Recorder {
             watches.take_events(now, subscriber, usize::MAX);
             watches.check_freshness(now, subscriber);
             let count = watches.readable();
+            self.transcript.note_state_losses(subscriber.counters().state_losses, count > 0);
             for line in watches.updates().take(count).filter_map(|update| self.patterns.line(update)) {
                 self.transcript.note_update(line).unwrap();
             }
             watches.consume_updates(count);
         }
-        for line in self.transcript.take() {
-            recording::write(&mut self.file, at, Recorded::State(&line)).unwrap();
-        }
+        self.transcript.take(|recorded| Ok(recording::write(&mut self.file, at, recorded)?)).unwrap();
     }
 }
 

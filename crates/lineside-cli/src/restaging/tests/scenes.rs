@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use super::network::PATTERN;
+use super::network::{Network, PATTERN, SUBSCRIBER};
+use crate::restaging::prompter::Stage;
+use crate::restaging::step::{Ending, Kind, Step};
 
 /// The lines of a desk, when these are played as fast as can be. Fields that they lack are those of one life and topic.
 fn told(lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
@@ -12,6 +14,11 @@ fn told(lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
 }
 
 fn told_until(until: Duration, lines: impl IntoIterator<Item = Value>) -> Vec<Value> {
+    let told = super::replay(0, &file_of(lines), &(Duration::ZERO..=until), f64::INFINITY).unwrap();
+    told.lines().skip(1).map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn file_of(lines: impl IntoIterator<Item = Value>) -> String {
     let mut file =
         format!("{}\n", json!({"format": crate::recording::FORMAT, "bus": "", "patterns": [PATTERN], "started": ""}));
     for line in lines {
@@ -20,8 +27,7 @@ fn told_until(until: Duration, lines: impl IntoIterator<Item = Value>) -> Vec<Va
         whole["stream"] = whole["topic"].clone();
         file += &format!("{whole}\n");
     }
-    let told = super::replay(0, &file, &(Duration::ZERO..=until), f64::INFINITY).unwrap();
-    told.lines().skip(1).map(|line| serde_json::from_str(line).unwrap()).collect()
+    file
 }
 
 fn last_of<'a>(told: &'a [Value], events: &[&str]) -> Option<&'a str> {
@@ -95,7 +101,7 @@ fn a_name_that_loses_messages_before_and_after_its_retirement_has_both_notices()
 #[test]
 fn desks_get_a_notice_for_the_unnamed_topics_of_a_life_that_the_recorder_missed() {
     let notice = json!({"event": "loss", "topic": ">", "first": 1, "last": null, "cause": "publisher_gone"});
-    assert!(last_of(&told([notice]), &["loss"]).is_some());
+    assert!(told([notice]).iter().any(|it| it["event"] == "loss" && it["stream"] == ">"));
 }
 
 #[test]
@@ -121,9 +127,77 @@ fn a_life_that_retires_its_only_topic_after_a_loss_is_not_replaced_before_its_su
 
 /// A watcher's lines are the same for a close and for a crash.
 #[test]
-#[should_panic(expected = "a crash was played")]
 fn a_life_that_only_the_recorders_watcher_met_ends_with_no_notice() {
     let lines =
         [json!({"event": "synced", "publishers": ["box"]}), json!({"event": "out_of_date", "cause": "epoch_ended"})];
     assert!(last_of(&told(first_picture().into_iter().chain(lines)), &["loss"]).is_none(), "a crash was played");
+}
+
+fn keep_state(network: &mut Network, part: usize, name: &str) {
+    let declare = Step::Declare { topic: format!("rail.{name}"), kind: Kind::State };
+    for step in [Step::Open { name: name.to_owned() }, declare, Step::Complete] {
+        network.perform(part, &step).unwrap();
+    }
+}
+
+#[test]
+fn a_life_that_only_the_recorders_watcher_met_has_a_notice_if_it_crashed() {
+    for ending in [Ending::Close, Ending::Crash] {
+        let mut network = Network::new(0);
+        network.start_recorder();
+        network.nodes.get_mut(&SUBSCRIBER).unwrap().cut_until = Duration::MAX;
+        keep_state(&mut network, 0, "north");
+        network.wait(Duration::from_secs(1));
+        network.perform(0, &Step::End(ending)).unwrap();
+        network.wait(Duration::from_secs(4));
+        let recorded = network.stop_recorder();
+        let replayed = super::replay(0, &recorded, &(Duration::ZERO..=Duration::MAX), 1.0).unwrap();
+        assert_eq!([recorded, replayed].map(|it| it.contains(r#""event":"loss""#)), [ending == Ending::Crash; 2]);
+    }
+}
+
+#[test]
+fn no_open_watch_is_fresh_while_a_keeper_did_not_answer_the_recorder() {
+    let mut network = Network::new(0);
+    keep_state(&mut network, 0, "north");
+    keep_state(&mut network, 1, "south");
+    network.nodes.get_mut(&0).unwrap().deaf_until = Duration::from_secs(4);
+    network.start_recorder();
+    network.wait(Duration::from_secs(8));
+    let recorded = network.stop_recorder();
+    let is_fresh = [3, 7].map(Duration::from_secs).map(|until| {
+        let span = Duration::from_secs(3)..=until;
+        super::hold(0, &recorded, &span, 1.0).unwrap().try_watch("rail.*").is_fresh
+    });
+    assert_eq!(is_fresh, [false, true]);
+}
+
+#[test]
+fn watches_stay_fresh_while_a_publisher_of_plain_topics_is_silent() {
+    let state = first_picture().into_iter().chain([json!({"event": "synced", "publishers": ["box"]})]);
+    let silence = [
+        json!({"event": "new_epoch", "publisher": "alarms"}),
+        json!({"event": "behind", "topic": ">"}),
+        json!({"event": "silent", "publisher": "alarms"}),
+        json!({"event": "end", "at_us": 5_000_000}),
+    ];
+    let mut network = super::hold(0, &file_of(state.chain(silence)), &(Duration::ZERO..=Duration::MAX), 1.0).unwrap();
+    let status = network.try_watch("rail.*");
+    assert!(status.is_fresh, "{status:?}");
+}
+
+#[test]
+fn a_narrower_watch_is_not_complete_if_the_recorder_lacked_a_publisher_whose_topics_it_never_knew() {
+    let missed = json!({"event": "loss", "publisher": "north", "topic": ">", "first": 1, "cause": "publisher_gone"});
+    for stranger in [json!({"event": "unreadable", "publisher": "north"}), missed] {
+        let state = first_picture().map(|mut line| {
+            line["topic"] = json!("rail.signal.south");
+            line
+        });
+        let (file, span) = (file_of(state.into_iter().chain([stranger])), Duration::from_secs(1)..=Duration::MAX);
+        let mut network = super::hold(0, &file, &span, 1.0).unwrap();
+        let is_complete =
+            ["rail.signal.>", "rail.*.south", "rail.signal.south"].map(|it| network.try_watch(it).is_complete);
+        assert_eq!(is_complete, [false, false, true]);
+    }
 }

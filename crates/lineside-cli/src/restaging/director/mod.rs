@@ -1,5 +1,8 @@
 //! Turns each line of a recording into steps. Lines before `--from` take the same way, and their steps are dropped.
 
+mod beginning;
+mod stand_ins;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -7,8 +10,9 @@ use anyhow::Result;
 use lineside::{Event, Loss};
 use lineside_proto::member::feed_of;
 
+use super::contests::Contests;
 use super::role::{Doubt, Role};
-use super::script::{Direction, Part, Script, unrecorded_topic};
+use super::script::{Direction, Part, Script};
 use super::step::{Ending, Kind, PartId, Step};
 use super::succession::Succession;
 use crate::picture::Picture;
@@ -17,11 +21,6 @@ use crate::state_output::{Cause, StateLine, Stream, Value};
 
 /// Some notices are of the recorder's own path, which no publisher can bring about. So all also travel as messages.
 const NOTICE_TOPIC: &str = "replay.notice";
-
-const UNNAMED_STREAM: &str = "replay.unnamed";
-
-/// Each is a publisher.
-const MOST_STAND_INS: usize = 16;
 
 pub struct Director {
     script: Script,
@@ -42,7 +41,10 @@ pub struct Director {
     stand_ins: HashMap<String, PartId>,
     /// The same for all further topics that have no known publisher.
     common_stand_in: Option<PartId>,
+    /// It answers no desk, while the recorder may have lacked topics that it did not know of.
+    stranger: Option<PartId>,
     lost_unnamed_at: Option<Duration>,
+    contests: Contests,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +60,8 @@ impl Director {
         let (notices, roles, picture, holders, behind, stand_ins, common_stand_in) = Default::default();
         let (narrator, has_begun) = (script.parts.len(), false);
         let mut director = Self {
+            contests: Contests::among(&script.parts),
+            stranger: None,
             script,
             behind_after,
             narrator,
@@ -82,23 +86,6 @@ impl Director {
         self.succession.ready.drain(..).chain(self.notices.drain(..count).map(move |step| (narrator, step)))
     }
 
-    /// None is complete before all have their topics, or desks would take a part of the state for the whole.
-    pub fn begin(&mut self) {
-        let mut ids = Vec::from_iter(self.roles.keys().copied());
-        ids.sort_by_key(|&id| self.roles[&id].seniority);
-        self.has_begun = true;
-        for &id in &ids {
-            self.succession.set_finished(&self.script.parts, id, false);
-            let name = self.script.parts[id].name.clone();
-            self.with(id, |role| role.catch_up(&name));
-        }
-        self.behind.clone().iter().for_each(|topic| self.fall_behind(topic));
-        ids.iter().for_each(|&id| self.with(id, |role| role.steps.extend(role.is_complete.then_some(Step::Complete))));
-        for id in ids {
-            self.roles[&id].ending.into_iter().for_each(|ending| self.end(id, ending));
-        }
-    }
-
     pub fn direct(&mut self, cue: Cue, recorded: Recorded<'_>) -> Result<()> {
         while let Some(due) = self.script.before.first_entry().filter(|it| *it.key() <= cue.line) {
             due.remove().into_iter().try_for_each(|(id, direction)| self.follow(cue, id, direction))?;
@@ -111,6 +98,9 @@ impl Director {
                     |role| if lacks { role.declare(&topic, Kind::State) } else { role.retire(&topic) },
                 );
             }
+        }
+        if let Some(may_lack) = self.script.unknown_state.remove(&cue.line) {
+            self.doubt_unnamed(may_lack);
         }
         let feeds = std::mem::take(&mut self.script.feeds);
         let outcome = match (feeds.of_member(recorded), feeds.as_played(recorded, &mut None)) {
@@ -229,28 +219,9 @@ impl Director {
         }
     }
 
-    /// No publisher can bring about a notice for topics with no names. So a stand-in has a stream with every plain topic
-    /// that is known, and one for each pattern, and loses a message of it.
-    fn lose_unnamed(&mut self, cue: Cue) {
-        if !self.has_begun || self.lost_unnamed_at.replace(cue.at) == Some(cue.at) {
-            return;
-        }
-        let known = self.roles.range(..self.narrator).flat_map(|it| it.1.topics.iter());
-        let known = known.filter(|it| *it.1 != Kind::State).map(|it| it.0.clone());
-        let made_up =
-            self.script.patterns.iter().map(|it| unrecorded_topic(it, cue.line).unwrap_or_else(|| it.clone()));
-        for topics in Vec::from_iter(BTreeSet::from_iter(known.chain(made_up))).chunks(lineside::MAX_TOPICS) {
-            let id = self.add_stand_in();
-            self.with(id, |role| {
-                topics.iter().for_each(|topic| role.declare(topic, Kind::plain(UNNAMED_STREAM)));
-                role.lose(UNNAMED_STREAM, 1);
-            });
-            self.end(id, Ending::Close);
-        }
-    }
-
     fn direct_state(&mut self, cue: Cue, id: Option<PartId>, line: &StateLine) -> Result<()> {
         self.picture.apply(line);
+        self.contests.note(line)?;
         match (line, id) {
             (StateLine::Early { stream: Stream { topic, .. }, key, seq, value }, Some(id)) => {
                 let is_loading = self.roles.get(&id).is_some_and(|it| !it.is_complete);
@@ -346,37 +317,6 @@ impl Director {
         }
     }
 
-    /// A publisher stalls whole or not at all. So a stand-in does, unless that is sure to make nothing else stale that
-    /// the recorder had live: state, or the topics of another publisher than the one that was late.
-    fn fall_behind(&mut self, topic: &str) {
-        let publishers = self.publishers_of(topic);
-        if !self.has_begun || publishers.iter().any(|id| self.roles[id].keeps(topic)) {
-            return;
-        }
-        let may_stall = matches!(publishers[..], [id] if !self.roles[&id].keeps_any());
-        // The steps of a life that is held are in no order against a stand-in's.
-        let bearers = if publishers.iter().any(|&id| self.succession.is_held(&self.script.parts, id)) {
-            publishers
-        } else if let Some(&id) = self.stand_ins.get(topic) {
-            vec![id]
-        } else if !may_stall && self.stand_ins.len() < MOST_STAND_INS {
-            let id = self.add_stand_in();
-            self.stand_ins.insert(topic.to_owned(), id);
-            vec![id]
-        } else if publishers.is_empty() {
-            self.common_stand_in = self.common_stand_in.or_else(|| Some(self.add_stand_in()));
-            Vec::from_iter(self.common_stand_in)
-        } else {
-            publishers
-        };
-        for id in bearers {
-            self.with(id, |role| {
-                role.declare(topic, role.topics.kind_of(topic).cloned().unwrap_or_else(|| Kind::plain(topic)));
-                role.set_doubt(Doubt::Behind, topic, true);
-            });
-        }
-    }
-
     fn roles_with(&self, topic: &str) -> impl Iterator<Item = (PartId, &Role)> {
         self.roles.iter().filter(move |it| it.1.topics.kind_of(topic).is_some()).map(|it| (*it.0, it.1))
     }
@@ -384,10 +324,6 @@ impl Director {
     /// Stand-ins are not counted.
     fn publishers_of(&self, topic: &str) -> Vec<PartId> {
         self.roles_with(topic).map(|it| it.0).filter(|&id| id < self.narrator).collect()
-    }
-
-    fn add_stand_in(&mut self) -> PartId {
-        self.add_part(format!("{}-{}", self.script.parts[self.narrator].name, self.script.parts.len() - self.narrator))
     }
 
     fn add_part(&mut self, name: String) -> PartId {
@@ -400,7 +336,7 @@ impl Director {
         let seniority = self.roles.values().map(|it| it.seniority + 1).max().unwrap_or_default();
         self.roles.entry(id).or_default().seniority = seniority;
         let name = self.script.parts[id].name.clone();
-        self.with(id, |role| role.steps.push(Step::Open { name }));
+        self.with(id, |role| role.open(&name));
     }
 
     fn end(&mut self, id: PartId, ending: Ending) {

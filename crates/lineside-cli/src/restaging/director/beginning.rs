@@ -1,0 +1,62 @@
+//! Brings the bus to where the lines before `--from` left it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Director;
+use crate::restaging::contests::Change;
+use crate::restaging::role::Doubt;
+use crate::restaging::step::{PartId, Step};
+
+/// A stall that is longer than `behind_after` by this much shows at any desk, however that errs about the clock.
+const STALL_MARGIN: Duration = Duration::from_millis(200);
+
+impl Director {
+    /// None is complete before all have their topics, or desks would take a part of the state for the whole.
+    ///
+    /// Keys on which publishers differ are changed again once desks follow, in their recorded order. None of that is live.
+    pub fn begin(&mut self) {
+        let rounds = std::mem::take(&mut self.contests).into_rounds(|name, topic| self.keeper(name, topic).is_some());
+        let contenders = self.keepers(rounds.iter().flatten());
+        rounds.iter().flatten().for_each(|change| self.change(change, None));
+        contenders.iter().for_each(|&id| self.with(id, |role| role.set_doubt(Doubt::Unordered, "", true)));
+
+        let mut ids = Vec::from_iter(self.roles.keys().copied());
+        ids.sort_by_key(|&id| self.roles[&id].seniority);
+        self.has_begun = true;
+        for &id in &ids {
+            self.succession.set_finished(&self.script.parts, id, false);
+            let name = self.script.parts[id].name.clone();
+            self.with(id, |role| role.catch_up(&name));
+        }
+        self.behind.clone().iter().for_each(|topic| self.fall_behind(topic));
+        ids.iter().for_each(|&id| self.with(id, |role| role.steps.extend(role.is_complete.then_some(Step::Complete))));
+
+        contenders.iter().for_each(|&id| self.with(id, |role| role.steps.push(Step::AwaitFetches)));
+        let stall = self.behind_after + STALL_MARGIN;
+        for round in &rounds {
+            self.keepers(round).into_iter().for_each(|id| self.with(id, |it| it.steps.push(Step::ShortenStall(stall))));
+            round.iter().for_each(|change| self.change(change, change.3.clone()));
+            self.with(self.narrator, |role| role.steps.push(Step::Pause));
+        }
+        for id in ids {
+            self.roles[&id].ending.into_iter().for_each(|ending| self.end(id, ending));
+        }
+        contenders.iter().for_each(|&id| self.with(id, |role| role.set_doubt(Doubt::Unordered, "", false)));
+    }
+
+    fn change(&mut self, (name, topic, key, _): &Change, value: Option<Vec<u8>>) {
+        if let Some(id) = self.keeper(name, topic) {
+            self.with(id, |role| role.change(topic, key, value));
+        }
+    }
+
+    fn keepers<'a>(&self, changes: impl IntoIterator<Item = &'a Change>) -> BTreeSet<PartId> {
+        changes.into_iter().filter_map(|it| self.keeper(&it.0, &it.1)).collect()
+    }
+
+    fn keeper(&self, name: &str, topic: &str) -> Option<PartId> {
+        let id = self.holders.get(name)?.get(topic)?.id;
+        self.roles.get(&id).filter(|it| it.is_complete && it.keeps(topic)).map(|_| id)
+    }
+}

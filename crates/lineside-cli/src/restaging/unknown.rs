@@ -1,0 +1,70 @@
+//! When the recorder may have lacked topics that it did not know of, as it says by `Behind` on `>`.
+//!
+//! That names no publisher. Where the death of one that it knew explains it, desks get the same from that death.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use lineside::{Cause, Epoch, Event, Loss};
+
+use crate::recording::Cue;
+
+/// `Behind` on `>` and the `Silent` that explains it are no further apart than this, and nor are their ends.
+const TOGETHER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct UnknownTopics {
+    /// Of each name, the life that is silent and has not been given up, and since when.
+    silent: HashMap<String, (Epoch, Duration)>,
+    behind_since: Option<Cue>,
+    /// Since then.
+    has_had_silence: bool,
+    unexplained_since: Option<Cue>,
+    last: Cue,
+    turns: BTreeMap<u64, bool>,
+}
+
+impl UnknownTopics {
+    pub fn note(&mut self, cue: Cue, event: Event<'_>) {
+        self.last = cue;
+        match event {
+            Event::Behind(it) if it.topic == Loss::UNNAMED => {
+                // Such as a member for which another stands in.
+                self.silent.retain(|_, it| cue.at <= it.1 + TOGETHER);
+                (self.behind_since, self.has_had_silence) = (Some(cue), false);
+            }
+            Event::Current(it) if it.topic == Loss::UNNAMED => self.behind_since = None,
+            Event::Silent(it) => _ = self.silent.insert(it.publisher.to_owned(), (it.epoch, cue.at)),
+            Event::NewEpoch(it) => _ = self.silent.remove(it.publisher),
+            Event::Back(it) => {
+                if self.silent.remove(it.publisher).is_some() && self.silent.is_empty() {
+                    (self.unexplained_since, self.has_had_silence) = (self.behind_since, false);
+                }
+            }
+            Event::Closed(it) | Event::Loss(Loss { source: it, cause: Cause::PublisherGone, .. }) => {
+                self.silent.retain(|_, life| life.0 != it.epoch)
+            }
+            _ => return,
+        }
+        self.has_had_silence |= !self.silent.is_empty();
+        if self.behind_since.is_some() && self.silent.is_empty() {
+            self.unexplained_since.get_or_insert(cue);
+        } else {
+            self.end_spell(cue);
+        }
+    }
+
+    /// For [`Script::unknown_state`](super::script::Script::unknown_state). `length` is the recording's, if it has an end.
+    pub fn finish(mut self, length: Option<Duration>) -> BTreeMap<u64, bool> {
+        self.end_spell(Cue { at: length.unwrap_or(self.last.at), line: u64::MAX });
+        self.turns
+    }
+
+    fn end_spell(&mut self, cue: Cue) {
+        let since = self.unexplained_since.take().filter(|it| !self.has_had_silence || cue.at > it.at + TOGETHER);
+        if let Some(since) = since {
+            self.turns.split_off(&since.line);
+            self.turns.extend([(since.line, true), (cue.line, false)]);
+        }
+    }
+}
