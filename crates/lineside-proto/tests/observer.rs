@@ -215,3 +215,22 @@ fn a_peer_whose_publisher_crashed_between_two_knocks_is_not_called_unreached() {
 fn a_peer_whose_publisher_keeps_crashing_between_knocks_is_not_called_unreached() {
     assert!(!blames_the_path(|at| at % 450 < 90), "it blames the path");
 }
+
+#[test]
+fn a_desk_that_has_moved_is_not_listed_at_its_old_address() {
+    for away_ms in [100, 6000] {
+        let (mut bus, report) = (Bus::new(1), Report::default());
+        let token = bus.hello(desk(1), Tag(0), report);
+        bus.hello(desk(1), token, report);
+        bus.report(2, report);
+        bus.run(away_ms);
+        bus.hello(desk(3), token, report);
+        for _ in 0..6 {
+            bus.report(3, report);
+            bus.run(1000);
+        }
+        let mut listed = Vec::from_iter(bus.sighting().worst_listeners.iter().map(|it| it.address));
+        listed.sort();
+        assert_eq!(listed, [desk(2), desk(3)], "only the one that has crashed is silent");
+    }
+}

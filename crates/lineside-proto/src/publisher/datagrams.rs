@@ -111,6 +111,7 @@ impl Publisher {
             Body::Hello(hello) => {
                 if hello.token != token {
                     self.audience.count_newcomer(now, from, hello.token != wire::Hello::ONLOOKER);
+                    self.audience.note_wrong_token(now, hello.token);
                     self.roster.note_other_token(from, hello.token);
                 }
                 if hello.token == token {
