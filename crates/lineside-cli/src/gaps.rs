@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
-use lineside::Epoch;
+use lineside::{Epoch, Source};
 use lineside_proto::topic;
 
 use crate::state_output::{Cause, StateLine};
@@ -35,7 +35,12 @@ impl Gaps {
         Self { patterns: patterns.iter().map(|it| (it.clone(), false)).collect(), ..Self::default() }
     }
 
-    pub fn note(&mut self, line: &StateLine) -> Result<()> {
+    /// `began_with_a_sum` is the watcher's word on the first state of a life's topic.
+    pub fn note(
+        &mut self,
+        line: &StateLine,
+        began_with_a_sum: impl Fn(Source<'_>, &str) -> Option<bool>,
+    ) -> Result<()> {
         if let StateLine::Synced { pattern, .. } = line {
             self.patterns.iter_mut().for_each(|it| it.1 |= it.0 == *pattern);
         }
@@ -53,8 +58,10 @@ impl Gaps {
                 let is_owed =
                     self.patterns.iter().find(|it| topic::matches(&it.0, &stream.topic)).is_some_and(|it| it.1);
                 let followed = self.streams.entry(place).or_default();
-                // A life's first state hides nothing only if each of its changes gave a value to a new key.
-                let hides_changes = ![seq, seq.wrapping_sub(retired_at)].contains(&(followed.keys.len() as u64));
+                // A life's first state surely hides nothing if each of its changes gave a value to a new key.
+                let (source, keys) = (Source { publisher: &stream.publisher, epoch }, followed.keys.len() as u64);
+                let hides_changes = began_with_a_sum(source, &stream.topic).unwrap_or(seq != keys)
+                    && (retired_at == 0 || seq != retired_at + keys);
                 self.has_any |= match followed.reached.replace((epoch, seq)) {
                     Some((former, last)) if former == epoch => last < seq,
                     Some(_) => hides_changes,
@@ -85,7 +92,7 @@ mod tests {
         for line in lines.concat() {
             let mut whole = json!({"publisher": "box", "epoch": "1", "topic": "a", "pattern": "a", "publishers": []});
             whole.as_object_mut().unwrap().extend(line.as_object().unwrap().clone());
-            gaps.note(&serde_json::from_value(whole).unwrap()).unwrap();
+            gaps.note(&serde_json::from_value(whole).unwrap(), |_, _| None).unwrap();
         }
         gaps.has_any
     }

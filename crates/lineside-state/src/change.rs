@@ -12,6 +12,7 @@ pub const MAX_KEY_BYTES: usize = 255;
 
 const NUMBERED: u8 = 2;
 const AGED: u8 = 3;
+const AGED_AS_LOADED: u8 = 4;
 
 /// An age is in milliseconds, so this holds 34 years.
 const AGE_BYTES: usize = 5;
@@ -87,22 +88,34 @@ fn numbered(payload: &[u8]) -> Option<(u64, &[u8])> {
     split_number(payload.strip_prefix(&[NUMBERED])?)
 }
 
-/// Makes a snapshot's message of the payload of a change that is so old.
-pub(crate) fn write_aged(age: Duration, payload: &[u8], message: &mut Vec<u8>) {
+/// What a snapshot says of a change.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Aged {
+    pub age: Duration,
+    /// Its topic has had no change since its publisher became complete.
+    pub is_as_loaded: bool,
+}
+
+/// Makes a snapshot's message of the payload of a change.
+pub(crate) fn write_aged(Aged { age, is_as_loaded }: Aged, payload: &[u8], message: &mut Vec<u8>) {
     message.clear();
     if 1 + AGE_BYTES + payload.len() <= MAX_MESSAGE_BYTES {
-        message.push(AGED);
+        message.push(if is_as_loaded { AGED_AS_LOADED } else { AGED });
         message.extend_from_slice(&age.as_millis().to_le_bytes()[..AGE_BYTES]);
     }
     message.extend_from_slice(payload);
 }
 
 /// The age in a snapshot's message, and the rest of it.
-pub(crate) fn split_age(message: &[u8]) -> Option<(Duration, &[u8])> {
-    let (age, payload) = message.strip_prefix(&[AGED])?.split_first_chunk::<AGE_BYTES>()?;
+pub(crate) fn split_age(message: &[u8]) -> Option<(Aged, &[u8])> {
+    let (&tag, rest) = message.split_first().filter(|it| matches!(*it.0, AGED | AGED_AS_LOADED))?;
+    let (age, payload) = rest.split_first_chunk::<AGE_BYTES>()?;
     let mut millis = [0; 8];
     millis[..AGE_BYTES].copy_from_slice(age);
-    Some((Duration::from_millis(u64::from_le_bytes(millis)), payload))
+    Some((
+        Aged { age: Duration::from_millis(u64::from_le_bytes(millis)), is_as_loaded: tag == AGED_AS_LOADED },
+        payload,
+    ))
 }
 
 /// Reuses the memory of a key's last value, unless most of it would be wasted.

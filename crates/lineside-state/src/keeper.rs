@@ -11,7 +11,7 @@ use indexmap::IndexMap;
 use lineside_proto::{Error, Instant, Publisher, SHORTEST_SNAPSHOT_LIFE, Seq, TopicId};
 use rustc_hash::FxHashMap;
 
-use crate::change::{Change, overwrite, write_aged};
+use crate::change::{Aged, Change, overwrite, write_aged};
 
 /// The cap on a publisher's state, unless another is set.
 pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
@@ -54,6 +54,8 @@ struct Table {
     deletes: (IndexMap<CompactString, Instant>, usize),
     /// The most that the rest of the snapshot that is being written will take.
     unwritten_bytes: usize,
+    /// Since its publisher became complete.
+    has_changed: bool,
     /// When its last snapshot was begun.
     written_at: Option<Instant>,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
@@ -88,7 +90,7 @@ impl Table {
         for (key, &deleted_at) in self.deletes.0.iter().filter(|it| !self.puts.contains_key(it.0)) {
             payload.clear();
             Change { key, value: None }.write(&mut payload);
-            write_aged(now - deleted_at, &payload, &mut message);
+            write_aged(Aged { age: now - deleted_at, is_as_loaded: !self.has_changed }, &payload, &mut message);
             publisher.add_to_snapshot(now, topic, &message);
         }
     }
@@ -178,6 +180,7 @@ impl Keeper {
         }
         let seq = publisher.publish_queued(now, published_at, topic, payload)?;
         (table.bytes, self.bytes) = (table.bytes + bytes - self.bytes, bytes);
+        table.has_changed = publisher.is_complete();
         self.keys -= table.puts.len();
         match (index, value) {
             (Some(index), Some(_)) => {
@@ -297,7 +300,7 @@ impl Keeper {
             while left > 0 && bytes < SLICE_BYTES {
                 left -= 1;
                 let (payload, published_at) = &table.puts[left];
-                write_aged(now - *published_at, payload, &mut message);
+                write_aged(Aged { age: now - *published_at, is_as_loaded: !table.has_changed }, payload, &mut message);
                 publisher.add_to_snapshot(now, topic, &message);
                 (bytes, messages) = (bytes + payload.len() + Self::KEY_OVERHEAD_BYTES, messages + 1);
             }

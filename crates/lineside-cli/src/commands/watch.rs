@@ -63,16 +63,21 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
                 |topic| map.entries(topic).into_iter().find(|it| it.is_disputed).map(|it| it.key.to_string()),
             );
             Ok(Some(lines))
-        })
+        })?;
+        Ok(ExitCode::SUCCESS)
     } else {
         let (mut watcher, mut vigil) = (Watcher::open(config)?, Vigil::default());
         for pattern in &arguments.patterns {
             patterns.0.push((watcher.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
-        let code = follow(&arguments, || {
+        let mut gaps = Gaps::new(&arguments.patterns);
+        follow(&arguments, || {
             let Some(wait) = stopping.next_wait(&mut [&mut Watching(&mut watcher, &patterns)]) else { return Ok(None) };
             let lines = lines(&patterns, watcher.poll(wait)?);
             vigil.follow(&watcher);
+            lines
+                .iter()
+                .try_for_each(|line| gaps.note(line, |source, topic| watcher.began_with_a_sum(source, topic)))?;
             disputes.report(
                 &lines,
                 |topic, key| watcher.get(topic, key).is_some_and(|it| it.is_disputed),
@@ -87,8 +92,12 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         if was_cut_off {
             crate::say(format_args!("# {CUT_OFF}"));
         }
-        let may_lack_any = was_cut_off || stopping.has_given_up() || watcher.counters().state_losses > 0;
-        Ok(if may_lack_any { ExitCode::from(super::EXIT_LOSS) } else { code })
+        if gaps.has_any {
+            crate::say(format_args!("# some changes were MISSED, or came only as their sum"));
+        }
+        let may_lack_any =
+            was_cut_off || gaps.has_any || stopping.has_given_up() || watcher.counters().state_losses > 0;
+        Ok(if may_lack_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
     }
 }
 
@@ -96,11 +105,10 @@ fn lines<'a>(patterns: &Patterns, updates: impl Iterator<Item = Update<'a>>) -> 
     updates.filter_map(|update| patterns.line(update)).collect()
 }
 
-fn follow(arguments: &Arguments, mut next: impl FnMut() -> Result<Option<Vec<StateLine>>>) -> Result<ExitCode> {
+fn follow(arguments: &Arguments, mut next: impl FnMut() -> Result<Option<Vec<StateLine>>>) -> Result<()> {
     let mut out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    let (mut keepers, mut gaps) = (Keepers::default(), Gaps::new(&arguments.patterns));
+    let mut keepers = Keepers::default();
     while let Some(lines) = next()? {
-        lines.iter().filter(|_| !arguments.latest).try_for_each(|line| gaps.note(line))?;
         match lines.iter().try_for_each(|line| keepers.write(line, arguments.json, &mut out)).and_then(|()| out.flush())
         {
             // The reader has had enough, as `head` does.
@@ -108,8 +116,5 @@ fn follow(arguments: &Arguments, mut next: impl FnMut() -> Result<Option<Vec<Sta
             outcome => outcome.context("cannot write the output")?,
         }
     }
-    if gaps.has_any {
-        crate::say(format_args!("# some changes were MISSED, or came only as their sum"));
-    }
-    Ok(if gaps.has_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
+    Ok(())
 }

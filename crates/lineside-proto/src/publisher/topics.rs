@@ -70,6 +70,12 @@ impl Publisher {
         self.heartbeat_timer.hurry();
     }
 
+    /// Whether it has said so.
+    #[inline]
+    pub fn is_complete(&self) -> bool {
+        self.snapshots.summary().is_some_and(|it| it.complete_topics.is_some())
+    }
+
     /// The topics of which some subscriber needs a newer snapshot than there is.
     pub fn wanted_snapshots(&self) -> impl Iterator<Item = TopicId> {
         self.snapshots.wanted()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lineside_proto::{Instant, StateSource, Subscriber, member};
+use lineside_proto::{Instant, Source, StateSource, Subscriber, member};
 
 use super::freshness::{is_fresh, vouchers};
 use super::outbox::Queued;
@@ -67,6 +67,12 @@ impl Watches {
         };
         let (_, waiting_for) = self.roll_call(watch, &streams);
         watch.covers.is_some() || (!waiting_for.is_empty() && waiting_for.iter().all(has_left_all))
+    }
+
+    /// Whether a stream's first state in an epoch hid changes from after its load. It is `None` once that is forgotten.
+    pub fn began_with_a_sum(&self, Source { publisher, epoch }: Source<'_>, topic: &str) -> Option<bool> {
+        let stream = &self.table.streams[self.table.named(publisher, topic)?];
+        stream.replica.version().filter(|it| it.0 == epoch).map(|_| stream.began_with_a_sum)
     }
 
     /// No watch of this stream is complete.

@@ -84,8 +84,8 @@ impl Watches {
             let Some(slot) = self.table.fed_by(epoch, message.topic_id.changes()) else { return };
             let (stream, written_at) = (&mut self.table.streams[slot], now - message.age);
             let undated = Span { from: stream.born_at.min(written_at), until: written_at };
-            let date = aged.map_or(undated, |(age, _)| Span::aged(age, written_at));
-            return stream.fill(now, numbered, date, &mut self.room);
+            let date = aged.map_or(undated, |(it, _)| Span::aged(it.age, written_at));
+            return stream.fill(now, numbered, (date, aged.is_some_and(|it| it.0.is_as_loaded)), &mut self.room);
         }
         let Some(slot) =
             self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(now, subscriber, message))

@@ -360,6 +360,9 @@ impl Merge {
         let is_ahead = Some(number) > self.number();
         self.note_advance(now, index, (epoch, number));
         let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
+        if before.is_none_or(|it| it.0 != epoch) {
+            feed.began_with_a_sum = member.is_a_sum();
+        }
         if is_ahead && feed.arrivals.is_some() {
             let (puts, shown) = (member.replica.values().iter(), feed.replica.values());
             let repeats = puts.filter(|&(key, put)| shown.get(key).is_some_and(|it| put.repeats(it)));

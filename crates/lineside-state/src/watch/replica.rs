@@ -67,6 +67,8 @@ pub(super) struct Join {
     pub deleted_at: IndexMap<CompactString, Span>,
     /// Of a feed's member, the highest number in it.
     pub number: u64,
+    /// The snapshot shows changes from after its publisher became complete, or may.
+    pub has_moved_on: bool,
     deletes: usize,
     bytes: usize,
 }
@@ -79,6 +81,7 @@ impl Join {
             values: IndexMap::new(),
             deleted_at: IndexMap::new(),
             number: 0,
+            has_moved_on: false,
             deletes: 0,
             bytes: 0,
         }
@@ -112,6 +115,12 @@ impl Join {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Whether it hides no change that a watcher could have had: each gave a new key its value, or all were of the load.
+    pub fn hides_nothing(&self) -> bool {
+        let keys = self.values.values().flatten().count() as u64;
+        keys == self.version.1 || (keys > 0 && !self.has_moved_on && self.through == Some(self.version.1))
     }
 
     /// Without the keys that were deleted.

@@ -5,6 +5,7 @@ mod bus;
 mod chaos;
 mod diary;
 mod endings;
+mod first_states;
 mod forged_names;
 mod late_readers;
 mod liveness;
