@@ -112,7 +112,8 @@ impl Stage for Bus<'_> {
             Step::End(ending) => self.end(part, *ending),
             Step::ShortenStall(length) => publisher.stage_stall_of(*length),
             Step::Hear => publisher.stage_hearing(),
-            Step::Open { .. } | Step::OpenDeaf { .. } | Step::ShowStall | Step::Pause | Step::AwaitFetches => {}
+            Step::Open { .. } | Step::OpenDeaf { .. } => {}
+            Step::ShowStall | Step::Pause | Step::AwaitFetches | Step::KeepOrder { .. } => {}
         }
         Ok(())
     }

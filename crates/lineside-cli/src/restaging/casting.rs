@@ -25,8 +25,10 @@ pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Scr
         (RecordedFeeds::find(open()?)?, open()?, Casting { until, ..Casting::default() });
     casting.completeness.patterns = recording.header.patterns.clone();
     let mut unknown = UnknownTopics::default();
-    let end = recording.each(|cue, recorded| {
-        if let Recorded::Event(event) = recorded {
+    recording.each(|cue, recorded| {
+        if let Recorded::Event(event) = recorded
+            && cue.at <= until
+        {
             unknown.note(cue, event);
         }
         match feeds.of_member(recorded) {
@@ -37,7 +39,7 @@ pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Scr
     })?;
     let kept = casting.script.parts.iter().flat_map(|it| it.first_sums.keys()).collect();
     let lacking = casting.completeness.lasting_gaps(&kept);
-    Ok(Script { feeds, lacking, unknown_state: unknown.finish(end.at()), ..casting.finish() })
+    Ok(Script { feeds, lacking, unknown_state: unknown.finish(), ..casting.finish() })
 }
 
 #[derive(Default)]

@@ -17,6 +17,9 @@ const BETWEEN_LIVES: Duration = Duration::from_millis(25);
 /// Two heartbeats, in which desks notice that a stall has made them late, or that it has ended.
 const NOTICING_TIME: Duration = Duration::from_millis(100);
 
+/// Desks know the order of two publishers' changes that are so far apart.
+const ORDERING_TIME: Duration = Duration::from_millis(10);
+
 /// In bytes a second. Desks are given time to fetch state no faster than this.
 const FETCH_RATE: f64 = 10e6;
 
@@ -43,6 +46,8 @@ pub struct Prompter<S> {
     held_bytes: usize,
     /// When a life of each name last began or ended.
     turned_at: HashMap<String, Duration>,
+    /// Who last changed each key of a shared topic, and when, back to `ORDERING_TIME` at least.
+    changed: HashMap<(String, String), (String, Duration)>,
     opened_at: Duration,
     behind_after: Duration,
     settling_time: Duration,
@@ -73,6 +78,7 @@ impl<S: Stage> Prompter<S> {
             held: VecDeque::new(),
             held_bytes: 0,
             turned_at: HashMap::new(),
+            changed: HashMap::new(),
             opened_at: Duration::ZERO,
             behind_after: config.behind_after,
             settling_time: config.close_linger.unwrap_or(SETTLING_TIME),
@@ -151,6 +157,10 @@ impl<S: Stage> Prompter<S> {
         match step {
             Step::Complete => self.wait_until(stall_shows_at.max(deafness_shows_at)),
             Step::Hear | Step::End(Ending::Crash) if deaf_since.is_some() => self.wait_until(deafness_shows_at),
+            Step::KeepOrder { place, publisher, gap } => {
+                let others = self.changed.get(place).filter(|it| it.0 != *publisher);
+                self.wait_until(others.map(|it| it.1 + ORDERING_TIME.min(*gap)));
+            }
             Step::Pause => self.wait_until(Some(self.stage.now() + NOTICING_TIME)),
             Step::AwaitFetches => {
                 let time =
@@ -200,6 +210,13 @@ impl<S: Stage> Prompter<S> {
             }
             Step::OpenDeaf { .. } => actor.deaf_since = Some(now),
             Step::Hear => actor.deaf_since = None,
+            Step::KeepOrder { place, publisher, .. } => {
+                if self.changed.len() == self.changed.capacity() {
+                    self.changed.retain(|_, it| now < it.1 + ORDERING_TIME);
+                    self.changed.reserve(self.changed.len());
+                }
+                self.changed.insert(place.clone(), (publisher.clone(), now));
+            }
             Step::Declare { topic, kind } => {
                 actor.topics.add(topic, kind.clone());
                 actor.last_stalled_at = actor.stalled_at.and(Some(now));

@@ -48,6 +48,12 @@ pub enum Step {
     Pause,
     /// Waits until running desks have fetched its state.
     AwaitFetches,
+    /// This publisher is about to change a topic's key, so long after another did. Waits until desks can tell their order.
+    KeepOrder {
+        place: (String, String),
+        publisher: String,
+        gap: Duration,
+    },
     Resume,
     End(Ending),
 }

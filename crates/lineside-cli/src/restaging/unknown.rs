@@ -9,8 +9,11 @@ use lineside::{Cause, Epoch, Event, Loss};
 
 use crate::recording::Cue;
 
-/// `Behind` on `>` and the `Silent` that explains it are no further apart than this, and nor are their ends.
-const TOGETHER: Duration = Duration::from_secs(1);
+/// `Behind` on `>` comes no longer than this before the `Silent` that explains it.
+const SILENT_WITHIN: Duration = Duration::from_secs(1);
+
+/// And `Current` no longer than this after that life is given up.
+const CURRENT_WITHIN: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct UnknownTopics {
@@ -20,17 +23,15 @@ pub struct UnknownTopics {
     /// Since then.
     has_had_silence: bool,
     unexplained_since: Option<Cue>,
-    last: Cue,
     turns: BTreeMap<u64, bool>,
 }
 
 impl UnknownTopics {
     pub fn note(&mut self, cue: Cue, event: Event<'_>) {
-        self.last = cue;
         match event {
             Event::Behind(it) if it.topic == Loss::UNNAMED => {
                 // Such as a member for which another stands in.
-                self.silent.retain(|_, it| cue.at <= it.1 + TOGETHER);
+                self.silent.retain(|_, it| cue.at <= it.1 + SILENT_WITHIN);
                 (self.behind_since, self.has_had_silence) = (Some(cue), false);
             }
             Event::Current(it) if it.topic == Loss::UNNAMED => self.behind_since = None,
@@ -49,22 +50,23 @@ impl UnknownTopics {
         self.has_had_silence |= !self.silent.is_empty();
         if self.behind_since.is_some() && self.silent.is_empty() {
             self.unexplained_since.get_or_insert(cue);
-        } else {
-            self.end_spell(cue);
+        } else if let Some(since) = self.unexplained_since.take() {
+            let slack = if self.silent.is_empty() { CURRENT_WITHIN } else { SILENT_WITHIN };
+            if !self.has_had_silence || cue.at > since.at + slack {
+                self.begin_spell(since);
+                self.turns.insert(cue.line, false);
+            }
         }
     }
 
-    /// For [`Script::unknown_state`](super::script::Script::unknown_state). `length` is the recording's, if it has an end.
-    pub fn finish(mut self, length: Option<Duration>) -> BTreeMap<u64, bool> {
-        self.end_spell(Cue { at: length.unwrap_or(self.last.at), line: u64::MAX });
+    /// For [`Script::unknown_state`](super::script::Script::unknown_state).
+    pub fn finish(mut self) -> BTreeMap<u64, bool> {
+        self.unexplained_since.into_iter().for_each(|since| self.begin_spell(since));
         self.turns
     }
 
-    fn end_spell(&mut self, cue: Cue) {
-        let since = self.unexplained_since.take().filter(|it| !self.has_had_silence || cue.at > it.at + TOGETHER);
-        if let Some(since) = since {
-            self.turns.split_off(&since.line);
-            self.turns.extend([(since.line, true), (cue.line, false)]);
-        }
+    fn begin_spell(&mut self, since: Cue) {
+        self.turns.split_off(&since.line);
+        self.turns.insert(since.line, true);
     }
 }

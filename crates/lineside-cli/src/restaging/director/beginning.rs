@@ -16,7 +16,7 @@ impl Director {
     ///
     /// Keys on which publishers differ are changed again once desks follow, in their recorded order. None of that is live.
     pub fn begin(&mut self) {
-        let rounds = std::mem::take(&mut self.contests).into_rounds(|name, topic| self.keeper(name, topic).is_some());
+        let rounds = self.contests.rounds(|name, topic| self.keeper(name, topic).is_some());
         let contenders = self.keepers(rounds.iter().flatten());
         rounds.iter().flatten().for_each(|change| self.change(change, None));
         contenders.iter().for_each(|&id| self.with(id, |role| role.set_doubt(Doubt::Unordered, "", true)));
@@ -32,7 +32,7 @@ impl Director {
         self.behind.clone().iter().for_each(|topic| self.fall_behind(topic));
         ids.iter().for_each(|&id| self.with(id, |role| role.steps.extend(role.is_complete.then_some(Step::Complete))));
 
-        contenders.iter().for_each(|&id| self.with(id, |role| role.steps.push(Step::AwaitFetches)));
+        ids.iter().for_each(|&id| self.await_fetches_if_shared(id));
         let stall = self.behind_after + STALL_MARGIN;
         for round in &rounds {
             self.keepers(round).into_iter().for_each(|id| self.with(id, |it| it.steps.push(Step::ShortenStall(stall))));
@@ -43,6 +43,13 @@ impl Director {
             self.roles[&id].ending.into_iter().for_each(|ending| self.end(id, ending));
         }
         contenders.iter().for_each(|&id| self.with(id, |role| role.set_doubt(Doubt::Unordered, "", false)));
+    }
+
+    /// A desk that never had a key takes no note of its delete, and would have another publisher's value as live.
+    pub(super) fn await_fetches_if_shared(&mut self, id: PartId) {
+        if self.script.parts[id].first_sums.keys().any(|topic| self.contests.is_shared(topic)) {
+            self.with(id, |role| role.steps.push(Step::AwaitFetches));
+        }
     }
 
     fn change(&mut self, (name, topic, key, _): &Change, value: Option<Vec<u8>>) {

@@ -3,7 +3,7 @@
 mod beginning;
 mod stand_ins;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -31,6 +31,8 @@ pub struct Director {
     has_begun: bool,
     /// Until the replay has begun, this includes those that have ended and whose keys desks would still have.
     roles: BTreeMap<PartId, Role>,
+    /// The lives that have ended since the replay began.
+    played_out: HashSet<PartId>,
     succession: Succession,
     picture: Picture,
     /// By publisher and topic, the life whose keys the recorder has.
@@ -62,6 +64,7 @@ impl Director {
         let mut director = Self {
             contests: Contests::among(&script.parts),
             stranger: None,
+            played_out: HashSet::new(),
             script,
             behind_after,
             narrator,
@@ -166,6 +169,7 @@ impl Director {
             Direction::Early(line) => self.direct_state(cue, Some(id), &line)?,
             Direction::Complete => {
                 self.with(id, Role::complete);
+                self.await_fetches_if_shared(id);
                 let parts = &self.script.parts;
                 self.roles.retain(|&other, role| role.ending.is_none() || parts[other].name != parts[id].name);
             }
@@ -178,7 +182,8 @@ impl Director {
         // Desks get the open notices of a crash from that itself.
         let part = id.map(|id| &self.script.parts[id]).filter(|it| !it.closes && !is_feed);
         let is_crash = matches!(event, Event::Loss(it) if it.cause == lineside::Cause::PublisherGone)
-            && part.and_then(|it| it.end).is_some_and(|end| end.at <= cue.at);
+            && part.and_then(|it| it.end).is_some_and(|end| end.at <= cue.at)
+            && id.is_some_and(|id| self.roles.contains_key(&id) || self.played_out.contains(&id));
         match (event, id) {
             (Event::Message(it), Some(id)) => {
                 self.declare(id, it.topic, Kind::plain(it.stream));
@@ -221,7 +226,9 @@ impl Director {
 
     fn direct_state(&mut self, cue: Cue, id: Option<PartId>, line: &StateLine) -> Result<()> {
         self.picture.apply(line);
-        self.contests.note(line)?;
+        if let Some(step) = self.contests.note(cue.at, line)? {
+            self.with(self.narrator, |role| role.steps.push(step));
+        }
         match (line, id) {
             (StateLine::Early { stream: Stream { topic, .. }, key, seq, value }, Some(id)) => {
                 let is_loading = self.roles.get(&id).is_some_and(|it| !it.is_complete);
@@ -344,7 +351,9 @@ impl Director {
             role.ending = Some(ending);
             role.steps.push(Step::End(ending));
         });
-        if !self.has_begun {
+        if self.has_begun {
+            self.played_out.insert(id);
+        } else {
             self.succession.set_finished(&self.script.parts, id, true);
         }
         if self.has_begun || self.roles.get(&id).is_some_and(|it| !(it.is_complete && it.keeps_any())) {

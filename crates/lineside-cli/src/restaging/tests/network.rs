@@ -143,7 +143,8 @@ impl Network {
             Step::End(Ending::Crash) => _ = (self.feeds.remove(&part), self.nodes.remove(&part)),
             Step::ShortenStall(length) => publisher.shorten_stall(now - *length),
             Step::Hear => publisher.set_deaf(false),
-            Step::Open { .. } | Step::OpenDeaf { .. } | Step::ShowStall | Step::Pause | Step::AwaitFetches => {}
+            Step::Open { .. } | Step::OpenDeaf { .. } => {}
+            Step::ShowStall | Step::Pause | Step::AwaitFetches | Step::KeepOrder { .. } => {}
         }
         Ok(())
     }

@@ -42,13 +42,15 @@ fn a_replay_from_any_moment_gives_a_shared_key_as_the_recorder_had_it() {
             network.perform(0, &Step::End(if dice.bool() { Ending::Close } else { Ending::Crash })).unwrap();
         }
         let from = network.now().mul_f64(dice.f64() * 2.0);
+        let speed = if dice.bool() { 1.0 } else { f64::INFINITY };
         network.wait(WINDOW + Duration::from_secs(1));
         let (original, recorded) = (screen(&network), network.stop_recorder());
-        let replayed = screen(&super::hold(seed, &recorded, &(from..=Duration::MAX), 1.0).unwrap());
+        let replayed = screen(&super::hold(seed, &recorded, &(from..=Duration::MAX), speed).unwrap());
         if std::env::var_os("SHOW").is_some() {
             println!("{recorded}");
         }
-        (replayed != original).then(|| format!("seed {seed} from {from:?}: {replayed:?}, not {original:?}"))
+        (replayed != original)
+            .then(|| format!("seed {seed} from {from:?} at speed {speed}: {replayed:?}, not {original:?}"))
     }));
     assert!(failures.is_empty(), "{} histories failed:\n{}", failures.len(), failures.join("\n"));
 }
