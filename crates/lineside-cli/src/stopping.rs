@@ -51,7 +51,7 @@ impl Reader for Watching<'_> {
         let lags = patterns.0.iter().filter_map(|&(watch, _)| {
             Some(if watcher.has_all_state(watch) { watcher.status(watch)?.lag } else { Duration::MAX })
         });
-        if watcher.has_unread() { Some(Duration::MAX) } else { lags.max() }
+        if watcher.has_unread() { Some(Duration::MAX) } else { lags.chain(watcher.age_of_untaken()).max() }
     }
 }
 

@@ -172,7 +172,17 @@ impl Subscriber {
         let undiscovered =
             subscriptions.owed_for(now).filter(|_| self.is_discovering() || self.missing_since().is_some());
         let unheard = self.cut_off_since(now).zip(subscriptions.owed_for(now)).map(|(at, owed)| owed.min(now - at));
-        unnamed.chain(undiscovered).chain(unheard).chain(self.freshness(now, ">").map(|it| it.lag)).max()
+        unnamed
+            .chain(undiscovered)
+            .chain(unheard)
+            .chain(self.freshness(now, ">").map(|it| it.lag))
+            .chain(self.age_of_unread(now))
+            .max()
+    }
+
+    /// The age of the oldest event that waits. Freshness leaves out a member's changes of state, once another is ahead.
+    pub fn age_of_unread(&self, now: Instant) -> Option<Duration> {
+        self.epochs().age_of_oldest(now, &self.desk.inbox)
     }
 
     /// The lag at which a topic is behind.

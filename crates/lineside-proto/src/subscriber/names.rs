@@ -65,12 +65,20 @@ impl<'a> Epochs<'a> {
 
     /// The topics that match, of the epochs whose events may be waiting.
     pub fn topics_matching(self, pattern: &str, inbox: &Inbox) -> Vec<(Author, TopicId, StreamId)> {
-        let authors = inbox.mentioned().map(|slot| inbox.author(slot)).chain(self.departed.names.keys().copied());
         let topics_of = |author| {
             let names = self.names_of(author);
             names.topics_matching(pattern).into_iter().map(move |topic| (author, topic, names.stream(topic).0))
         };
-        authors.flat_map(topics_of).collect()
+        self.authors(inbox).flat_map(topics_of).collect()
+    }
+
+    /// The age of the oldest event that waits, whatever has become of its topic.
+    pub fn age_of_oldest(self, now: Instant, inbox: &Inbox) -> Option<Duration> {
+        self.authors(inbox).filter_map(|it| Some(self.names_of(it).age(now, inbox.oldest_of_all(it)?))).max()
+    }
+
+    fn authors(self, inbox: &Inbox) -> impl Iterator<Item = Author> {
+        inbox.mentioned().map(|slot| inbox.author(slot)).chain(self.departed.names.keys().copied())
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Node {
     pub cut_until: Duration,
     /// It sends, and receives nothing.
     pub deaf_until: Duration,
+    /// The subscriber reads on, and the recorder takes none of its events.
+    pub busy_until: Duration,
     pub paused_until: Duration,
     groups: BTreeSet<Group>,
     socket: Vec<(SocketAddrV4, Vec<u8>)>,
@@ -94,6 +96,11 @@ impl Network {
         let (subscriber, watches) = &self.recorder.as_ref()?.watcher;
         let entry = watches.get(self.instant(), subscriber, topic, key)?;
         Some((String::from_utf8_lossy(entry.value).into_owned(), entry.is_live))
+    }
+
+    /// By the recorder's subscriber, the age of the oldest message that it may lack.
+    pub fn lag(&self) -> Option<Duration> {
+        self.recorder.as_ref()?.subscriber.lag(self.instant())
     }
 
     /// How a further watch of the recorder's stands after a while.
@@ -224,7 +231,7 @@ impl Recorder {
             let Ok(()) = self.subscriber.take_turn(&mut Turn(now, node));
             self.subscriber.check_freshness(now);
             let mut count = 0;
-            for event in self.subscriber.events(now).inspect(|_| count += 1) {
+            for event in self.subscriber.events(now).take_while(|_| node.busy_until <= time).inspect(|_| count += 1) {
                 if self.transcript.note_event(event, false) {
                     recording::write(&mut self.file, at, Recorded::Event(event)).unwrap();
                 }

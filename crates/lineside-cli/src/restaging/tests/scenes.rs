@@ -201,3 +201,31 @@ fn a_narrower_watch_is_not_complete_if_the_recorder_lacked_a_publisher_whose_top
         assert_eq!(is_complete, [false, false, true]);
     }
 }
+
+#[test]
+fn a_recorder_that_is_stopping_waits_for_the_changes_of_a_topic_that_its_feed_has_retired() {
+    let (mut network, topic) = (Network::new(0), || "rail.a".to_owned());
+    let perform = |network: &mut Network, step, number| {
+        (0..2).for_each(|part| network.perform_as(part, &step, Some(number)).unwrap())
+    };
+    network.start_recorder();
+    for (part, name) in ["line/a", "line/b"].into_iter().enumerate() {
+        network.perform_as(part, &Step::Open { name: name.to_owned() }, Some(0)).unwrap();
+    }
+    perform(&mut network, Step::Declare { topic: topic(), kind: Kind::State }, 0);
+    perform(&mut network, Step::Complete, 0);
+    network.wait(Duration::from_secs(1));
+    network.nodes.get_mut(&SUBSCRIBER).unwrap().busy_until = network.now() + Duration::from_millis(500);
+    for number in 1..=50 {
+        let value = Some(format!("{number:0100}").into());
+        perform(&mut network, Step::Change { topic: topic(), key: "N17".to_owned(), value }, number);
+    }
+    perform(&mut network, Step::Retire { topic: topic() }, 0);
+    let stopped_at = network.now() + Duration::from_millis(10);
+    network.wait(Duration::from_millis(10));
+    while network.lag().is_some_and(|lag| lag > network.now() - stopped_at) {
+        assert!(network.now() < stopped_at + Duration::from_secs(2), "it never caught up");
+        network.wait(Duration::from_millis(2));
+    }
+    assert!(network.stop_recorder().matches(r#""event":"retired""#).count() > 0, "it stopped with changes to come");
+}
