@@ -1,6 +1,6 @@
 # Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting
 
-Status: partly fixed
+Status: fixed
 
 **Found by:** an outside test of the clients, as two leads. Both were reproduced on the fake clock only.
 
@@ -13,6 +13,7 @@ A watcher that began after the close showed the old state, as stale, for as long
 
 **Tests.** `a_successor_that_has_closed_and_left_before_its_turn_is_not_called_silent` and `a_new_watcher_does_not_wait_for_a_replaced_life_that_is_still_sending_its_changes`. Both failed without the fix.
 
-**Still open.** A watcher that has already given the closed life its turn waits for the backlog, and shows the keys as stale: `a_watcher_that_begins_between_two_lives_does_not_wait_for_the_first_ones_changes` is expected to fail.
+**A watcher that had already given the closed life its turn** still waited. That turn now ends by the same rule, with `Closed`: `a_watcher_that_begins_between_two_lives_does_not_wait_for_the_first_ones_changes` failed before.
+To ask the streams whether anything is owed did not work, since one that is followed always says yes. It goes by how far back the desk's subscriptions reach, so a desk with any from before the close still waits.
 
 **Cost.** None.

@@ -445,7 +445,6 @@ fn a_new_watcher_does_not_wait_for_a_replaced_life_that_is_still_sending_its_cha
 }
 
 #[test]
-#[should_panic(expected = "feed a.x")]
 fn a_watcher_that_begins_between_two_lives_does_not_wait_for_the_first_ones_changes() {
     watch_after_a_close_with_a_backlog(true);
 }

@@ -57,9 +57,21 @@ impl Feed {
     /// While it lingers, it also shows a new watch which topics await its successor.
     /// But it does not make a complete successor wait while it sends a backlog that is not owed.
     pub fn needs_a_turn(&self, now: Instant, desk: &Desk, later: &[&mut Self]) -> bool {
-        let is_in_the_way = || !self.liveness.is_leaving() && later.iter().any(|it| !it.is_over() && it.has_list());
-        let is_of_use = || self.is_reached(now, &desk.subscriptions) || (self.should_be_heard(now) && !is_in_the_way());
+        let is_of_use = || {
+            self.is_reached(now, &desk.subscriptions)
+                || (self.should_be_heard(now) && !self.is_in_the_way(now, desk, later))
+        };
         self.may_owe(now, &desk.subscriptions) || (desk.has_watcher && self.has_list() && is_of_use())
+    }
+
+    /// Whether a complete successor would have to wait for a backlog that is not owed.
+    pub fn is_in_the_way(&self, now: Instant, desk: &Desk, later: &[&mut Self]) -> bool {
+        self.sends_unowed_backlog(now, desk) && later.iter().any(|it| !it.is_over() && it.has_list())
+    }
+
+    /// Whether it closed before all that any subscription reaches, and has yet to send everything.
+    fn sends_unowed_backlog(&self, now: Instant, desk: &Desk) -> bool {
+        self.closed_at.is_some() && !self.liveness.is_leaving() && !self.is_reached(now, &desk.subscriptions)
     }
 
     /// Whether it keeps state, and has said that this is complete.
@@ -149,6 +161,8 @@ impl Feed {
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         // One that is still sending what nobody here wants has nothing to come back for.
         let owes_nothing = self.standing == Standing::Pending && !self.may_owe(now, &desk.subscriptions);
+        let ends_early = self.standing == Standing::Current && self.sends_unowed_backlog(now, desk);
+        let is_closed = self.liveness.is_leaving() || owes_nothing || ends_early;
         if self.standing == Standing::Current {
             self.give_up_on_clock(now, desk);
             self.snapshots.end(&mut self.streams, &mut desk.sink());
@@ -156,11 +170,12 @@ impl Feed {
             self.streams.end(
                 &self.contact,
                 desk.subscriptions.first_join(),
-                self.liveness.is_leaving().then_some(close),
+                is_closed.then_some(close),
+                ends_early,
                 &mut desk.sink(),
             );
             self.give_up_unnamed(now, desk);
-            if self.liveness.is_leaving() {
+            if is_closed {
                 self.notices.tell_of_close(&mut desk.inbox);
             }
         } else if self.standing == Standing::Pending && !owes_nothing {
@@ -168,8 +183,7 @@ impl Feed {
             self.streams.forgo(self.closed_at, &self.contact, &mut desk.sink());
             self.give_up_unnamed(now, desk);
         }
-        self.standing =
-            if self.liveness.is_leaving() || owes_nothing { Standing::Closed } else { Standing::Superseded };
+        self.standing = if is_closed { Standing::Closed } else { Standing::Superseded };
         (self.untold_since, self.listed_by) = (now, None);
         (self.ended_at, self.catch_up) = (now, CatchUp::new(now));
         self.streams.drop_held(&mut desk.hold);

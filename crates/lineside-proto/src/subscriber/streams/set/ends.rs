@@ -66,11 +66,13 @@ impl Streams {
     }
 
     /// If it has closed, `close` has that uptime, and a time of ours after which subscriptions are owed only their rewinds.
+    /// With `owes_no_more`, what it has yet to send needs no open notice.
     pub fn end(
         &mut self,
         contact: &Contact,
         first_join: Option<JoinPoint>,
         close: Option<(Duration, Instant)>,
+        owes_no_more: bool,
         sink: &mut Sink<'_>,
     ) {
         self.wake_all();
@@ -85,7 +87,7 @@ impl Streams {
                 stream.assume_whole_rewind(gone_by(contact), outlet);
             }
             stream.drop_history(unnamed_from, contact, outlet.hold);
-            stream.end(self.routes.is_final(id), outlet);
+            stream.end(owes_no_more || self.routes.is_final(id), outlet);
         }
         // An epoch that was only taken for dead may yet pay.
         for index in (0..self.streams.len()).filter(|_| is_closed) {
