@@ -197,3 +197,19 @@ fn a_running_watch_is_not_fresh_without_a_new_publisher_that_only_the_others_hea
         }
     }
 }
+
+#[test]
+fn a_running_watch_stays_fresh_while_publishers_of_other_state_close_and_start() {
+    let mut bus = Bus::new(1);
+    let [_, south, east] = ["north", "south", "east"].map(|name| start_box(&mut bus, name));
+    let (desk, watch) = start_watch(&mut bus, "*.north");
+    bus.run(11_000);
+    for (feed, successor) in [(south, None), (east, Some("east"))] {
+        bus.close(feed);
+        successor.into_iter().for_each(|name| _ = start_box(&mut bus, name));
+        for _ in 0..600 {
+            bus.run(10);
+            assert!(bus.status(desk, watch).is_fresh, "at {}", bus.ms);
+        }
+    }
+}
