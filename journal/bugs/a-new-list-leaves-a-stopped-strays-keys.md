@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `a_new_list_removes_the_keys_of_a_stray_that_closed_long_before` fails without the fix.
 
 **Cost.** Nine bytes a stream.
+
+**A bug in the fix,** found by an outside test of it. The watcher went by where a life is heard from now, and not by the hosts that the subscriber had judged it by. So it deleted the keys of a host on two LANs that had moved to unlisted addresses.
+`outside/finds/tools/a-renumbered-two-lan-hosts-keys-are-deleted` shows that. It has no test on the fake clock, whose scenes have one LAN.
