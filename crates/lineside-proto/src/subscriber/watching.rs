@@ -8,7 +8,6 @@ use super::presence::Lived;
 use super::state_source::StateSource;
 use super::streams::Carrier;
 use crate::member::Placing;
-use crate::settings::LEAST_CLOSE_LINGER;
 use crate::{Epoch, Instant, Source, TopicId, topic};
 
 impl Subscriber {
@@ -40,14 +39,6 @@ impl Subscriber {
     pub fn would_permit(&self, publisher: &str, hosts: [Ipv4Addr; 2], topic: &str) -> bool {
         let rights = self.desk.guard.rights.as_ref();
         rights.is_none_or(|it| hosts.iter().any(|&host| it.permit(publisher, host, topic)))
-    }
-
-    /// For a life that was found as what may have been a cut ended: its elders, which last published at `published_at`,
-    /// may have closed and left within that cut, if they were last heard before the time given.
-    pub fn may_follow_a_close_from(&self, life: StateSource<'_>, published_at: Instant) -> Option<Instant> {
-        let found_at = life.0.found_at;
-        let cut_until = self.desk.hears_again_at.filter(|&at| at < found_at + LEAST_CLOSE_LINGER)?.min(found_at);
-        (published_at + life.0.liveness.window() <= cut_until).then(|| cut_until - LEAST_CLOSE_LINGER)
     }
 
     /// Which life of its name a member's topic is, for a watcher that has taken the events before those that wait.

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use compact_str::CompactString;
 use lineside_proto::member::{self, Placing};
 use lineside_proto::{Instant, Source, StateSource, Subscriber, TopicId};
 
@@ -66,14 +65,12 @@ impl Watches {
                 self.end_unless_awaited(now, slot);
             }
         }
-        let changes = self.last_changes();
         let mut unplaced: BTreeMap<WatchId, BTreeSet<String>> = BTreeMap::new();
         for &from in &members {
             let Some(feed) = from.feed() else { continue };
-            let close = changes.get(feed).and_then(|&at| subscriber.may_follow_a_close_from(from, at));
             let is_needed = from.is_live(now) || !members.iter().any(|it| it.feed() == Some(feed) && it.is_live(now));
             for (id, name) in from.state_topics_from(0).filter(|it| from.is_wanted(it.0)) {
-                if self.follow_topic(now, subscriber, (from, close), (id, name)) == Placing::Unknown
+                if self.follow_topic(now, subscriber, from, (id, name)) == Placing::Unknown
                     && is_needed
                     && self.table.named(feed, name).is_none()
                 {
@@ -187,7 +184,7 @@ impl Watches {
         &mut self,
         now: Instant,
         subscriber: &Subscriber,
-        (from, may_follow_a_close_from): (StateSource<'_>, Option<Instant>),
+        from: StateSource<'_>,
         (id, name): (TopicId, &str),
     ) -> Placing {
         let epoch = from.source().epoch;
@@ -211,22 +208,10 @@ impl Watches {
                 read_until,
                 level_until: subscriber.level_until(epoch, read_until).unwrap_or_default(),
                 numbering,
-                may_follow_a_close_from,
-                heard_at: from.heard_at(),
                 was_loaded: from.complete_topics().is_some_and(|topics| id.0 < topics),
             };
         }
         placing
-    }
-
-    /// By feed, when the last change that is shown was published.
-    fn last_changes(&self) -> BTreeMap<CompactString, Instant> {
-        let mut changes = BTreeMap::new();
-        for feed in self.table.merges.keys().map(|&slot| &self.table.streams[slot]) {
-            let last = changes.entry(&feed.publisher).or_default();
-            *last = feed.changed_by.max(*last);
-        }
-        changes.into_iter().map(|(feed, at)| (feed.clone(), at)).collect()
     }
 
     fn credit_mut(&mut self, slot: usize) -> Option<&mut Credit> {

@@ -42,15 +42,12 @@ pub(super) struct Shown<'a> {
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Credit {
     pub is_live: bool,
-    pub heard_at: Instant,
     /// Its picture is as of this time, unless it has hung within its pledge.
     pub read_until: Instant,
     /// The same for certain.
     pub level_until: Instant,
     /// A member for which this is higher may have begun its numbers again.
     pub numbering: u32,
-    /// So may one whose elders have all been unheard since this time, for the desk would have missed their close.
-    pub may_follow_a_close_from: Option<Instant>,
     /// It had the topic before it was complete. If that had no keys, nothing says which number it is at.
     pub was_loaded: bool,
 }
@@ -86,8 +83,6 @@ pub(super) struct Merge {
     shown: Option<(Epoch, u64)>,
     numbering: u32,
     advanced_at: Instant,
-    /// The last time at which a member is known to have had the picture, or a later one.
-    kept_until: Instant,
     /// Of the latest changes, by number.
     digests: VecDeque<(u64, u64)>,
     /// A member's slot, and a number at which it differs from the feed.
@@ -201,9 +196,6 @@ impl Merge {
             let (shown, member) = (self.number(), &mut self.members[index]);
             member.is_linked = member.number.is_some()
                 && (member.is_linked || (member.number >= shown && member.differs_in.is_empty()));
-            if member.number >= shown {
-                self.kept_until = self.kept_until.max(member.credit.heard_at);
-            }
         }
         let mut vouchers = std::mem::take(&mut to.streams[to.slot].vouchers);
         vouchers.clear();
@@ -280,7 +272,7 @@ impl Merge {
         if is_kept_up || credit.level_until <= self.advanced_at + SKEW {
             return;
         }
-        if credit.numbering > self.numbering || Some(self.kept_until) <= credit.may_follow_a_close_from {
+        if credit.numbering > self.numbering {
             self.forget_numbers();
             self.adopt(now, index, to);
         } else if differs && (number == self.number() || (number == Some(0) && credit.was_loaded)) {
