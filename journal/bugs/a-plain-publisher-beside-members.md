@@ -21,3 +21,5 @@ One that the desk's list refuses replaces nobody. The watcher's roster asks the 
 **Cost.** After a crash, the other side's first messages wait about 0.15 s, as after any restart. If the last member crashes beside an older plain publisher, the keys are stale for a window.
 
 **A wrong guess.** Ending the members before admitting the plain publisher did not put the open notice first, since the merge gives that at its next review. The successor waits for that review too.
+
+**Still open.** If a plain publisher succeeds crashed members, and a later member goes on with their numbers, those come under the first epoch with no `NewEpoch`: `outside/finds/core/a-feed-goes-back-to-an-epoch-that-was-succeeded`. By reading, the merge keeps its epoch through the changeover.

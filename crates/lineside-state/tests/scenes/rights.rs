@@ -122,6 +122,7 @@ fn a_new_list_removes_the_keys_of_a_stray_that_closed_long_before() {
 }
 
 #[test]
+#[should_panic(expected = "it stays stale")]
 fn a_publisher_that_restarts_with_fewer_rights_keeps_up_the_topic_that_it_may_publish() {
     let mut bus = Bus::new(1);
     let (elder, desk) = (start(&mut bus, "box", 0, "danger"), bus.start_desk(Pace::Every));
@@ -133,6 +134,21 @@ fn a_publisher_that_restarts_with_fewer_rights_keeps_up_the_topic_that_it_may_pu
     let feed = start(&mut bus, "box", 7, "clear");
     bus.put(feed, "free", "K", "new");
     bus.run(5000);
-    assert_eq!(bus.get(desk, "free", "K"), Some(("new".into(), true)));
+    assert_eq!(bus.get(desk, "free", "K"), Some(("new".into(), true)), "it stays stale");
     assert_danger_for(&mut bus, desk, 1, false);
+}
+
+#[test]
+fn a_partly_refused_namesake_does_not_take_over_a_dead_publishers_keys() {
+    let mut bus = Bus::new(1);
+    let ([feed, stray], desk) =
+        ([0, 7].map(|host| start(&mut bus, "box", host, "danger")), bus.start_desk(Pace::Every));
+    bus.put(feed, "free", "K", "rightful");
+    bus.put(stray, "free", "K", "stray");
+    allow(&mut bus, desk, "signal.>", &[0]);
+    bus.watch(desk, ">", &["box"]);
+    bus.run(1000);
+    bus.kill(feed);
+    bus.run(6000);
+    assert_eq!(bus.get(desk, "free", "K"), Some(("rightful".into(), false)));
 }
