@@ -41,7 +41,8 @@ the tests that they changed, for [members](changed-tests-members-and-queue.md), 
 [one judge of real processes](one-outside-judge.md) · [tests that changed](changed-tests.md) · [what a desk cannot know](what-a-desk-cannot-know.md) · [many machines](many-machines.md) ·
 [measurements up to `round-1`](first-measurements.md)
 
-**Later fixes.** [Proving a member's lives](proving-lives.md) · [a floor for catch-up](a-floor-for-catch-up.md) · [young messages first](young-messages-first.md) · [recordings and slow clocks](recordings-and-slow-clocks.md) ·
+**Later fixes.** [The soak, the fuzzers and the routers](long-checks.md) · [a second check of every promise](promise-check-9a082615.md) and [of changed tests](changed-tests-after-9a082615.md) ·
+[proving a member's lives](proving-lives.md) · [a floor for catch-up](a-floor-for-catch-up.md) · [young messages first](young-messages-first.md) · [recordings and slow clocks](recordings-and-slow-clocks.md) ·
 [the transport against the kernel](the-transport-against-the-kernel.md) · [unsteady tests](unsteady-tests.md) · [a check of every promise](promise-check-a3cc20fb.md) · [the tests that changed](changed-tests-after-a3cc20fb.md)
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)

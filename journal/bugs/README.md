@@ -4,18 +4,20 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
+- [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
+- [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
-- [A desk without multicast takes a starved publisher for a queue, and loses messages](a-starved-publisher-passes-for-a-queue.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
+- [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
+- [Two ends of a feed's topic that a desk misses](trains-that-one-member-has-done-with.md)
 - [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
 ## Partly fixed
@@ -23,6 +25,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
+- [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
@@ -35,6 +38,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A site behind a short queue loses messages after its publishers were cut off](a-site-lags-after-its-publishers-are-cut-off.md)
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
+- [A desk that is offered more than it can read delivers a fraction of that](a-swamped-desk-collapses.md)
+- [A watch is fresh without a publisher that it has not heard](a-watch-is-fresh-without-an-unheard-publisher.md)
 - [Large messages expire after a publisher's narrow link is wide again](a-wider-uplink-goes-unnoticed.md)
 - [`TooOld` names a young hole that follows an old one](a-young-hole-follows-an-old-one.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
@@ -47,23 +52,27 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
+- [Large messages expire on a slow link that several publishers fill](large-messages-expire-on-a-shared-slow-link.md)
 - [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [Loss notices are late on a port that is too narrow for the heartbeats](late-notices-where-heartbeats-do-not-fit.md)
+- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
+- [A train in a member's backlog passes for another, or is dropped unsaid](members-backlogs-pass-for-other-trains.md)
 - [After several faults a feed repeats, reorders or skips messages](members-guessed-lives.md)
+- [What only an absent member had is lost unsaid, or its replay comes twice](members-that-a-desk-never-heard.md)
 - [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
+- [On overloaded cores, desks and publishers never finish meeting](requests-queue-at-a-starved-publisher.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
-- [Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting](successors-wait-behind-a-closed-backlog.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
 
 ## Limits
@@ -121,20 +130,24 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
 - [A short life fits between two reminders of a desk that knows no publisher](a-life-between-two-reminders.md)
 - [`sub`, `record`, `replay` and `watch` give 0 after a life in another wire format](a-life-in-another-format-is-no-loss.md)
+- [A life that only the recorder's watcher met ends wrongly](a-life-that-only-the-recorders-watcher-met.md)
 - [A feed that moves to a listed host stays behind for good](a-listed-life-never-replaces-a-refused-one.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
+- [A restarted, sourceless or refused member speaks for more than it can](a-member-speaks-for-more-than-it-can.md)
 - [A member stands in for a time that it never knew](a-member-stands-in-for-a-time-that-it-never-knew.md)
 - [A reused name's messages came before the end of its last topic](a-namesake-overtakes-a-forgotten-retirement.md)
 - [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
 - [A desk on the second LAN alone never finds a publisher on a new host](a-new-host-is-named-by-its-first-lan.md)
+- [A new list leaves the keys of a stray that stopped a minute before](a-new-list-leaves-a-stopped-strays-keys.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A new subscription's first hole is given up as too old](a-new-subscriptions-hole-seems-old.md)
 - [A new watch is complete without a publisher that it could know of](a-new-watch-leaves-out-a-publisher.md)
 - [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
 - [`get`, `ls` and `doctor` give 0 though a peer's name is not found](a-peer-that-is-not-found-is-left-out.md)
+- [A plain publisher and members of its name do not take turns](a-plain-publisher-beside-members.md)
 - [A poll sleeps through a signal](a-poll-sleeps-through-a-signal.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
@@ -163,11 +176,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A slow reader panics as its queue expires](a-slow-reader-panics-as-its-queue-expires.md)
 - [A slow screen drew an old topic as live, and was told of a silence that had ended](a-slow-screen-reads-notices-that-are-out-of-date.md)
 - [A slow screen's batch outlasts its events](a-slow-screens-batch-outlasts-its-events.md)
+- [A slow watcher is handed very old changes, and stays complete with a dead publisher](a-slow-watcher-stays-complete.md)
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
 - [A spare LAN stops the healthy one, or makes a publisher overrun it](a-spare-lan-does-harm.md)
 - [A stale topic is called current as its publisher closes](a-stale-topic-is-current-at-a-close.md)
 - [A desk that started behind deep queues skipped a number with no notice](a-start-behind-deep-queues-skips-a-number.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
+- [A desk without multicast takes a starved publisher for a queue, and loses messages](a-starved-publisher-passes-for-a-queue.md)
 - [A subscription that is renewed within a batch misses its `Behind`](a-subscription-renewed-in-a-loop-misses-behind.md)
 - [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A topic of a shared stream passes for current while its `TooOld` notice waits](a-topic-is-current-while-its-notice-waits.md)
@@ -180,6 +195,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watcher is told that all is fresh while its news waits](a-watcher-is-fresh-while-its-news-waits.md)
 - [A watcher of many topics sticks at the edge of stale](a-watcher-sticks-at-the-edge-of-stale.md)
 - [A watcher unpacks its whole backlog at once](a-watcher-unpacks-its-whole-backlog.md)
+- [A message that nobody read costs a later rewind its messages](a-withdrawn-message-overtakes-a-rewind.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
 - [Accepted messages are lost on the publisher's own host, and `close` succeeds](accepted-lost-and-ok.md)
 - [Alarms missed processes that ran and were of no use, and paged for a spare](alarms-miss-applications-that-hang.md)
@@ -200,6 +216,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The audit called a starved run kept](audit-passed-starved-runs.md)
 - [A life that comes back after its close passes for current on topics that the desk never heard of](back-after-its-close-passes-for-current.md)
 - [A life that was taken for dead comes back, and its new topics pass for current for a moment](back-before-behind.md)
+- [Others' backlogs and copies hold back a feed that fits its link](backlogs-and-copies-hold-back-a-feed.md)
 - [Beacons join two buses that share a port](beacons-join-two-buses.md)
 - [A desk that starts just after a crash is behind for a window](behind-for-a-life-that-died-before.md)
 - [`Behind` comes after the notice for a missed life, in the same batch](behind-waits-behind-a-missed-life.md)
@@ -231,6 +248,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [A feed of members with over 2,700 names gets `Current` late](current-is-late-for-a-feed-of-many-names.md)
 - [With thousands of topics late, `Behind` is early and `Current` seconds late](current-is-late-with-many-topics.md)
 - [Topics pass for current while the network shuts out a new publisher](current-while-a-newborn-is-shut-out.md)
 - [Dead epochs take a quarter of a desk's core](dead-epochs-cost-time.md)
@@ -309,6 +327,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The lab would have passed a late start, a false `Silent` or a missed life](lab-left-promises-unjudged.md)
 - [The lab passed a run in which nothing arrived](lab-passed-empty-runs.md)
 - [The lanes' copies of packets take a publisher far past `window_bytes`](lanes-copies-pass-window-bytes.md)
+- [Lanes that only just keep up leave next to nothing for fetches](lanes-that-keep-up-starve-fetches.md)
 - [Large messages that follow many small ones are fetched too slowly, and expire](large-messages-after-small-ones.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
@@ -407,6 +426,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`record` lacks thousands of changes, and gives 0, once some publisher of state has closed](record-forgets-its-lag-after-a-close.md)
 - [`record` ends well with none of the state, if plain messages fill the file first](record-is-full-before-its-state.md)
 - [`record` gives 0 without a whole topic, if its publisher closes while the recorder is stopping](record-lacks-a-topic-of-a-closed-life.md)
+- [`record` stops before a feed's last changes, and gives 0](record-stops-before-a-feeds-last-changes.md)
 - [`record` gave 0, and called its file whole, without the state that it was still fetching](record-stops-without-its-state.md)
 - [Without the key, a few recorded heartbeats a second kept new watches from ever being complete](recorded-heartbeats-hold-up-watches.md)
 - [With a key, a recording greyed every screen for a window after it had stopped](recorded-host-greys-screens.md)
@@ -416,10 +436,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay makes a third of a load complete](replay-completes-a-part-of-a-load.md)
 - [A replay deletes the keys of a publisher that never finished loading](replay-completes-an-unfinished-load.md)
 - [A replay crashes publishers that never crashed](replay-crashes-a-publisher-that-came-back.md)
+- [`replay --onto` drops doubts about unknown topics](replay-drops-doubts-about-unknown-topics.md)
 - [A replay from the middle of a life's load stays stale for good](replay-from-a-load-stays-behind.md)
 - [`replay --from --onto` ends the twin that desks follow](replay-from-ends-a-twin.md)
 - [`replay --from` shows a stale topic as live](replay-from-forgets-notices.md)
 - [A replay from some moment is `Synced` before it has loaded the state](replay-from-is-synced-before-its-state.md)
+- [`replay --onto --from` makes a standby's older value live](replay-from-makes-a-standbys-older-value-live.md)
 - [A replay from after a death shows the dead publisher's state as live at first](replay-from-shows-dead-state-as-live.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
 - [A failover to a standby replays with the standby stale for good](replay-keeps-a-standby-stale.md)
@@ -428,6 +450,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
 - [`replay --onto` left out some open notices](replay-onto-leaves-out-open-notices.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)
+- [`replay --onto` plays a change from after `--until`](replay-plays-a-change-from-after-until.md)
 - [A fast replay of short jobs runs out of descriptors](replay-runs-out-of-descriptors.md)
 - [A replay shows late messages as live if they are their topic's first](replay-shows-a-late-first-message-as-live.md)
 - [A replay shows a dead publisher's state as live](replay-shows-dead-state-as-live.md)
@@ -481,6 +504,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk whose multicast has failed never finds the successor of a publisher that closed](successor-of-a-closed-publisher-without-multicast.md)
 - [If multicast fails just after a close, a successor on another host is never found](successor-on-another-host-is-never-found.md)
 - [A life that is found late is only named, though nothing had been told of its successor](successor-overtakes-a-waiting-elder.md)
+- [Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting](successors-wait-behind-a-closed-backlog.md)
 - [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
@@ -495,6 +519,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Under `timeout`, `pub` dies without closing and `record` loses its tail](timeout-kills-a-command.md)
 - [`top` and the alerts missed some troubles of a desk](top-and-alerts-miss-three-troubles.md)
 - [`top` shows a desk without multicast as ever further behind](top-calls-a-detoured-desk-behind.md)
+- [`top` calls a renumbered desk silent](top-calls-a-renumbered-desk-silent.md)
 - [`top` says "43 detoured" of 100, and `ls` counts a paused desk as none](top-counts-only-the-worst-desks.md)
 - [`top` shows a dead desk as well for good, and a restart as twins](top-keeps-old-answers.md)
 - [`top` shows every desk as well while a hung publisher has them all behind](top-misses-a-hung-publisher.md)
@@ -516,6 +541,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
 - [`watch` and `ls` gave 0 with something left out](watch-and-ls-give-0-with-something-left-out.md)
 - [`watch` gives 0 when it is stopped while behind](watch-gives-0-when-stopped-while-behind.md)
+- [`watch` guesses what a life's first state hides](watch-guesses-what-a-first-state-hides.md)
 - [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
 - [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
 - [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)
