@@ -16,6 +16,8 @@ Lives that have lately ended count as known, or every restart would raise a doub
 
 **Still open.** A desk that starts while cut off is complete, fresh and empty after 0.4 s, with a `Synced` that names nobody: `a_new_watch_that_is_cut_off_is_not_complete_and_fresh` is expected to fail.
 It passed when such a watch was not fresh until some publisher had been heard. But then `a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_…` failed, which has a watch on an empty bus complete and fresh after 0.5 s, as in the last release.
-Neither desk gets any datagram, so no rule meets both. That was taken out again.
+Neither desk gets any datagram, so no rule meets both tests. That was taken out again.
+It is not impossible, since no promise makes an empty bus fresh. Someone who did not write the fix would accept that test demanding freshness only where a publisher is known.
+Check first that `watch` and `record` still give 0 on an empty bus: they go by the watch's lag, which the trial let grow.
 
 **Cost.** None is known.
