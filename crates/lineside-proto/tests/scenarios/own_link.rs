@@ -138,3 +138,26 @@ fn a_desk_keeps_half_of_a_large_message_through_a_short_silence() {
     bus.assert_got_all(desk, feed, "a");
     assert!(replays.borrow().len() < 50, "it threw away what it had");
 }
+
+/// How many messages a desk with multicast lacks, ten seconds after a pause of three. The link can make up for that in seven.
+fn lacking_long_after_a_pause(desks_with_peers: usize) -> u64 {
+    let (mut bus, feed, desk) = Bus::pair();
+    start_desks_with_peers(&mut bus, (feed, desk), desks_with_peers);
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(1000) / 1400);
+    bus.run(ms(1000));
+    bus.pause(feed);
+    bus.run(ms(3000));
+    bus.resume(feed);
+    (0..3 * 1400).for_each(|_| _ = bus.try_publish(feed, "a", 1000).unwrap());
+    bus.run(ms(10_000));
+    bus.published(feed, "a").end() - bus.subscriber(desk).0.counters().messages_delivered
+}
+
+#[test]
+#[should_panic(expected = "beside copies it lacks")]
+fn copies_do_not_keep_a_desk_with_multicast_behind_after_its_publishers_long_pause() {
+    let [alone, beside_copies] = [0, 3].map(lacking_long_after_a_pause);
+    assert!(alone < 1400 / 4, "alone it lacks {alone}");
+    assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
+}

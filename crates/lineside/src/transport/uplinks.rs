@@ -147,4 +147,31 @@ mod tests {
             assert_eq!(uplinks.lost().is_some(), is_lost);
         }
     }
+
+    /// Both desks are still counted, but only one sends requests after the cut.
+    #[test]
+    #[should_panic(expected = "no uplink is missed")]
+    fn one_of_several_uplinks_is_missed_while_a_desk_is_unheard_though_another_is_heard() {
+        let mut uplinks = running(&[Card; 2]);
+        uplinks.desks = [1, 2].map(|host| Ipv4Addr::new(192, 0, 2, host)).into();
+        uplinks.follow_carriers(|name| name == "0");
+        assert!(uplinks.lost().is_some());
+        for _ in 0..20 {
+            uplinks.hear(uplinks.desks[0]);
+            uplinks.take_reading(ports(&[Card; 2]), |name| name == "0");
+        }
+        assert!(uplinks.lost().is_some(), "no uplink is missed");
+    }
+
+    /// The other veth has no carrier, so this one is the way to the desk.
+    #[test]
+    #[should_panic(expected = "the drops do not count")]
+    fn drops_count_at_the_one_of_several_veths_that_leads_to_a_desk() {
+        let (mut uplinks, mut reading) = (Uplinks::default(), ports(&[Veth; 2]));
+        uplinks.take_reading(ports(&[Veth; 2]), |name| name == "0");
+        uplinks.desks = vec![Ipv4Addr::new(192, 0, 2, 1)];
+        uplinks.hear(uplinks.desks[0]);
+        reading[0].drops = 1000;
+        assert!(uplinks.take_reading(reading, |name| name == "0"), "the drops do not count");
+    }
 }

@@ -14,6 +14,7 @@ mod backlogs;
 mod cases;
 mod heirs;
 mod leftovers;
+mod new_topics;
 mod railway;
 mod reader;
 mod restarts;
