@@ -305,3 +305,34 @@ fn a_dropped_topic_brings_nothing_newer_though_every_request_takes_most_of_a_sec
     bus.run(ms(3000));
     assert!(bus.settled(desk, feed, "a").end() <= published.end(), "messages came after the call");
 }
+
+/// What waits unsent after 25 s of a megabyte a second. Two turns in three, the publisher's thread is held up for at
+/// most so long, between stamping its packets and sending them.
+fn unsent_after_repeated_stops(longest_stop_ms: u64) -> usize {
+    use rand::{Rng, SeedableRng};
+    let ((mut bus, feed, desk), mut dice) = (Bus::pair(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    bus.enlarge_socket(desk);
+    let (ends_at, mut stop_ms) = (bus.now() + ms(25_000), 0);
+    while bus.now() < ends_at {
+        (0..=stop_ms).for_each(|_| _ = bus.try_publish(feed, "a", 1000).unwrap());
+        stop_ms = if dice.random_ratio(1, 3) { 0 } else { dice.random_range(0..longest_stop_ms) };
+        let held = bus.net.record(move |it| it.from == feed);
+        bus.net.lose(move |it| it.from == feed);
+        bus.run(ms(1));
+        bus.net.heal();
+        let sent_at = bus.now() + ms(stop_ms);
+        held.take().into_iter().for_each(|it| bus.net.inject(sent_at, it));
+        bus.pause(feed);
+        bus.run(ms(stop_ms));
+        bus.resume(feed);
+    }
+    bus.publisher(feed).0.unsent_bytes()
+}
+
+#[test]
+#[should_panic(expected = "over a second behind")]
+fn repeated_stops_of_over_50_ms_do_not_leave_a_publisher_seconds_behind_its_feed() {
+    let [short, long] = [40, 100].map(unsent_after_repeated_stops);
+    assert!(short < 250_000, "even short stops leave {short} bytes");
+    assert!(long < 1_000_000, "over a second behind, with {long} bytes");
+}
