@@ -16,7 +16,7 @@ The machine had a load of 70 to 600 on 32 cores, so little here can judge a time
 | Earlier bugs' scripts | 97 | | 90 behaved on full cores. Four showed their bug there and three could not judge. Those seven behaved on cores of their own |
 | `outside/probe` | 33 probes | | 28 passed. Four failed under a load of 600, and passed on cores of their own. `java-closes` fails |
 
-`java-closes` is wrong, and not the bus. It expects the collector to close forgotten publishers, which 1d4371ef took out on purpose. It has not been changed.
+`java-closes` is wrong, and not the bus. It expects the collector to close forgotten publishers, which 1d4371ef took out on purpose. ccf738c0 changed it.
 
 ## Broken
 

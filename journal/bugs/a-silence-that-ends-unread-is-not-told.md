@@ -14,4 +14,4 @@ Status: fixed
 
 **Tests.** `a_silence_that_has_ended_before_a_slow_application_reaches_it_is_told` and `silences_that_end_behind_a_backlog_…`. They replace two that demanded the withdrawal.
 
-**Cost.** None that can be measured.
+**Cost.** In one real run of `dealt-old-screens`, a slow C desk was told `Silent` 1.1 s after the silence had ended, which that scene calls false. It was not traced.

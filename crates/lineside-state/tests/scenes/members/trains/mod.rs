@@ -259,13 +259,25 @@ fn fail_anything(seed: u64, mut world: World) {
     world.railway.assert_all_is_well();
 }
 
-/// It asks for more than a desk can know. Few worlds show that, so it begins with one that does.
+/// It also asks for more than a desk can know.
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    let is_kept = || std::panic::catch_unwind(|| absentees::replay_after_a_close(false)).is_ok();
-    assert!(std::env::var_os("MEMBER_SEEDS").is_some() || is_kept(), "a rule is broken");
     search(|seed| fail_anything(seed, World::new(seed)));
+}
+
+#[test]
+#[should_panic(expected = "a rule is broken")]
+fn a_replay_comes_once_though_nobody_ever_heard_its_member() {
+    assert!(std::panic::catch_unwind(|| absentees::replay_after_a_close(false)).is_ok(), "a rule is broken");
+}
+
+#[test]
+#[should_panic(expected = "a rule is broken")]
+fn worlds_of_trains_that_were_never_traced_keep_every_rule() {
+    for seed in [100_703, 100_773, 101_668, 102_157, 102_753, 103_015] {
+        for_seeds(seed..seed + 1, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
+    }
 }
 
 #[test]
