@@ -103,7 +103,7 @@ fn a_cut_further_off_that_hides_a_whole_publisher_is_recorded_as_a_blackout() {
 fn watch_gives_3_only_if_its_link_was_down_after_its_feed_retired_everything_and_closed() {
     for (is_cut_off, code) in [(false, 0), (true, 3)] {
         let network = Network::with_hosts(2).unwrap();
-        let config = lineside::Config { close_linger: Some(Duration::from_secs(2)), ..Default::default() };
+        let config = lineside::Config { close_linger: Some(Duration::from_secs(8)), ..Default::default() };
         let signal_box = network.host(0).run(|| lineside::Publisher::open(&config, "box")).unwrap();
         let train = signal_box.declare_state("train").unwrap();
         signal_box.put(train, "at", b"Crewe").unwrap();
