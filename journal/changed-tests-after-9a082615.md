@@ -6,7 +6,7 @@ A reader who wrote none of the changes compared 9a082615 with 3d8e4948. Nothing 
 
 | Test | What passes now | Verdict |
 |---|---|---|
-| `whatever_fails_no_train_is_shown_wrongly_…` begins with a story that always fails | Its 2,000 worlds no longer run. The six worlds that fail by the looser rules below have no test | Wrong. Give the story and those seeds an expected failure each |
+| `whatever_fails_no_train_is_shown_wrongly_…` begins with a story that always fails | Its 2,000 worlds no longer run. The six worlds that fail by the looser rules below have no test | Wrong. Give the story and those seeds an expected failure each. Done since, with a search in place of the six seeds, which had been dealt anew |
 | The checker's `Late` | An exact notice within a second of `Back`, if an open one named its messages in time | Right, by P74. Three cases test its bounds. Only the simulator reports `Back` to it |
 | The checker's claims at a notice for `>` | An earlier visit of a stream no longer awaits a message | Right: the latest visit is still judged |
 | The checker's `past_breaks` | A message that was scheduled within a subscription, and published between two, is not awaited | Right, by P73. It goes by the latest time at which that can have been published, so it can excuse a little more |

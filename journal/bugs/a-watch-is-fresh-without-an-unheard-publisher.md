@@ -1,6 +1,6 @@
 # A watch is fresh without a publisher that it has not heard
 
-Status: partly fixed
+Status: fixed
 
 **Found by** reading. All three cases were reproduced on the fake clock only.
 
@@ -14,10 +14,10 @@ Status: partly fixed
 **Fix.** The count is compared whenever it comes. A shortfall keeps a watch that names nobody from being fresh for ten seconds, and prolongs the doubt after a cut by up to one.
 Lives that have lately ended count as known, or every restart would raise a doubt.
 
-**Still open.** A desk that starts while cut off is complete, fresh and empty after 0.4 s, with a `Synced` that names nobody: `a_new_watch_that_is_cut_off_is_not_complete_and_fresh` is expected to fail.
-It passed when such a watch was not fresh until some publisher had been heard. But then `a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_…` failed, which has a watch on an empty bus complete and fresh after 0.5 s, as in the last release.
-Neither desk gets any datagram, so no rule meets both tests. That was taken out again.
-It is not impossible, since no promise makes an empty bus fresh. Someone who did not write the fix would accept that test demanding freshness only where a publisher is known.
-Check first that `watch` and `record` still give 0 on an empty bus: they go by the watch's lag, which the trial let grow.
+**A desk that starts while cut off** was complete, fresh and empty after 0.4 s. It gets no datagram, just as on an empty bus. So a watch that names nobody is now not fresh until some publisher has been heard: `a_new_watch_that_is_cut_off_is_not_complete_and_fresh`.
+It is still complete, with a `Synced` that names nobody, and its lag does not grow, so `watch` still gives 0 on an empty bus.
 
-**Cost.** None is known.
+A first form of this was taken out, since `a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_…` began by demanding that an empty bus be fresh. No promise asks for that.
+On [a second reader's advice](../changed-tests-after-9a082615.md), that test now demands freshness just where a publisher is known.
+
+**Cost.** A screen that goes by `is_fresh` is grey until the first publisher starts.

@@ -260,8 +260,18 @@ fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "a notice was late")]
 fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fits() {
+    assert_no_late_notice_on_an_overfull_port(7_720_056..=7_720_063);
+}
+
+/// One draw in ten fails.
+#[test]
+#[should_panic(expected = "a notice was late")]
+fn a_loss_notice_is_on_time_on_an_overfull_port_in_any_draw() {
+    assert_no_late_notice_on_an_overfull_port(1..=60);
+}
+
+fn assert_no_late_notice_on_an_overfull_port(seeds: RangeInclusive<u64>) {
     let text = r#"
         duration_s = 12.77
         feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 2000 }]
@@ -277,7 +287,7 @@ fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fit
             { kind = "pause", on = "publishers", at_s = 6.393228, for_s = 0.039846, repeat = 44, every_s = 0.05 },
         ]
     "#;
-    for (seed, report) in draws(text, 7_720_056..=7_720_063, None) {
+    for (seed, report) in draws(text, seeds, None) {
         assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
     }
 }

@@ -40,6 +40,7 @@ impl Watches {
         Some(Status {
             is_complete: watch.covers.is_some() && gone == 0,
             is_fresh: is_listed
+                && (self.has_heard_anybody || !watch.expected.is_empty())
                 && gone == 0
                 && !is_withheld
                 && watch.unplaced.is_empty()

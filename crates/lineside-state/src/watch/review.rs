@@ -75,6 +75,7 @@ impl Watches {
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
         let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
         self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
+        self.has_heard_anybody |= subscriber.counters().publishers > 0 || !self.roster.lives.is_empty();
         self.review_streams(now, subscriber);
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
             self.has_news |= since_last.contains(&self.table.streams[slot].fresh_until);

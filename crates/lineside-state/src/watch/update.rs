@@ -111,7 +111,8 @@ pub enum Pace {
 pub struct Status {
     /// As between `Synced` and `Unsynced`.
     pub is_complete: bool,
-    /// No stream of it lags by `behind_after` or more, nor does the list of its topics.
+    /// No stream of it lags by `behind_after` or more, nor does the list of its topics. If it expects nobody, some
+    /// publisher has been heard.
     pub is_fresh: bool,
     /// The greatest lag of those, but for streams whose publishers have ended.
     pub lag: Duration,

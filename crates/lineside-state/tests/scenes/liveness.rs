@@ -149,7 +149,7 @@ fn a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_while_its_desk_is_no
         let desk = bus.start_desk(Pace::Every);
         let before = bus.watch(desk, "restriction.>", &[]);
         bus.run(500);
-        assert!(bus.status(desk, before).is_complete && bus.status(desk, before).is_fresh);
+        assert!(bus.status(desk, before).is_complete && bus.status(desk, before).is_fresh == is_known);
         bus.nodes[desk].is_paused = true;
         let feed = known.unwrap_or_else(|| bus.start_feed("box"));
         bus.put(feed, "restriction.north", "line 1", "blocked");

@@ -155,9 +155,8 @@ fn a_watch_begun_as_a_replaced_publisher_stops_lingering_counts_no_loss() {
     }
 }
 
-/// Its desk gets the same datagrams as one on an empty bus, whose watch is complete and fresh.
+/// Its desk gets the same datagrams as one on an empty bus.
 #[test]
-#[should_panic(expected = "sound and empty")]
 fn a_new_watch_that_is_cut_off_is_not_complete_and_fresh() {
     let mut bus = Bus::new(1);
     start_box(&mut bus, "north");

@@ -275,9 +275,7 @@ fn a_replay_comes_once_though_nobody_ever_heard_its_member() {
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn worlds_of_trains_that_were_never_traced_keep_every_rule() {
-    for seed in [100_703, 100_773, 101_668, 102_157, 102_753, 103_015] {
-        for_seeds(seed..seed + 1, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
-    }
+    for_seeds(100_000..104_000, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
 }
 
 #[test]
