@@ -353,7 +353,8 @@ impl Merge {
         self.note_advance(now, index, (epoch, number));
         let (member, feed) = to.streams.get2_mut(slot, to.slot).expect("both are in the table");
         if before.is_none_or(|it| it.0 != epoch) {
-            feed.began_with_a_sum = member.is_a_sum();
+            // A member's load may be the sum of a fellow's changes.
+            feed.began_with_a_sum = member.is_a_sum() || number != member.replica.values().len() as u64;
         }
         if is_ahead && feed.arrivals.is_some() {
             let (puts, shown) = (member.replica.values().iter(), feed.replica.values());

@@ -36,10 +36,14 @@ fn is_a_sum(first_number: Option<u64>, loaded: &[&str], later: &[&str]) -> bool 
 
 #[test]
 fn a_load_hides_nothing_though_it_sets_a_key_twice() {
-    for number in [None, Some(1), Some(900)] {
-        assert!(!is_a_sum(number, &["N17", "N18", "N17"], &[]));
-        assert!(!is_a_sum(number, &["N17"], &["N18"]));
-    }
+    assert!(!is_a_sum(None, &["N17", "N18", "N17"], &[]));
+    assert!(!is_a_sum(None, &["N17"], &["N18"]));
+}
+
+#[test]
+fn a_members_load_may_hide_a_fellows_changes_unless_it_has_a_key_for_each_number() {
+    assert!(is_a_sum(Some(900), &["N17"], &["N18"]));
+    assert!(!is_a_sum(Some(1), &["N17"], &["N18"]));
 }
 
 #[test]

@@ -275,7 +275,7 @@ fn a_replay_comes_once_though_nobody_ever_heard_its_member() {
 #[test]
 #[should_panic(expected = "a rule is broken")]
 fn worlds_of_trains_that_were_never_traced_keep_every_rule() {
-    for_seeds(100_000..104_000, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
+    search(|seed| fail_anything(100_000 + seed, World::asking_the_possible(100_000 + seed, false)));
 }
 
 #[test]
