@@ -39,7 +39,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a stock socket buffer, a desk that sleeps between polls loses messages](a-sleep-outlasts-the-socket.md)
 - [A desk never follows a publisher that takes over a second to answer](a-slow-publisher-is-never-followed.md)
 - [A desk that is offered more than it can read delivers a fraction of that](a-swamped-desk-collapses.md)
-- [A watch is fresh without a publisher that it has not heard](a-watch-is-fresh-without-an-unheard-publisher.md)
 - [Large messages expire after a publisher's narrow link is wide again](a-wider-uplink-goes-unnoticed.md)
 - [`TooOld` names a young hole that follows an old one](a-young-hole-follows-an-old-one.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
@@ -191,6 +190,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watch that begins while a closed publisher lingers waits for good, or counts a loss](a-watch-begun-after-a-close-waits-for-good-or-counts-a-loss.md)
 - [A watch stays complete without a publisher that left before naming its topics](a-watch-ignores-a-nameless-life.md)
 - [A watch is fresh between two topics of a name](a-watch-is-fresh-between-two-topics-of-a-name.md)
+- [A watch is fresh without a publisher that it has not heard](a-watch-is-fresh-without-an-unheard-publisher.md)
 - [A watch waits for good for a job whose later, complete run it has seen](a-watch-waits-for-a-replaced-life.md)
 - [A watcher is told that all is fresh while its news waits](a-watcher-is-fresh-while-its-news-waits.md)
 - [A watcher of many topics sticks at the edge of stale](a-watcher-sticks-at-the-edge-of-stale.md)
