@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use lineside_proto::observer::Observer;
-use lineside_proto::wire::{Packet, Reader, Writer};
+use lineside_proto::wire::{Body, Heartbeat, Packet, Pledge, Rare, Reader, Tag, Writer};
 use lineside_proto::{Destination, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
 use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 
@@ -23,7 +23,7 @@ fn layout(kind: u8) -> &'static str {
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
         16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(nn?(nnn))?(a)!(n)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
+            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(n!(t)n?(nnn))?(a)!(n)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
         }
         17 => "tttnnnnn?(n)nnnnnnn!(b)nnb*(n)",
         18 => "tttnn",
@@ -458,6 +458,17 @@ fn no_value_in_any_field_panics_or_spins() {
 #[test]
 fn no_value_panics_or_spins_while_topics_are_retired_and_forgotten() {
     try_seeds(true, 3000);
+}
+
+#[test]
+fn the_layout_fits_a_member_that_misses_a_fellow() {
+    let mut bus = Bus::new(0, false);
+    (0..200).for_each(|_| bus.step());
+    let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&bus.tape[&16][0].2) else { panic!() };
+    let pledge = Pledge { alive_until: beat.uptime, missed: Rare(Some(Tag(u64::MAX))), is_member: true, level: None };
+    let mut buffer = [0; 1472];
+    let len = Body::Heartbeat(Heartbeat { pledge: Rare(Some(pledge)), ..beat }).start(epoch, &mut buffer).finish();
+    assert!(forge(&buffer[..len], &mut Rng::with_seed(0)).is_some());
 }
 
 fn try_seeds(retires: bool, steps: usize) {
