@@ -22,4 +22,4 @@ One that the desk's list refuses replaces nobody. The watcher's roster asks the 
 
 **A wrong guess.** Ending the members before admitting the plain publisher did not put the open notice first, since the merge gives that at its next review. The successor waits for that review too.
 
-**Still open.** If a plain publisher succeeds crashed members, and a later member goes on with their numbers, those come under the first epoch with no `NewEpoch`: `outside/finds/core/a-feed-goes-back-to-an-epoch-that-was-succeeded`. By reading, the merge keeps its epoch through the changeover.
+**An epoch came back.** If a plain publisher succeeded crashed members, and a later member went on with their numbers, those came under the first epoch with no `NewEpoch`: `outside/finds/core/a-feed-goes-back-to-an-epoch-that-was-succeeded`. The merge kept its epoch through the changeover. It now drops that when the next member joins, and no sooner, since the old members' open notices belong to it. The test is `a_member_that_goes_on_after_a_plain_publisher_succeeded_its_feed_has_a_new_epoch`.

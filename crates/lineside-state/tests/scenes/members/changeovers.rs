@@ -22,7 +22,7 @@ fn start_plain(bus: &mut Bus, value: &str) -> usize {
     plain
 }
 
-fn start_loading(bus: &mut Bus, name: &str) -> usize {
+pub fn start_loading(bus: &mut Bus, name: &str) -> usize {
     let member = bus.start_feed(name);
     bus.feed(member).publisher.pledge(Duration::from_secs(1000), true).unwrap();
     member
@@ -192,5 +192,61 @@ fn members_and_a_plain_publisher_succeed_each_other_at_a_subscriber_unless_the_s
         let (told, is_behind) = hand_over_messages(names, 0);
         assert!(told == ["message 1", "open", "message 2"] && !is_behind, "{names:?}: {told:?}, {is_behind}");
         assert_eq!(hand_over_messages(names, 7), (vec!["message 1".to_owned()], true), "{names:?}");
+    }
+}
+
+/// A desk whose events are left for the test to take.
+pub fn start_subscriber(bus: &mut Bus) -> usize {
+    let desk = bus.start_desk(Pace::Every);
+    bus.desk(desk).leave_unread();
+    desk
+}
+
+/// Publishes these numbers on `m`, 100 ms apart, and stays level for a second more.
+pub fn publish_slowly(bus: &mut Bus, node: usize, numbers: &[u64]) {
+    let now = bus.now();
+    let topic = bus.feed(node).publisher.declare(now, "m").unwrap();
+    for number in numbers.iter().map(Some).chain([None; 10]) {
+        let (now, publisher) = (bus.now(), &mut bus.feed(node).publisher);
+        publisher.note_alive(now);
+        if let Some(number) = number {
+            publisher.publish(now, topic, &number.to_le_bytes()).unwrap();
+        }
+        bus.run(100);
+    }
+}
+
+#[test]
+fn a_member_that_goes_on_after_a_plain_publisher_succeeded_its_feed_has_a_new_epoch() {
+    for closes in [true, false] {
+        let mut bus = Bus::new(1);
+        let (desk, now) = (start_subscriber(&mut bus), bus.now());
+        bus.desk(desk).subscriber.subscribe(now, "m", Duration::ZERO).unwrap();
+        let (mut epochs, mut messages) = (Vec::new(), 0);
+        for (name, numbers) in [("feed/a", [1, 2]), ("feed", [3, 4]), ("feed/a", [5, 6])] {
+            let node = if name == "feed" { bus.start_feed(name) } else { start_loading(&mut bus, name) };
+            for numbers in [&numbers[..], &[], &[], &[]] {
+                publish_slowly(&mut bus, node, numbers);
+                let now = bus.now();
+                for event in bus.desk(desk).subscriber.events(now) {
+                    match event {
+                        Event::NewEpoch(it) if it.publisher == "feed" => epochs.push(it.epoch),
+                        Event::Message(it) => {
+                            assert_eq!(Some(&it.source.epoch), epochs.last(), "an epoch has come back");
+                            messages += 1;
+                        }
+                        _ => {}
+                    }
+                }
+                bus.desk(desk).subscriber.consume_events(usize::MAX);
+            }
+            if closes && name == "feed" {
+                bus.close(node)
+            } else {
+                bus.kill(node)
+            }
+            bus.run(500);
+        }
+        assert_eq!((epochs.len(), messages), (3, 6));
     }
 }

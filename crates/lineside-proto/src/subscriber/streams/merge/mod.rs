@@ -77,9 +77,18 @@ impl Merger {
             self.groups_begun = self.groups_begun.wrapping_add(1);
             self.groups.len() - 1
         });
-        self.groups[group].slots.push(slot);
+        let Group { voice, slots, .. } = &mut self.groups[group];
+        if std::mem::take(&mut voice.is_succeeded) && slots.iter().all(|&it| self.members[it].vitals.is_over) {
+            voice.epoch = None;
+        }
+        slots.push(slot);
         self.members.insert(slot, Member::new(group, source, (now, uptime), pledge));
         self.members[slot].generation = self.groups[group].generation;
+    }
+
+    /// A plain publisher has replaced the members of this feed. The next to join begins a new epoch.
+    pub fn note_changeover(&mut self, feed: &str) {
+        self.groups.iter_mut().filter(|it| it.name == feed).for_each(|it| it.voice.is_succeeded = true);
     }
 
     /// Takes in the pledge of a member's heartbeat.

@@ -42,6 +42,8 @@ pub struct Voice {
     /// Present from its `NewEpoch` on.
     pub epoch: Option<Epoch>,
     epochs: u64,
+    /// A plain publisher has taken the feed's name since a member last joined.
+    pub is_succeeded: bool,
     /// The latest birth of a member whose message has been delivered.
     pub youngest: Instant,
     /// It has delivered a message that was held back, and whose age the inbox has yet to judge.
