@@ -2,6 +2,7 @@
 
 mod changeovers;
 mod restarts;
+mod rewinds;
 mod trains;
 mod world;
 

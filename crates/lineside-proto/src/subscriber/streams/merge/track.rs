@@ -274,7 +274,11 @@ impl Track {
                     |seq: u64, (number, at): (u64, u64)| number.saturating_add(seq).saturating_sub(at).max(1);
                 let latest = self.reached.map(|it| (it, self.seq)).or(self.before_jump);
                 let lost = match self.first.zip(latest) {
-                    Some((earliest, latest)) => (number_of(first, earliest), number_of(last, latest).min(MAX_NUMBER)),
+                    Some((earliest, latest)) => {
+                        // Before its first, all that is known is that its numbers rose from 1 or more.
+                        let earliest = if first < earliest.1 { (1, 1) } else { earliest };
+                        (number_of(first, earliest), number_of(last, latest).min(MAX_NUMBER))
+                    }
                     None => (1, u64::MAX),
                 };
                 return self.news.add_lost(Lost { first: lost.0, last: lost.1, cause }, arrival);
