@@ -16,6 +16,8 @@ Status: partly fixed
 
 **Cost.** Nine bytes in the heartbeats of a member that misses a fellow. After a cut, `>` is behind for 1.25 s more if a feed had no level member in it. A desk that is behind as it unsubscribes gets an open notice if a spare is dead.
 
+**A regression.** An outside test found that a spare which died long before a desk began gave it open notices at the last member's clean close: `outside/finds/core/a-spare-that-died-long-ago-spoils-a-clean-close`. Letting the pledge's word expire would bring the silent loss back, since a long cut looks the same as a death. So the notice is put off instead, if the last member was level until it closed: `Closed` stands for the time after, and the notice comes when another member starts. It is still false then if the spare was dead, and none comes if the desk has forgotten the feed, a minute after its close.
+
 **Left.** [A member that neither the desk nor any fellow has heard](../proving-lives.md#the-argument-checked).
 
 **Tests.** Those of `scenes/members/trains/absentees.rs`. That of the second row passes without its fix too, which only a random world showed to be needed.

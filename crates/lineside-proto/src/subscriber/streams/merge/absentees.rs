@@ -22,6 +22,8 @@ pub struct Absentees {
     pub are_stood_in_for: bool,
     /// A subscription that began after this has been told nothing of them.
     told_at: Instant,
+    /// The feed's `Closed` says all that there is to say, until another member starts.
+    is_put_off: bool,
 }
 
 impl Unheard {
@@ -35,6 +37,12 @@ impl Unheard {
     fn slot(self) -> usize {
         let (Self::Known(slot) | Self::MissedBy(slot)) = self;
         slot
+    }
+
+    /// Whether it was never heard here, and the member that misses it has brought all until it closed.
+    fn is_excused_at_close(self, scene: Scene<'_>, covered_until: Instant) -> bool {
+        let last = &scene.members[self.slot()];
+        matches!(self, Self::MissedBy(_)) && covered_until >= last.listed_until().min(last.vitals.open_until)
     }
 
     /// Whether it has turned out to be dead, or nobody is left to say.
@@ -65,11 +73,18 @@ impl Absentees {
         let (has_hole, are_all_gone) = (cover.unbroken_since > from, scene.all().all(|it| it.1.vitals.is_gone));
         let has_closed = are_all_gone && scene.last_open().is_some_and(|it| it.1.vitals.has_closed);
         let dead = std::mem::replace(&mut self.unheard, Unheard::find(scene)).filter(|it| it.is_over(scene));
-        let is_untold = self.are_stood_in_for || (!are_all_gone && history.subscribed_at > self.told_at);
+        let is_untold =
+            self.are_stood_in_for || self.is_put_off || (!are_all_gone && history.subscribed_at > self.told_at);
+        self.is_put_off = is_untold
+            && has_closed
+            && !has_hole
+            && dead.is_none()
+            && self.unheard.is_some_and(|it| self.is_put_off || it.is_excused_at_close(scene, cover.until));
         self.are_stood_in_for = self.unheard.is_some()
             && ((is_untold && !has_hole && !are_all_gone) || scene.all().any(|it| it.1.vitals.is_live));
         self.told_at = if are_all_gone && self.unheard.is_some() { self.told_at } else { scene.now };
-        let unheard = dead.or(self.unheard.filter(|_| has_hole || has_closed)).filter(|_| is_untold);
+        let unheard =
+            dead.or(self.unheard.filter(|_| has_hole || has_closed)).filter(|_| is_untold && !self.is_put_off);
         let mut hung = scene.all().filter(|(_, it)| !it.vitals.is_gone && it.hung_for(scene.now) >= scene.patience());
         let hung = hung.find(|it| has_hole && it.1.level_since() <= from).map(|it| it.0);
         let until = if has_hole { cover.unbroken_since } else { scene.now + Duration::from_nanos(1) };

@@ -60,6 +60,48 @@ fn a_desk_that_never_heard_a_cut_off_member_is_warned_when_the_other_hangs_and_c
 }
 
 #[test]
+fn a_spare_that_died_before_a_desk_began_brings_no_notice_at_a_clean_close() {
+    for seed in 0..4 {
+        let mut it = Railway::with_members(seed, 2);
+        it.kill(0);
+        it.run(6000);
+        it.open_desks();
+        it.run(1500);
+        let train = it.advance(5);
+        it.run(1000);
+        it.take_troubles();
+        it.close(1);
+        it.run(6000);
+        it.readers[1].unsubscribe(&mut it.bus);
+        it.run(500);
+        it.assert_delivered(train, 1..=5);
+        assert_eq!(it.readers[1].troubles, [""; 0]);
+    }
+}
+
+#[test]
+fn a_desk_that_never_heard_a_cut_off_member_is_warned_when_the_feed_goes_on_after_a_clean_close() {
+    for (wait, next) in [(100, 1), (700, 0), (700, 2), (8000, 0), (8000, 1)] {
+        tell(2, |it| {
+            it.open_desks_without_a_member();
+            it.advance(2);
+            it.close(1);
+            it.take_troubles();
+            it.run(wait);
+            it.make("m.new", 1);
+            it.advance(2);
+            it.kill(0);
+            it.start(next, 0);
+            it.run(1000);
+            let troubles = &it.readers[1].troubles;
+            for notice in ["> 1..None", "m.1A01 3..None"] {
+                assert!(troubles.iter().any(|it| it.starts_with(notice)), "{wait} {next}: {troubles:?}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_subscription_that_begins_after_the_last_member_was_given_up_gets_a_notice_when_another_starts() {
     tell(1, |it| {
         it.unsubscribe();
