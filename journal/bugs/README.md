@@ -165,6 +165,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
+- [A rewind's notice begins late if the feed's source skipped a number](a-rewinds-notice-begins-late-after-a-skipped-number.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
