@@ -13,7 +13,7 @@ use crate::{Instant, Purpose, Transmit};
 impl Feed {
     /// Whether its heartbeats, or some pages of them, do not come.
     pub(super) fn is_unlisted(&self) -> bool {
-        self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER
+        self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER || self.liveness.is_buried
     }
 
     pub(super) fn expire_by_own_clock(&mut self, now: Instant, desk: &mut Desk) {
