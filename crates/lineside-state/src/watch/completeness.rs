@@ -116,13 +116,14 @@ impl Watches {
         for (watch, member, alarm) in self.alarms.take().filter(|it| self.watches.contains_key(&it.0)) {
             self.outbox.push(Queued::Alarm(watch, member, alarm));
         }
-        let streams = self
-            .table
-            .streams
-            .iter()
-            .filter(|(_, it)| it.standing != Standing::Removed && !it.is_new(self.reviewed_at));
-        let untold =
-            BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
+        let watches_lacking = |is_new| {
+            let streams = self.table.streams.iter().map(|(_, it)| it);
+            let streams =
+                streams.filter(|it| it.standing != Standing::Removed && it.is_new(self.reviewed_at) == is_new);
+            BTreeSet::from_iter(streams.flat_map(|it| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch))
+        };
+        // A feed's new topic undoes no `Synced`, but the next one waits for it.
+        let (untold, arriving) = (watches_lacking(false), watches_lacking(true));
         for (&id, watch) in &mut self.watches {
             watch.told_unreadable.retain(|name| self.unreadable.contains(name));
             for name in self.unreadable.iter().filter(|name| self.patterns.admits(id, name)) {
@@ -132,7 +133,9 @@ impl Watches {
             }
             let covers = watch.covers.as_ref().filter(|_| !untold.contains(&id));
             // Until the news has been reviewed, the list may lack a publisher.
-            if covers != watch.told.as_ref() && (covers.is_none() || !self.has_news) {
+            if covers != watch.told.as_ref()
+                && (covers.is_none() || !(self.has_news || arriving.contains(&id) || !watch.unplaced.is_empty()))
+            {
                 watch.told = covers.cloned();
                 self.outbox.push(covers.map_or(Queued::Unsynced(id), |covers| Queued::Synced(id, covers.clone())));
             }

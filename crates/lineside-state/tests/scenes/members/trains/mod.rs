@@ -13,6 +13,7 @@ mod absentees;
 mod backlogs;
 mod cases;
 mod heirs;
+mod new_topics;
 mod railway;
 mod reader;
 mod restarts;
