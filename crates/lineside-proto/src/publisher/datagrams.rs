@@ -167,7 +167,7 @@ impl Publisher {
             }
             Body::Nak(nak) if nak.token == token => {
                 self.counters.naks_received += 1;
-                if self.scheduler.drops_copies() && self.roster.is_without_lanes(from) {
+                if self.scheduler.withholds_copies() && self.roster.is_without_lanes(from) {
                     return self.counters.naks_refused += 1;
                 }
                 // Unicast is the ruin of a shared link, but the cure for a desk's own port.

@@ -14,6 +14,7 @@ const LONGEST_RUN: usize = 256;
 const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// How many of the lanes' packets go before one that is fetched: while they are on time, and while they are late.
+/// Copies that wait for late lanes get the first share, so that the heartbeats among them come often enough.
 const LANES_PER_FETCHED: [usize; 2] = [3, 15];
 
 /// Late lanes have this part of a window to catch up in, which leaves time to pay those who went without.
@@ -55,9 +56,12 @@ pub(super) struct Scheduler {
     run: usize,
     next_in_rota: usize,
     lanes_since_fetched: usize,
+    lanes_since_copied: usize,
     /// For how long lanes have been busy, and late. A stop of the process does not count.
     busy_for: Duration,
     late_for: Duration,
+    /// The same, since nothing at all was due.
+    run_for: Duration,
     offered_at: Instant,
     lanes: LaneState,
     window: Duration,
@@ -87,6 +91,7 @@ impl Scheduler {
         let elapsed = (now - std::mem::replace(&mut self.offered_at, now)).min(HEARTBEAT_INTERVAL);
         self.busy_for = if self.are_lanes_busy() { self.busy_for + elapsed } else { Duration::ZERO };
         self.late_for = if lanes.are_late { self.late_for + elapsed } else { Duration::ZERO };
+        self.run_for += elapsed;
         self.lanes = lanes;
         let takes_turns = self.is_never_idle();
         let first: &[Turn] = match self.are_lanes_busy() {
@@ -105,13 +110,18 @@ impl Scheduler {
             self.count(turn, taken.is_some());
             taken
         });
-        self.run = if taken.is_some() { self.run + 1 } else { 0 };
+        (self.run, self.run_for) = if taken.is_some() { (self.run + 1, self.run_for) } else { (0, Duration::ZERO) };
         taken
     }
 
-    /// Their takers must then not be sent the same as repairs.
-    pub fn drops_copies(&self) -> bool {
+    /// Whether copies wait for late lanes, or are dropped. Their takers must then not be sent the same as repairs.
+    pub fn withholds_copies(&self) -> bool {
         self.is_rationing() && self.lanes.are_late && self.busy_for > LONGEST_BURST
+    }
+
+    /// A link that was idle lately may soon be so again, as between batches.
+    fn can_copies_wait(&self) -> bool {
+        self.run_for <= self.window / PART_OF_WINDOW
     }
 
     #[inline]
@@ -124,7 +134,9 @@ impl Scheduler {
     fn ration(&self, turn: Turn) -> Option<Turn> {
         match turn {
             _ if !self.is_rationing() => Some(turn),
-            Turn::Copy if self.drops_copies() => Some(Turn::HeartbeatCopy),
+            Turn::Copy if !self.withholds_copies() => Some(turn),
+            Turn::Copy if self.can_copies_wait() => (self.lanes_since_copied >= LANES_PER_FETCHED[0]).then_some(turn),
+            Turn::Copy => Some(Turn::HeartbeatCopy),
             Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[0] => None,
             Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[1] && self.lanes.are_late => {
                 (self.late_for <= LONGEST_BURST).then_some(Turn::SmallDebt)
@@ -139,9 +151,11 @@ impl Scheduler {
             Turn::Lanes if is_taken => {
                 self.lanes_run += 1;
                 self.lanes_since_fetched += 1;
+                self.lanes_since_copied += 1;
             }
             Turn::Lanes => (self.lanes_run, self.busy_for) = (0, Duration::ZERO),
             Turn::CatchUp if is_taken => self.lanes_since_fetched = 0,
+            Turn::Copy if is_taken => self.lanes_since_copied = 0,
             _ => {}
         }
     }

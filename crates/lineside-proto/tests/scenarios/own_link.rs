@@ -161,3 +161,23 @@ fn copies_do_not_keep_a_desk_with_multicast_behind_after_its_publishers_long_pau
     assert!(alone < 1400 / 4, "alone it lacks {alone}");
     assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
 }
+
+/// The feed takes 45% of the link, and so do its copies.
+#[test]
+fn a_feed_in_batches_does_not_starve_a_desk_whose_copies_fit_the_link() {
+    for seconds in [1, 2] {
+        let (mut bus, feed, desk) = Bus::pair();
+        let other = start_desks_with_peers(&mut bus, (feed, desk), 1)[0];
+        bus.narrow_own_link(feed, 2000);
+        let tick = Duration::from_secs(seconds);
+        for _ in 0..20 {
+            (0..3600 * seconds).for_each(|_| _ = bus.try_publish(feed, "a", 256).unwrap());
+            bus.run(tick);
+        }
+        for it in [desk, other] {
+            assert!(bus.worst_latency(it) < tick, "{:?} of {tick:?}", bus.worst_latency(it));
+            assert!(!bus.story(it).contains(&Silent(feed)), "silent in {tick:?}");
+            bus.assert_got_all(it, feed, "a");
+        }
+    }
+}
