@@ -111,9 +111,12 @@ fn the_alarm_for_network_loss_measures_a_light_feed_truly() {
 }
 
 #[track_caller]
+fn has_state(host: &Namespace, process: &Process, state: &str) -> bool {
+    run(host, &format!("stat {}", process.id())).1.lines().next().is_some_and(|it| it.contains(state))
+}
+
 fn await_state(host: &Namespace, process: &Process, state: &str) {
-    let says = || run(host, &format!("stat {}", process.id())).1.lines().next().is_some_and(|it| it.contains(state));
-    eventually(state, || says().then_some(()));
+    eventually(state, || has_state(host, process, state).then_some(()));
 }
 
 #[test]
@@ -133,8 +136,11 @@ fn stat_shows_a_member_that_has_lost_its_source() {
     let mut member = start(&host, "put a --follow --name box --member a --alive-within 500ms --interface lo");
     feed(&mut member, "-\n");
     await_state(&host, &member, "STALE");
-    feed(&mut member, "\n");
-    await_state(&host, &member, "running");
+    // One sign of life lasts only half a second.
+    eventually("running", || {
+        feed(&mut member, "\n");
+        has_state(&host, &member, "running").then_some(())
+    });
 }
 
 /// Nobody reads its output.
