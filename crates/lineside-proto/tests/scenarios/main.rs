@@ -27,6 +27,7 @@ mod max_age;
 mod memory;
 mod names;
 mod narrow;
+mod over_budget;
 mod overload;
 mod own_link;
 mod partings;

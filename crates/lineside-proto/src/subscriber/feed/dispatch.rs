@@ -17,7 +17,10 @@ impl Feed {
             return;
         }
         // Until it has answered, a greeting stands in for a heartbeat. After that it would hide a silence.
-        if matches!(body, Body::Greeting(_)) && self.contact.token().is_some() {
+        if let (Body::Greeting(beat), Some(_)) = (&body, self.contact.token()) {
+            if self.path.is_left_out() && self.count_topics(beat) {
+                self.follow_up(now, desk);
+            }
             return self.report_needs(now);
         }
         if matches!(&body, Body::Located(located) if self.hear_forecast(now, located)) {

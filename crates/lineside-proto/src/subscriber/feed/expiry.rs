@@ -7,7 +7,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{SILENT_AFTER, Urgency};
 use crate::subscriber::streams::Uptimes;
 use crate::tuning::STEP;
-use crate::wire::{Located, Service};
+use crate::wire::Located;
 use crate::{Instant, Purpose, Transmit};
 
 impl Feed {
@@ -27,8 +27,8 @@ impl Feed {
         let is_unlisted = self.is_unlisted();
         let uptime = if is_unlisted { uptimes.now } else { self.liveness.beat_uptime };
         self.edge_forecast.expire(uptime, &mut self.streams, &mut desk.sink());
-        let may_ask = (is_unlisted || self.edge_forecast.is_in_use() || now < desk.makes_room_until)
-            && self.path.service() != Service::OverBudget;
+        let may_ask =
+            (is_unlisted || self.edge_forecast.is_in_use() || now < desk.makes_room_until) && !self.path.is_left_out();
         if may_ask && self.forecast_due_at == Instant::NEVER && self.edge_forecast.is_needed(uptimes, &self.streams) {
             // If all feeds asked together, a full port would have room for only the first answer.
             self.forecast_due_at = now + (STEP * 2).mul_f64(desk.rng.random());

@@ -68,10 +68,7 @@ impl Feed {
             self.state = beat.state.0.or(self.state);
         }
         // Also of one that was taken for dead, which may be let back in before its next heartbeat.
-        let has_more_topics = beat.topics > self.lookup.declared;
-        if has_more_topics {
-            (self.lookup.declared, self.state_topics) = (beat.topics, beat.state_topics());
-        }
+        let has_more_topics = self.count_topics(beat);
         if !is_recent {
             if !self.is_over() && (self.streams.learn_of_past(beat) || has_more_topics) {
                 self.follow_up(now, desk);
@@ -115,6 +112,15 @@ impl Feed {
         } else {
             (self.needs_follow_up, self.wake_at) = (true, now);
         }
+    }
+
+    /// Says whether it has declared more than was known.
+    pub(super) fn count_topics(&mut self, beat: &Heartbeat<'_>) -> bool {
+        let has_more = beat.topics > self.lookup.declared;
+        if has_more {
+            (self.lookup.declared, self.state_topics) = (beat.topics, beat.state_topics());
+        }
+        has_more
     }
 
     /// All that is known of a silent publisher expires together, so a digest must add nothing younger to that.

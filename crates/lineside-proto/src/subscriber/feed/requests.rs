@@ -79,7 +79,13 @@ impl Feed {
                 now >= self.contact.hello_due_at() || (self.path.needs().lacks_multicast && self.contact.has_news());
             let hello = (has_stirred && is_due && desk.ration.try_spend(now, self.urgency_of_hello(now, desk)))
                 .then(|| self.write_hello(now, desk, buffer));
-            return hello.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
+            // One that is refused them gets no heartbeat, and needs the names to know whether it is missing anything.
+            let request = hello.or_else(|| {
+                let token =
+                    self.contact.token().filter(|_| has_stirred && self.path.is_left_out() && !self.is_over())?;
+                Some(Body::Lookup(self.lookup.poll(now, token, &self.contact)?).start(self.epoch, buffer).finish())
+            });
+            return request.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
         let rationed = |at: Instant, is_repeat: bool| if is_repeat { at.max(self.repeats_from) } else { at };
