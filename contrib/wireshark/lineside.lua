@@ -6,7 +6,7 @@
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
-local MAGIC, VERSION, SEALED = 0x4c, 8, 0xe5
+local MAGIC, VERSION, SEALED = 0x4c, 9, 0xe5
 -- How a knock begins in every version.
 local KNOCK = 0x4c0618
 -- Added to the kind of a packet that goes by unicast in place of multicast.

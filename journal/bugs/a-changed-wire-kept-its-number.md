@@ -13,3 +13,6 @@ Status: fixed, before any release had it
 **Test.** `crates/lineside-proto/tests/wire.rs` pins the number. `outside/finds/tools/an-old-desk-takes-a-new-publishers-state-for-empty` runs both releases.
 
 **Cost.** There is no rolling upgrade from 6b633558.
+
+**It happened again.** A new tag for loaded keys came within format 8, so a desk of 9a082615 took a newer publisher's loaded state for empty (`an-older-desk-takes-a-loaded-state-for-empty`). The format is now 9.
+`wire.rs` pins packets, and not the state's messages inside them, so no test asked for a new number.

@@ -8,7 +8,7 @@ pub(super) const MAGIC: u8 = b'L';
 pub(super) const EXTENDED: u8 = 0x40;
 
 /// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 
 /// Why a datagram could not be parsed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
