@@ -20,3 +20,6 @@ It now follows the stream, and says `Resumed` if it goes on in order, and `Order
 In d4dd6403, a desk that never empties its socket asks by unicast what has left the window. In a like world, unsettled debts fell from about 320 to 78, and late ones from about 1,290 to 1,029. But it delivered 357 messages and not 1,119, so that was not kept (simulated, one draw).
 
 **Since.** [Lateness no longer breeds requests,](../many-desks.md) and joins and the start cost less. A machine that cannot carry the heartbeats still collapses.
+
+**In the simulator those notices are late, and none is missing.** That test's run ends at 14 s, with some 315 debts unsettled. Given longer, every one is paid or named by 23 s, though the overload goes on, and no rule but `Late` breaks
+(three seeds, with a stock socket buffer and a large one). `desks_that_never_empty_their_sockets_have_every_gap_named_in_the_end` holds that. [Real processes still leave some unsettled](requests-queue-at-a-starved-publisher.md#on-two-cores).

@@ -48,3 +48,15 @@ Reading on had at first no limit but 32 batches, so a flood that kept the queue 
 
 **Cost.** A welcome has one more field, which takes no room unless its hello waited 2 ms. The kernel stamps what a publisher receives. After a pause, one turn may read 32 batches.
 While most publishers are starved, a desk of a large bus repeats a lost fetch up to eight times later.
+
+## On two cores
+
+Unsettled debts and wrong ranges come back at a heavier overload. `lineside-lab run workloads/peak.toml --rate-div 1000 --desk-div 7 --settle 60` on two cores has 78 desks for each, where the full size on 32 has 34.
+At c817d030 (real, one run each, on a machine whose other cores were busy):
+
+| `--seed` | Lost | `Unsettled` | `WrongRange` | `EarlyNotice` | `Resumed` | `FalseAlarm` | `Late` |
+|---|---|---|---|---|---|---|---|
+| 1 | 30% | 0 | 0 | 30 | 0 | 1 | 179,220 |
+| 2 | 66% | 1,701 | 131 | 7,794 | 6,668 | 20 | 211,545 |
+
+The three unsettled debts that the report shows begin at message 1. The three wrong ranges are of one desk, came at 59 s, and reach 0.7 to 1.2 s before the subscription. One `publish` took 0.8 s. None of this is mended, and no test shows it.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lineside_check::{Report, judge};
+use lineside_check::{Breach, Report, judge};
 use lineside_sim::{Charges, Moment, Options, simulate};
 use lineside_workload::{Plan, SECOND, Scale, Workload};
 
@@ -71,4 +71,28 @@ fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read
 #[should_panic(expected = "a tick froze a desk")]
 fn ticks_that_overflow_a_stock_buffer_freeze_no_desk() {
     assert_ticks_freeze_for_under(250.0);
+}
+
+/// Forty publishers' heartbeats alone are more than these can read, for the whole run. That may only cost them time.
+#[test]
+fn desks_that_never_empty_their_sockets_have_every_gap_named_in_the_end() {
+    for (seed, socket_kib) in (1..=3).flat_map(|seed| [(seed, 416), (seed, 4096)]) {
+        let text = format!(
+            r#"
+            seed = {seed}
+            duration_s = 10
+            window_s = 2
+            network = {{ socket_kib = {socket_kib} }}
+            feed = [{{ name = "position", publishers = 40, racks = [0, 0], topics = 80, rate = 80 }}]
+            desks = [{{ name = "desk", count = 4, racks = [1, 1], topics = 80 }}]
+            "#
+        );
+        let mut plan = Plan::new(&Workload::parse(&text).unwrap(), Scale::default());
+        plan.end += 60 * SECOND;
+        let charges = Charges { receive_ns: 2e6, send_ns: 3e6, ..Charges::default() };
+        let (plan, options) = (Arc::new(plan), Options { charges, kernel_sockets: true, ..Options::default() });
+        let run = simulate(&plan, &options, drop).unwrap().run;
+        let report = judge(&plan, &run);
+        assert!(report.notices > 0 && report.examples.iter().all(|it| it.breach == Breach::Late), "{report}");
+    }
 }
