@@ -52,6 +52,10 @@ impl<const WIDTH: usize> Histogram<WIDTH> {
         self.lost += other.lost;
     }
 
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.counts.capacity() * size_of::<u64>()
+    }
+
     pub(crate) fn pairs(&self) -> u64 {
         self.counts.iter().sum::<u64>() + self.lost
     }

@@ -94,6 +94,11 @@ impl Usage {
         Usage { process, cpu_s: 0.0, memory_bytes: 0, counters: BTreeMap::new(), ticks: Vec::new() }
     }
 
+    /// The memory that its counts of traffic take, which grows with time.
+    pub fn timeline_bytes(&self) -> usize {
+        size_of_val(self.ticks.as_slice())
+    }
+
     /// Counts packets that the process sent.
     #[inline]
     pub fn sent(&mut self, now: Nanos, purpose: Purpose, packets: u64, wire_bytes: u64) {

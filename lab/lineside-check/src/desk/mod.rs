@@ -213,6 +213,11 @@ impl Checker {
         self.ledger.flag(breach, now, format_args!("topic {id}, {topic} from {publisher}, {why}"));
     }
 
+    /// The memory that its histograms of each part of the run take, which grows with time.
+    pub fn timeline_bytes(&self) -> usize {
+        self.stopwatch.timeline_bytes()
+    }
+
     /// Totals so far.
     pub fn progress(&self) -> Progress {
         Progress { delivered: self.delivered, latest_latency: self.latest_latency, ..self.ledger.progress() }

@@ -125,6 +125,11 @@ impl Stopwatch {
         latency
     }
 
+    pub(super) fn timeline_bytes(&self) -> usize {
+        let slices = self.timing.slices.iter().map(|it| it.memory_bytes());
+        slices.chain(self.timing.intervals.iter().map(|it| it.memory_bytes())).sum()
+    }
+
     pub(super) fn timing(&self) -> Timing {
         let mut all = self.clone();
         all.end_tick(all.tick_ends);

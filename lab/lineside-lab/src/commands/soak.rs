@@ -17,6 +17,7 @@ use crate::multicast;
 use crate::options::Output;
 use crate::real::progress;
 use crate::real::resources::Resources;
+use crate::real::worker::Status;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,8 +36,6 @@ pub struct Arguments {
 
 const PUBLISHERS: u32 = 4;
 const DESKS: u32 = 12;
-/// The lab's own record of traffic grows in every worker, by 136 bytes ten times a second.
-const TIMELINE_BYTES_PER_S: u64 = 1360;
 /// The bus's tables vary with the topics held and the epochs remembered.
 const CHURN_BYTES: u64 = 64 << 10;
 /// The sockets that hold group memberships come and go with subscriptions.
@@ -61,7 +60,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
         for (&process, &pid) in &view.pids {
             let Ok(resources) = Resources::of(pid) else { continue };
             let thirds = holdings.entry(process).or_insert([Holdings::UNSEEN; 3]);
-            thirds[(view.now * 3 / plan.duration) as usize].add(resources, view.statuses[&process].bus_bytes as u64);
+            thirds[(view.now * 3 / plan.duration) as usize].add(resources, &view.statuses[&process]);
         }
     })?;
     drop(line);
@@ -70,7 +69,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
     println!("In each third of the run, for processes that were never killed:");
     let mut all_flat = true;
     for (&process, &thirds) in holdings.iter().filter(|(process, _)| plan.lives(**process).len() == 1) {
-        let flat = is_flat(thirds, u64::from(arguments.minutes) * 20);
+        let flat = is_flat(thirds);
         all_flat &= flat;
         println!(
             "  {:<7} resident KiB {:>5?}  in the bus, least {:>4?} and most {:>4?}  descriptors {:?}  {}",
@@ -88,6 +87,7 @@ pub fn main(arguments: Arguments) -> anyhow::Result<ExitCode> {
 /// What one process held during one third of the run.
 #[derive(Clone, Copy)]
 struct Holdings {
+    /// Without the lab's own record, which grows in every worker.
     most_resident_bytes: u64,
     most_descriptors: u64,
     least_bus_bytes: u64,
@@ -98,8 +98,10 @@ impl Holdings {
     const UNSEEN: Self =
         Self { most_resident_bytes: 0, most_descriptors: 0, least_bus_bytes: u64::MAX, most_bus_bytes: 0 };
 
-    fn add(&mut self, resources: Resources, bus_bytes: u64) {
-        self.most_resident_bytes = self.most_resident_bytes.max(resources.resident_bytes);
+    fn add(&mut self, resources: Resources, status: &Status) {
+        let resident_bytes = resources.resident_bytes.saturating_sub(status.timeline_bytes as u64);
+        let bus_bytes = status.bus_bytes as u64;
+        self.most_resident_bytes = self.most_resident_bytes.max(resident_bytes);
         self.most_descriptors = self.most_descriptors.max(resources.descriptors);
         self.least_bus_bytes = self.least_bus_bytes.min(bus_bytes);
         self.most_bus_bytes = self.most_bus_bytes.max(bus_bytes);
@@ -108,10 +110,10 @@ impl Holdings {
 
 /// A late fault may make the bus hold more than it ever has, and the allocator then keeps those pages. That is no
 /// leak, provided that the bus accounts for it and that what the bus holds between faults has not risen.
-fn is_flat([first, middle, last]: [Holdings; 3], third_s: u64) -> bool {
+fn is_flat([first, middle, last]: [Holdings; 3]) -> bool {
     let with_margin = |bytes: u64| bytes + bytes / 10;
     let new_high = last.most_bus_bytes.saturating_sub(first.most_bus_bytes.max(middle.most_bus_bytes));
-    last.most_resident_bytes <= with_margin(middle.most_resident_bytes) + TIMELINE_BYTES_PER_S * third_s + new_high
+    last.most_resident_bytes <= with_margin(middle.most_resident_bytes) + new_high
         && last.least_bus_bytes <= with_margin(middle.least_bus_bytes) + CHURN_BYTES
         && last.most_descriptors <= middle.most_descriptors + MORE_DESCRIPTORS_ALLOWED
 }
@@ -164,9 +166,9 @@ mod tests {
         let calm =
             Holdings { most_resident_bytes: 8 * MIB, most_descriptors: 13, least_bus_bytes: MIB, most_bus_bytes: MIB };
         let backlog = Holdings { most_resident_bytes: 12 * MIB, most_bus_bytes: 5 * MIB, ..calm };
-        assert!(is_flat([calm, calm, backlog], 600));
-        assert!(!is_flat([calm, calm, Holdings { most_bus_bytes: MIB, ..backlog }], 600));
-        assert!(!is_flat([calm, calm, Holdings { least_bus_bytes: 2 * MIB, ..backlog }], 600));
-        assert!(!is_flat([calm, calm, Holdings { most_descriptors: 16, ..calm }], 600));
+        assert!(is_flat([calm, calm, backlog]));
+        assert!(!is_flat([calm, calm, Holdings { most_bus_bytes: MIB, ..backlog }]));
+        assert!(!is_flat([calm, calm, Holdings { least_bus_bytes: 2 * MIB, ..backlog }]));
+        assert!(!is_flat([calm, calm, Holdings { most_descriptors: 16, ..calm }]));
     }
 }

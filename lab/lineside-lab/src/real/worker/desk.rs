@@ -178,6 +178,7 @@ impl Desk<'_> {
             silent_publishers: self.publishers.is_silent.values().filter(|&&silent| silent).count(),
             restarts_seen: self.publishers.restarts,
             bus_bytes: self.bus.memory_bytes(),
+            timeline_bytes: self.checker.timeline_bytes(),
             ..Status::default()
         }
     }

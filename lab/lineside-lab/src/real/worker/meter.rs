@@ -46,6 +46,10 @@ impl Meter {
         (tally.naks, tally.repairs)
     }
 
+    pub fn timeline_bytes(&self) -> usize {
+        self.tally().usage.timeline_bytes()
+    }
+
     pub fn usage(&self, counters: impl Iterator<Item = Counter>) -> anyhow::Result<Usage> {
         let resources = getrusage(UsageWho::RUSAGE_SELF)?;
         let mut usage = self.tally().usage.clone();

@@ -53,6 +53,8 @@ pub struct Status {
     pub restarts_seen: u64,
     /// What the bus says it holds.
     pub bus_bytes: usize,
+    /// What the worker's own record of the run holds.
+    pub timeline_bytes: usize,
 }
 
 const STATUS_EVERY: Nanos = 200 * MILLISECOND;
@@ -144,7 +146,8 @@ impl Worker {
     fn report(&mut self, now: Nanos, status: Status) -> anyhow::Result<()> {
         self.next_status = now + STATUS_EVERY;
         let (naks_sent, repairs_sent) = self.meter.naks_and_repairs_sent();
-        tell(self.orders.process, &Status { naks_sent, repairs_sent, ..status })
+        let timeline_bytes = status.timeline_bytes + self.meter.timeline_bytes();
+        tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status })
     }
 
     fn save_is_due(&self, now: Nanos) -> bool {
