@@ -60,3 +60,7 @@ At c817d030 (real, one run each, on a machine whose other cores were busy):
 | 2 | 66% | 1,701 | 131 | 7,794 | 6,668 | 20 | 211,545 |
 
 The three unsettled debts that the report shows begin at message 1. The three wrong ranges are of one desk, came at 59 s, and reach 0.7 to 1.2 s before the subscription. One `publish` took 0.8 s. None of this is mended, and no test shows it.
+
+A third run (`--desk-div 6 --seed 2`, a later build) logged each desk's unfinished feeds. It lost 46%, but left nothing unsettled and no wrong range, so it traced neither.
+30 s after their start, desks still lacked 116 welcomes and 20 lists of names, and in 421 feeds had yet to learn where a stream began. Each such desk knew that it was behind. By 50 s all had met.
+A lead, by reading: `Stream::settle_before` names nothing in a stream that has not begun, so while its publisher is heard and does not answer, no notice comes however old the gap.
