@@ -13,4 +13,5 @@ Every Rust test program with a real clock was then run 17 times, and those of th
 ## A sign of life that ran out
 
 `stat_shows_a_member_that_has_lost_its_source` failed in both of two whole runs that shared a machine, and passed six times of six alone. It gave one sign of life, which lasts 500 ms, and then waited for `stat` to say `running`.
-If no look falls within that time, `STALE` is right for good. That cause is from reading. The test now gives a sign before each look. Nobody else has checked the change.
+If no look falls within that time, `STALE` is right for good. That cause is from reading. A sign before each look was steady, but no longer proved that one suffices.
+The test now gives one again, and lets it last an hour. So it also proves that `-` alone brings `STALE`. A second test lets a sign of 500 ms run out.

@@ -111,12 +111,9 @@ fn the_alarm_for_network_loss_measures_a_light_feed_truly() {
 }
 
 #[track_caller]
-fn has_state(host: &Namespace, process: &Process, state: &str) -> bool {
-    run(host, &format!("stat {}", process.id())).1.lines().next().is_some_and(|it| it.contains(state))
-}
-
 fn await_state(host: &Namespace, process: &Process, state: &str) {
-    eventually(state, || has_state(host, process, state).then_some(()));
+    let says = || run(host, &format!("stat {}", process.id())).1.lines().next().is_some_and(|it| it.contains(state));
+    eventually(state, || says().then_some(()));
 }
 
 #[test]
@@ -133,14 +130,21 @@ fn stat_shows_twins_and_the_watch_that_they_keep_incomplete_until_one_ends() {
 #[test]
 fn stat_shows_a_member_that_has_lost_its_source() {
     let host = Namespace::new().unwrap();
+    // A sign of life outlasts the test, so each change of state is the work of one line.
+    let mut member = start(&host, "put a --follow --name box --member a --alive-within 1h --interface lo");
+    for (line, state) in [("-\n", "STALE"), ("\n", "running")].repeat(2) {
+        feed(&mut member, line);
+        await_state(&host, &member, state);
+    }
+}
+
+#[test]
+fn stat_shows_a_member_whose_sign_of_life_has_run_out() {
+    let host = Namespace::new().unwrap();
     let mut member = start(&host, "put a --follow --name box --member a --alive-within 500ms --interface lo");
-    feed(&mut member, "-\n");
+    feed(&mut member, "\n1 k=v\n");
+    eventually("it has read both lines", || (counter(&member, "messages_published") > 0).then_some(()));
     await_state(&host, &member, "STALE");
-    // One sign of life lasts only half a second.
-    eventually("running", || {
-        feed(&mut member, "\n");
-        has_state(&host, &member, "running").then_some(())
-    });
 }
 
 /// Nobody reads its output.
