@@ -10,6 +10,8 @@ use lineside::{Deafness, Event, Subscriber, Watcher};
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
+use crate::bus_options::ensure_peers_are_found;
+
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// `Blackout` comes some 300 ms after `Hearing`, or not at all.
@@ -79,6 +81,11 @@ impl Vigil {
     pub fn was_cut_off(&self, subscriber: &Subscriber) -> bool {
         self.has_had_blackout_in_fault || (self.is_deaf && self.has_fault) || subscriber.cuts().has_ended_blackout
     }
+}
+
+/// Whether a name in `peers` was never found, so that its publishers may have been missed. If so, it says so.
+pub fn report_left_out_peers(subscriber: &Subscriber) -> bool {
+    ensure_peers_are_found(&subscriber.left_out_peers()).inspect_err(|it| crate::say(format_args!("# {it}"))).is_err()
 }
 
 fn is_connected(address: Ipv4Addr) -> bool {

@@ -130,6 +130,14 @@ impl Observer {
         self.resolver.iter().flat_map(Resolver::unfound).collect()
     }
 
+    /// The same, unless multicast makes up for them.
+    #[doc(hidden)]
+    pub fn left_out_peers(&self) -> Vec<String> {
+        let heard = self.publishers().map(|it| (*it.address.ip(), it.has_multicast));
+        let own = *self.link.transport.local_address().ip();
+        self.resolver.as_ref().map(|it| it.left_out(heard, own)).unwrap_or_default()
+    }
+
     /// The publishers of another wire format that are being heard. Nothing more can be learnt of them.
     pub fn other_formats(&self) -> impl Iterator<Item = &OtherFormat> {
         self.protocol.other_formats()

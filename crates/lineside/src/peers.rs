@@ -1,5 +1,6 @@
 //! The hosts that a subscriber asks for publishers, and their addresses, which may change while it runs.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::str::FromStr;
@@ -127,6 +128,18 @@ impl Resolver {
         unfound.map(|it| it.0.host.clone()).collect()
     }
 
+    /// The same, unless multicast makes up for them. `heard` has each publisher's host, and whether its multicast arrives.
+    ///
+    /// That takes multicast from another peer, since `peers` may list only the hosts beyond its reach, and from one
+    /// unlisted host for each of the names. A host's own multicast shows nothing.
+    pub(crate) fn left_out(&self, heard: impl Iterator<Item = (Ipv4Addr, bool)>, own: Ipv4Addr) -> Vec<String> {
+        let heard = BTreeSet::from_iter(heard.filter(|it| it.0 != own));
+        let listed = BTreeSet::from_iter(self.found.lock().addresses.iter().flatten().flatten().map(|it| *it.ip()));
+        let (unfound, unlisted) = (self.unfound(), heard.iter().filter(|it| !listed.contains(&it.0)).count());
+        let is_made_up_for = heard.iter().all(|it| it.1) && (unfound.len()..heard.len()).contains(&unlisted);
+        if is_made_up_for { Vec::new() } else { unfound }
+    }
+
     /// Every address at which a publisher may be, if that has changed.
     pub(crate) fn take_news(&self) -> Option<Vec<SocketAddrV4>> {
         let Found { addresses, is_news } = &mut *self.found.lock();
@@ -192,8 +205,6 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn peers(text: &str) -> Vec<Peer> {
@@ -224,6 +235,23 @@ mod tests {
             resolver.take_news().is_some_and(|all| BTreeSet::from_iter(all.iter().map(|it| it.ip())).len() == 2)
         };
         assert!((0..6000).any(has_both) && !resolver.has_tried_all());
+    }
+
+    #[test]
+    fn a_name_that_is_not_found_is_left_out_unless_multicast_makes_up_for_it() {
+        let look_up: LookUp = |peer| Ok(Vec::from_iter(peer.address()));
+        let config = Config { peers: peers("north 192.0.2.1 192.0.2.2"), ..Config::default() };
+        let resolver = Resolver::looking_up(&config, look_up).unwrap().unwrap();
+        let [own, listed, unlisted] = [1, 2, 3].map(|it| Ipv4Addr::new(192, 0, 2, it));
+        assert!(resolver.left_out([(listed, true), (unlisted, true)].into_iter(), own).is_empty());
+        for heard in [
+            [(listed, false), (unlisted, true)],
+            [(listed, true), (unlisted, false)],
+            [(listed, true), (listed, true)],
+            [(own, true), (unlisted, true)],
+        ] {
+            assert_eq!(resolver.left_out(heard.into_iter(), own), ["north"], "{heard:?}");
+        }
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::state_output::{Value, harmless, write_entry};
     after_help = "It prints only a state that is complete and fresh. The exit code is 1 if there is none in time, if \
 no publisher keeps such a topic, if KEY has no value, or if publishers disagree about a value, which only --json then \
 prints. Only --expect can tell it of a publisher that is dead. Without that, it also fails if a name in --peers \
-is not found.
+is not found, and multicast does not make up for it.
 
 Examples:
   lineside get signal.north N17
@@ -64,7 +64,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             Some(_) => {}
             None => {
                 if expected.is_empty() {
-                    ensure_peers_are_found(&watcher.unfound_peers())?;
+                    ensure_peers_are_found(&watcher.hearing().0.left_out_peers())?;
                 }
                 let entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
                 // Two feeds of one source differ for a moment at each change.

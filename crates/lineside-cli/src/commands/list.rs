@@ -59,7 +59,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
     );
     ensure!(!surveyor.hears_another_key(), "publishers under another key are left out; try `lineside doctor`");
-    ensure_peers_are_found(&surveyor.unfound_peers())?;
+    ensure_peers_are_found(&surveyor.left_out_peers())?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -12,14 +12,14 @@ use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Patterns, StateLine};
 use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
-use crate::vigil::{CUT_OFF, Vigil};
+use crate::vigil::{CUT_OFF, Vigil, report_left_out_peers};
 
 #[derive(clap::Args)]
 #[command(
     after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
 in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, it waits \
 up to 2 s after Ctrl-C or --timeout for what was changed before, and the exit code is 3 if it missed any changes, or \
-may have, as when a publisher crashes.
+may have, as when a publisher crashes or a name in --peers is never found.
 
 Examples:
   lineside watch 'signal.>' --expect north-box,south-box
@@ -95,8 +95,12 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         if gaps.has_any {
             crate::say(format_args!("# some changes were MISSED, or came only as their sum"));
         }
-        let may_lack_any =
-            was_cut_off || gaps.has_any || stopping.has_given_up() || watcher.counters().state_losses > 0;
+        let lacks_a_peer = expected.is_empty() && report_left_out_peers(watcher.hearing().0);
+        let may_lack_any = was_cut_off
+            || lacks_a_peer
+            || gaps.has_any
+            || stopping.has_given_up()
+            || watcher.counters().state_losses > 0;
         Ok(if may_lack_any { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS })
     }
 }

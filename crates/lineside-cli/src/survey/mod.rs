@@ -62,8 +62,8 @@ impl Surveyor {
         self.under_other_keys() > 0
     }
 
-    pub fn unfound_peers(&self) -> Vec<String> {
-        self.observer.unfound_peers()
+    pub fn left_out_peers(&self) -> Vec<String> {
+        self.observer.left_out_peers()
     }
 
     fn under_other_keys(&self) -> u64 {

@@ -24,3 +24,4 @@ mod state;
 mod stops;
 mod top;
 mod two_lans;
+mod unfound_peers;

@@ -28,6 +28,14 @@ impl Subscriber {
         self.peers.set(addresses);
     }
 
+    /// The host of each publisher that has answered, and whether its multicast arrives.
+    pub fn hosts(&self) -> impl Iterator<Item = (Ipv4Addr, bool)> {
+        self.feeds.iter().flatten().filter(|it| it.contact.token().is_some()).map(|feed| {
+            let reception = &feed.path.reception;
+            (*feed.contact.address.ip(), reception.has_had_multicast() && !reception.lacks_multicast())
+        })
+    }
+
     /// Says whether the addresses of some peers are still being looked up for the first time.
     pub fn await_peers(&mut self, are_awaited: bool) {
         self.peers.are_awaited = are_awaited;

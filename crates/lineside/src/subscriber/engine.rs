@@ -193,8 +193,8 @@ impl Engine {
         }
     }
 
-    pub(super) fn unfound_peers(&self) -> Vec<String> {
-        self.resolver.iter().flat_map(Resolver::unfound).collect()
+    pub(super) fn left_out_peers(&self) -> Vec<String> {
+        self.resolver.iter().flat_map(|it| it.left_out(self.protocol.hosts(), self.host())).collect()
     }
 
     pub(super) fn host(&self) -> std::net::Ipv4Addr {

@@ -243,8 +243,11 @@ impl Subscriber {
         self.look(|_, protocol| protocol.memory_bytes()).unwrap_or_default()
     }
 
-    pub(crate) fn unfound_peers(&self) -> Vec<String> {
-        self.standby.shared.lock().map(|engine| engine.unfound_peers()).unwrap_or_default()
+    /// For a command that must answer for the whole bus: the names in `peers` that have had no address so far, unless
+    /// multicast makes up for them.
+    #[doc(hidden)]
+    pub fn left_out_peers(&self) -> Vec<String> {
+        self.standby.shared.lock().map(|engine| engine.left_out_peers()).unwrap_or_default()
     }
 
     /// It is `None` in the child of a fork.
