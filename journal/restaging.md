@@ -44,6 +44,8 @@ Of the thousand before, two showed a crash where the recorder had seen no end of
 Seeds 20,000 to 20,999 had three that failed. [One is mended](bugs/replay-onto-leaves-out-open-notices.md) (20361), one is of 5073's kind (20339), and one plays a crash 0.35 s early, where a notice first names the successor (20041).
 After that, one of seeds 30,000 to 30,999 failed (30541). A desk had a true change as live for an instant. The recorder had it only in a sum by then, and by itself after `--until`, where the judge does not look.
 
+At f9cf793c, 2,997 replays of seeds 40,000 to 40,999 held. In the other three, of seeds 40381 and 40957, the recorder was complete and the desk was not. They are not traced, and `histories_that_were_never_traced_leave_desks_complete` is expected to fail.
+
 Real processes on one machine, `outside/finds/tools/onto-round-trip`, 50 seeds once each: 48 held, and one ended with no state to compare.
 The last found that a feed which ended while loading kept desks incomplete. It holds since that was mended.
 

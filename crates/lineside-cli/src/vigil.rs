@@ -83,8 +83,12 @@ impl Vigil {
     }
 }
 
-/// Whether a name in `peers` was never found, so that its publishers may have been missed. If so, it says so.
-pub fn report_left_out_peers(subscriber: &Subscriber) -> bool {
+/// Whether publishers may have been missed: under another key, or at a name in `peers` that was never found. If so, it says so.
+pub fn report_left_out(subscriber: &Subscriber) -> bool {
+    if subscriber.socket_counters().dropped_unknown_key > 0 {
+        crate::say(format_args!("# publishers under ANOTHER KEY were left out; try `lineside doctor`"));
+        return true;
+    }
     ensure_peers_are_found(&subscriber.left_out_peers()).inspect_err(|it| crate::say(format_args!("# {it}"))).is_err()
 }
 

@@ -123,7 +123,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let flaw = match outcome {
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
         Ok(End::CutOff(_)) => {
-            Some("was made on a host that was CUT OFF for a time, or from a peer, so a publisher may be missing")
+            Some("was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing")
         }
         Ok(End::CutShort) => Some("was CUT SHORT, so the last messages may be missing"),
         _ => None,

@@ -12,7 +12,7 @@ use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
 use crate::state_output::{Patterns, StateLine};
 use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
-use crate::vigil::{CUT_OFF, Vigil, report_left_out_peers};
+use crate::vigil::{CUT_OFF, Vigil, report_left_out};
 
 #[derive(clap::Args)]
 #[command(
@@ -95,9 +95,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         if gaps.has_any {
             crate::say(format_args!("# some changes were MISSED, or came only as their sum"));
         }
-        let lacks_a_peer = expected.is_empty() && report_left_out_peers(watcher.hearing().0);
+        let lacks_a_publisher = expected.is_empty() && report_left_out(watcher.hearing().0);
         let may_lack_any = was_cut_off
-            || lacks_a_peer
+            || lacks_a_publisher
             || gaps.has_any
             || stopping.has_given_up()
             || watcher.counters().state_losses > 0;

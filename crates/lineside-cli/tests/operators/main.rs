@@ -8,6 +8,7 @@ mod formats;
 mod freshness;
 mod full_links;
 mod host_limits;
+mod left_out;
 mod logs;
 mod members;
 mod networks;

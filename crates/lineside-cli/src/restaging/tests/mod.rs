@@ -45,6 +45,14 @@ fn a_change_that_was_recorded_after_the_end_of_a_replay_is_not_played() {
     check_histories(30_541..30_542, false, any_span);
 }
 
+#[test]
+#[should_panic(expected = "the desk is not complete")]
+fn histories_that_were_never_traced_leave_desks_complete() {
+    for seed in [40_957, 40_381] {
+        check_histories(seed..seed + 1, false, |dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
+    }
+}
+
 fn any_span(dice: &mut fastrand::Rng, moments: &[Duration]) -> RangeInclusive<Duration> {
     let until = moments[dice.usize(..moments.len())];
     until.mul_f64((dice.f64() * 1.2).min(1.0))..=until

@@ -1,0 +1,87 @@
+//! What the commands say when they have missed a publisher, or only seem to have.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use lineside_testnet::{Direction, Link, Namespace, Network, Process};
+
+use crate::shell::{counter, eventually, finish, listening, parse_lines, run, start};
+
+fn signal_box(host: &Namespace, number: usize, options: &str) -> Process {
+    let publisher = start(host, &format!("put signal.{number} S1=clear --name box-{number} {options}"));
+    eventually("it has loaded", || (counter(&publisher, "messages_published") > 0).then_some(()));
+    publisher
+}
+
+#[test]
+fn readers_give_3_beside_a_publisher_under_another_key() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let [new, old, tape] = ["new", "old", "tape"].map(|it| directory.path().join(it).display().to_string());
+    let [new, old] = [new, old].map(|key| {
+        assert_eq!(run(&host, &format!("keygen {key}")).0, 0);
+        format!("--interface lo --set key_file={key}")
+    });
+    let _boxes = [signal_box(&host, 0, &new), signal_box(&host, 1, &old)];
+    let codes = ["sub", "watch", &format!("record {tape}")].map(|command| {
+        let mut reader = start(&host, &format!("{command} signal.> --timeout 2min {new}"));
+        eventually("it has heard both", || {
+            let readings = parse_lines(&run(&host, &format!("stat --json {}", reader.id())).1);
+            let has = |name| readings.iter().all(|it| it["counters"][name] != 0);
+            (!readings.is_empty() && has("publishers") && has("dropped_unknown_key")).then_some(())
+        });
+        reader.terminate().unwrap();
+        finish(reader).0
+    });
+    assert_eq!((codes, run(&host, &format!("replay {tape} --speed max")).0), ([3; 3], 3));
+}
+
+#[test]
+fn a_count_that_is_not_reached_after_a_cut_gives_3() {
+    let network = Network::with_hosts(2).unwrap();
+    let mut publisher = signal_box(network.host(0), 0, "--set close_linger=5s");
+    let mut desk = listening(network.host(1), "signal.> --count 2 --timeout 20s");
+    publisher.terminate().unwrap();
+    finish(publisher);
+    network.host(1).shell("ip link set eth0 down").unwrap();
+    assert_eq!(desk.wait().unwrap().code(), Some(3));
+}
+
+/// A pause stands for the queue of a full link.
+#[test]
+#[should_panic(expected = "gave 0 for half of the state")]
+fn get_with_peers_waits_for_a_host_that_answers_late() {
+    let network = Network::with_hosts(3).unwrap();
+    (0..3).for_each(|it| network.drop_matching(Link::Host(it), Direction::Down, "ip daddr 224.0.0.0/4").unwrap());
+    let [mut late, _prompt] = [0, 1].map(|it| signal_box(network.host(it), it, ""));
+    late.pause().unwrap();
+    let peers = [0, 1].map(|it| network.host(it).address().to_string()).join(",");
+    let mut get = start(network.host(2), &format!("get signal.> --timeout 60s --peers {peers}"));
+    (0..300).take_while(|_| get.try_wait().unwrap().is_none()).for_each(|_| sleep(Duration::from_millis(100)));
+    late.resume().unwrap();
+    let (code, out) = finish(get);
+    assert!(code != 0 || out.lines().count() == 2, "gave 0 for half of the state");
+}
+
+#[test]
+#[should_panic(expected = "gave 0 without the seventeenth")]
+fn ls_with_peers_has_a_hosts_seventeenth_publisher() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
+    for _ in 0..10 {
+        let (code, out) = run(network.host(1), &format!("ls --json --peers {}", network.host(0).address()));
+        assert!(code != 0 || out.lines().count() == 17, "gave 0 without the seventeenth");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound desk failed")]
+fn doctor_passes_a_desk_on_two_lans_beside_publishers_on_one_and_on_two() {
+    let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
+    let _spare = network.second_lan().unwrap();
+    let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
+    for _ in 0..10 {
+        let (code, out) = run(network.host(2), &format!("doctor {both}"));
+        assert!(code == 0, "a sound desk failed: {out}");
+    }
+}
