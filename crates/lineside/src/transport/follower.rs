@@ -43,6 +43,8 @@ pub(super) struct Follower {
     first_heard: Option<Ipv4Addr>,
     /// Heard since the last review, while it has no home. Any may be an address that this host has just been given.
     senders: Vec<Ipv4Addr>,
+    /// It has left its rival since the last review, so those may have been heard on either network.
+    has_just_moved: bool,
     home_lost_at: Option<Instant>,
     /// Since when the host has been without the current address.
     lost_at: Option<Instant>,
@@ -70,6 +72,7 @@ impl Follower {
             in_use_for: 0,
             hears_others: false,
             senders: Vec::new(),
+            has_just_moved: false,
             first_heard: None,
             home_lost_at: None,
             lost_at: None,
@@ -116,7 +119,7 @@ impl Follower {
 
     pub(super) fn note_arrival(&mut self) {
         if let Some(destination) = self.destination.take() {
-            self.current = destination;
+            (self.current, self.has_just_moved) = (destination, self.rival.is_some());
         }
     }
 
@@ -169,6 +172,9 @@ impl Follower {
     pub(super) fn review(&mut self, now: Instant) {
         self.host.refresh();
         self.hears_others = false;
+        if std::mem::take(&mut self.has_just_moved) {
+            self.senders.clear();
+        }
         if let Some(host) = std::mem::take(&mut self.senders).into_iter().find(|&it| self.is_another_host(it)) {
             (self.home, self.first_heard) = (Some(self.current.clone()), Some(host));
         }
@@ -273,4 +279,37 @@ impl Follower {
 
 fn is_on_subnet(host: Ipv4Addr, of: &Address) -> bool {
     (host.to_bits() ^ of.ip.to_bits()).leading_zeros() >= of.prefix_len.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_testnet::Namespace;
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_is_heard_as_a_process_leaves_its_network_does_not_make_the_next_one_home() {
+        let add = |name, address| {
+            format!("ip link add {name} up type veth peer name to-{name}; ip address add {address}/24 dev {name}")
+        };
+        for is_read_late in [false, true] {
+            let (host, far, now) = (Namespace::new().unwrap(), Ipv4Addr::new(10, 9, 0, 1), Instant::default());
+            host.shell(&add("bus", "10.201.0.2")).unwrap();
+            let mut follower = host.run(|| Follower::start(&Config::default(), |_| unreachable!())).unwrap();
+            host.shell(&format!("{}; ip route add default via 10.50.0.1", add("office", "10.50.0.2"))).unwrap();
+            host.run(|| {
+                follower.review(now);
+                if is_read_late {
+                    follower.note_arrival();
+                }
+                follower.hear(far);
+                follower.note_arrival();
+                assert_eq!(follower.interface().name, "office");
+                follower.review(now);
+                follower.hear_on_rival(far);
+                follower.review(now);
+            });
+            assert_eq!(follower.destination().map(|it| it.name).as_deref(), Some("bus"));
+        }
+    }
 }
