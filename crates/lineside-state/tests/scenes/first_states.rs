@@ -38,6 +38,16 @@ fn is_a_sum(first_number: Option<u64>, loaded: &[&str], later: &[&str]) -> bool 
 fn a_load_hides_nothing_though_it_sets_a_key_twice() {
     assert!(!is_a_sum(None, &["N17", "N18", "N17"], &[]));
     assert!(!is_a_sum(None, &["N17"], &["N18"]));
+    assert!(!is_a_sum(Some(2), &["N17", "N18", "N17"], &[]));
+}
+
+#[test]
+#[should_panic(expected = "a load passes for a sum")]
+fn a_lone_members_load_hides_nothing_whatever_its_number() {
+    for number in [Some(1), Some(900)] {
+        assert!(!is_a_sum(number, &["N17", "N18", "N17"], &[]), "a load passes for a sum");
+        assert!(!is_a_sum(number, &["N17"], &["N18"]), "a load passes for a sum");
+    }
 }
 
 #[test]

@@ -150,6 +150,14 @@ fn a_watch_that_expects_nobody_is_not_fresh_or_newly_synced_while_its_desk_is_no
         let before = bus.watch(desk, "restriction.>", &[]);
         bus.run(500);
         assert!(bus.status(desk, before).is_complete && bus.status(desk, before).is_fresh == is_known);
+        if !is_known {
+            let passer_by = bus.start_feed("passer-by");
+            bus.complete(passer_by);
+            bus.run(500);
+            bus.close(passer_by);
+            bus.run(15_000);
+        }
+        assert!(bus.status(desk, before).is_complete && bus.status(desk, before).is_fresh);
         bus.nodes[desk].is_paused = true;
         let feed = known.unwrap_or_else(|| bus.start_feed("box"));
         bus.put(feed, "restriction.north", "line 1", "blocked");

@@ -19,6 +19,7 @@ mod railway;
 mod reader;
 mod restarts;
 mod source;
+mod unmended;
 mod viewer;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
