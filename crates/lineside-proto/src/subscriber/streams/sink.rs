@@ -60,6 +60,10 @@ impl Outlet<'_> {
         name != stream_name || self.directory.stream_of(topic).is_some_and(|it| self.directory.topics_of(it).len() > 1)
     }
 
+    pub fn is_merged(&self, topic: TopicId) -> bool {
+        self.merger.is_some() && self.directory.kind(topic) == TopicKind::Plain
+    }
+
     /// Whether a later topic has its name.
     pub fn has_successor(&self, topic: TopicId) -> bool {
         self.directory.names_matching(self.directory.names(topic).0).any(|other| other > topic)

@@ -1,5 +1,6 @@
 //! One feed from several members. `MEMBER_SEEDS=FROM..TO` in the environment runs other random worlds.
 
+mod beginnings;
 mod changeovers;
 mod restarts;
 mod rewinds;

@@ -33,6 +33,8 @@ pub struct Life {
     pub follows_on: bool,
     /// When it last came to be wanted again. A member may have retired and forgotten it before that.
     pub resumed_at: Instant,
+    /// Its name had come to be wanted by then, for the first time.
+    pub wanted_by: Instant,
     /// When the last message that moved its cursor was published.
     pub advanced_at: Instant,
     /// It has skipped numbers from before this time that nothing shows to have been unowed.
@@ -56,6 +58,7 @@ impl Life {
         Self {
             name: self.name.clone(),
             index: self.index + 1,
+            wanted_by: self.wanted_by,
             cover: Cover { doubt: None, ..scene.history.cover },
             ..Self::default()
         }
@@ -148,7 +151,11 @@ impl Life {
         if track.reading.is_refused {
             self.sequence.withdraw(track.carrier);
         }
-        self.sequence.unowed_before = self.sequence.unowed_before.max(news.unowed_before);
+        // A member that has been without its source since the subscription may have gone past numbers that are owed.
+        let member = &scene.members[track.carrier.slot];
+        if member.left_source_at.is_none() || member.level_since() <= self.wanted_by.max(self.resumed_at) {
+            self.sequence.unowed_before = self.sequence.unowed_before.max(news.unowed_before);
+        }
         if let Some(doubt) = news.doubt.filter(|_| track.reached.is_none()) {
             // The cover may be this member's own, from before it was known to have the topic.
             self.cover.until = self.cover.until.min(doubt.from);

@@ -38,7 +38,8 @@ impl Name {
         let lives = Lives {
             keeps_state,
             dropped_until,
-            present: Life { name: text.into(), ..Life::default() }.successor(scene),
+            present: Life { name: text.into(), wanted_by: scene.history.subscribed_at, ..Life::default() }
+                .successor(scene),
             ..Lives::default()
         };
         Self { text: text.into(), lives, ..Self::default() }
@@ -118,6 +119,7 @@ impl Name {
 
     /// Acts on what a track has just learnt.
     pub fn follow_up(&mut self, index: usize, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        self.tracks[index].tell_of_closed_run(scene, teller);
         self.hand_over(index, scene, teller);
         self.settle(false, scene, teller);
     }
@@ -435,8 +437,7 @@ impl Name {
             Verdict::TakesOver => self.take_over(index, scene, teller),
             Verdict::Past { is_missed } => {
                 if is_missed {
-                    let label = &mut Label { serial: teller.voice.take_serial(), ..Label::default() };
-                    teller.tell(label, carrier, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
+                    teller.tell_of_missed_life(carrier);
                 }
                 let track = &mut self.tracks[index];
                 let passed = self.lives.note_passed(track, passed.map_or(0, |it| it.next), false);

@@ -6,7 +6,9 @@ use std::time::Duration;
 use super::cover::Doubt;
 use super::dates::Dates;
 use super::member::Member;
+use super::scene::Scene;
 use super::sequence::{Arrival, Carrier, Lost, Sequence};
+use super::voice::Teller;
 use crate::member::{MAX_NUMBER, SKEW};
 use crate::wire::Stamp;
 use crate::{Cause, Instant};
@@ -276,7 +278,10 @@ impl Track {
                 let lost = match self.first.zip(latest) {
                     Some((earliest, latest)) => {
                         // Before its first, all that is known is that its numbers rose from 1 or more.
-                        let earliest = if first < earliest.1 { (1, 1) } else { earliest };
+                        // The stream of a name that is used again does not begin anew, so that may be at any place.
+                        let is_reused = self.predecessor.1 || earliest.0 < earliest.1;
+                        let earliest =
+                            if first < earliest.1 { (1, if is_reused { first } else { 1 }) } else { earliest };
                         (number_of(first, earliest), number_of(last, latest).min(MAX_NUMBER))
                     }
                     None => (1, u64::MAX),
@@ -301,6 +306,18 @@ impl Track {
         // Later than any time for which a member has been read.
         self.in_doubt_until = now + Duration::from_nanos(1);
         self.news.doubt = Some(Doubt { from, until: self.in_doubt_until, cause }.and(self.news.doubt));
+    }
+
+    /// A rewind may reach messages from before the whole feed closed. No member of the next run stands in for those.
+    pub fn tell_of_closed_run(&mut self, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let vitals = &scene.members[self.carrier.slot].vitals;
+        if self.unnumbered.is_some()
+            && vitals.has_closed
+            && scene.all().any(|(_, it)| scene.has_closed_between(vitals.open_until, it))
+            && self.news.doubt.take().is_some()
+        {
+            teller.tell_of_missed_life(self.carrier);
+        }
     }
 
     /// Its stream passes over what no subscription is owed, and nothing says how many numbers that was.

@@ -10,7 +10,7 @@ use super::member::Members;
 use super::sequence::{Carrier, Outcome};
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
-use crate::{Epoch, Instant, MAX_TOPICS, SubscriberCounters, TopicId};
+use crate::{Cause, Epoch, Instant, MAX_TOPICS, SubscriberCounters, TopicId};
 
 /// Members that are fed by different sources disagree about everything.
 const ALARMS_PER_SECOND: u32 = 64;
@@ -124,6 +124,12 @@ impl Teller<'_> {
             }
             Outcome::Retired(stamp) => inbox.push(slot, QueuedEvent::FeedRetired { epoch, topic, id, stamp }),
         }
+    }
+
+    /// The name has had a life that cannot be delivered, and whose numbers are not known.
+    pub fn tell_of_missed_life(&mut self, carrier: Carrier) {
+        let label = &mut Label { serial: self.voice.take_serial(), ..Label::default() };
+        self.tell(label, carrier, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
     }
 
     pub fn may_alarm(&self, now: Instant) -> bool {
