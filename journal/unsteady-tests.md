@@ -15,3 +15,12 @@ Every Rust test program with a real clock was then run 17 times, and those of th
 `stat_shows_a_member_that_has_lost_its_source` failed in both of two whole runs that shared a machine, and passed six times of six alone. It gave one sign of life, which lasts 500 ms, and then waited for `stat` to say `running`.
 If no look falls within that time, `STALE` is right for good. That cause is from reading. A sign before each look was steady, but no longer proved that one suffices.
 The test now gives one again, and lets it last an hour. So it also proves that `-` alone brings `STALE`. A second test lets a sign of 500 ms run out.
+
+## Four more, on wire format 9
+
+CI failed once in a test of the languages, and three rounds of the real-clock programs on loaded cores failed two more. Two were bugs of the bus: [a refused desk](bugs/a-refused-desk-never-learns-of-later-topics.md), and [a wrong home](bugs/a-desk-takes-the-wrong-network-for-home.md).
+
+`a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_…` failed 2 of 3 rounds with an open `PublisherGone`, and 8 of 8 with a pause put in after `a`'s restart. `b` gave its last sign of life just after `a`'s crash, so nobody vouched for the time until the restart, and by reading the notice is honest.
+The test passed only if it ended first. Now `b` publishes once more after the restart, and no notice is allowed, as before. With a pause of 1.5 s at each of six places it passed 48 of 48.
+
+`a_link_that_blocks_does_not_hold_up_the_other` failed once in four, at a load of 90, with `Expired` for the messages just before its flood. Its desk is not polled during the flood, which had probably outlasted the window. That is not traced, and the test is unchanged.

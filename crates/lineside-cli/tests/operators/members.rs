@@ -44,12 +44,15 @@ fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() 
     let mut a = open(0, "a");
     feed(&mut a, "\n");
     seen.extend(until(&mut lines, "event", "spare_back"));
+    // For all that the desk knows, `a` lived until its successor began. So `b` must vouch for that time before it goes.
+    feed(&mut b, "5 five\n");
+    seen.extend(until(&mut lines, "payload", "five"));
     feed(&mut b, "-\n");
     seen.extend(until(&mut lines, "event", "spare_lost"));
-    feed(&mut a, "3 three\n4 four\n5 five\n");
-    seen.extend(until(&mut lines, "payload", "five"));
-    assert_eq!(all(&seen, "message", "seq"), [1, 2, 3, 4, 5]);
-    assert_eq!(all(&seen, "message", "publisher"), ["feed"; 5]);
+    feed(&mut a, "3 three\n4 four\n5 five\n6 six\n");
+    seen.extend(until(&mut lines, "payload", "six"));
+    assert_eq!(all(&seen, "message", "seq"), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(all(&seen, "message", "publisher"), ["feed"; 6]);
     assert_eq!(all(&seen, "disagreement", "seq"), [2]);
     assert_eq!(all(&seen, "loss", "cause"), [""; 0]);
 }
