@@ -16,3 +16,5 @@ The routers had little CPU, so this shows only that [very slow routers](routers.
 - In heap profiles of two desks over five minutes, each grew by 1.6 MB. The lab's stopwatch took 0.9 MB of that, and its meter 0.5. The bus took under 0.2, mostly for the names of new lives.
 
 So the lab's record, and the peaks of faults, probably explain it. `desk-1` itself was not profiled, and the limit was left alone. The cure is for each worker to report what its record holds, so that the soak judges only the rest.
+
+**Workers now report it.** The soak subtracts what their timelines hold, and has no fixed allowance for them. In one more run, on cores shared with builds, every process was flat and 14 million deliveries broke no promise. It still failed, on freezes of up to 651 ms where 252 are allowed.

@@ -6,9 +6,9 @@ Any change to which packets go when gives the simulator's tests new draws. `lab/
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first table of the known issues. Members come first: the worlds that still fail are not traced, and some of [the searches' allowances](changed-tests-after-9a082615.md) are too wide. That page also lists the promises that fixes have narrowed.
-2. **The wire format's number.** Format 8 has changed since 9a082615, whose desks take a newer publisher's loaded state for empty (`an-older-desk-takes-a-loaded-state-for-empty`). No release has format 8, but raise it before the next.
+2. **A feed that has fallen behind** [stays behind beside copies](bugs/a-feed-that-falls-behind-stays-behind.md). e21b98bc has a mend, which needs a tester and a trace of its one bad run in 28.
 3. **Recovery:** the third and fourth tables. [Catch-up crawls after heavy loss](bugs/catch-up-crawls-after-heavy-loss.md), for three known causes, which is most of what `swarm --retiring` finds (15 worlds of 71,233).
-   A publisher that falls behind shares its link too generously. 9db83fd2 and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md) that are still to be judged.
+   9db83fd2 and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md) that are still to be judged.
 4. **Size and overload.** The losses on 240 machines, and of ten stalled applications, are not reproduced. No simulated run at full size and rate has been as long as a window. Three ratios of the benchmark `queue` are 2 to 10, where 1.5 is wanted.
 5. **The judges.** [The last outside run](outside-runs.md#wire-format-8) left many scenes failing, and the `dealt-*` need more than six cores. [`make soak` and `make test-networks` fail](long-checks.md), and need idle cores.
    [The last check of the promises](promise-check-9a082615.md) left 21 untested, and eight leads. Two of [the eight arguments](what-a-desk-cannot-know.md) are no proofs, and two rest on a choice of design.
