@@ -5,19 +5,25 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ## Open
 
 - [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
+- [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
 - [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
+- [A rewind after a rolling restart gives an open notice](a-rewind-after-a-rolling-restart-gives-an-open-notice.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
+- [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
+- [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
+- [A feed's runs that end within a desk's cut are mixed](runs-that-end-within-a-cut-are-mixed.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
 - [Two ends of a feed's topic that a desk misses](trains-that-one-member-has-done-with.md)
+- [Worlds of trains in which a desk is still wrong](worlds-of-trains-that-still-fail.md)
 - [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
 ## Partly fixed
@@ -46,6 +52,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
 - [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
+- [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
@@ -104,9 +111,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large message that only waits for its turn passes for a hole](a-deferred-message-passes-for-a-hole.md)
 - [A desk loses its place in `unicast_budget`](a-desk-loses-its-place-in-the-budget.md)
 - [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
+- [A desk that hears the bus as it leaves takes the wrong network for home](a-desk-takes-the-wrong-network-for-home.md)
 - [A publisher that has lost its address passes for live, or does not notice](a-displaced-publisher-passes-for-live.md)
 - [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
+- [A desk skips the first numbers that one member missed](a-feeds-first-gap-is-skipped.md)
 - [A feed's numbers are skipped, repeated or misnamed](a-feeds-numbers-are-skipped-repeated-or-misnamed.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
@@ -156,6 +165,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
 - [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
+- [A desk that is refused copies never learns of later topics](a-refused-desk-never-learns-of-later-topics.md)
 - [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
 - [A topic that was retired while refused stays behind for good](a-refused-topic-stays-behind-after-its-retired.md)
 - [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
@@ -165,6 +175,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
+- [A rewind of a feed's reused name is silent](a-rewind-of-a-feeds-reused-name-is-silent.md)
+- [A rewind passes over a feed's closed run](a-rewind-passes-over-a-feeds-closed-run.md)
+- [A rewind passes over the earlier train of a feed's name](a-rewind-passes-over-a-feeds-earlier-train.md)
 - [A rewind's notice begins late if the feed's source skipped a number](a-rewinds-notice-begins-late-after-a-skipped-number.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
@@ -425,6 +438,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A recording lacks the changes that were made while it fetched the state](record-drops-an-older-lifes-changes.md)
 - [`record` gives 0 when it heard nobody, or was full before it had the state](record-ends-well-with-nothing.md)
 - [`record` lacks thousands of changes, and gives 0, once some publisher of state has closed](record-forgets-its-lag-after-a-close.md)
+- [`sub` and `record` give 0 beside a publisher under another key](record-gives-0-beside-another-key.md)
+- [`sub`, `watch` and `record` give 0 though a peer's name was never found](record-gives-0-without-a-peer.md)
 - [`record` ends well with none of the state, if plain messages fill the file first](record-is-full-before-its-state.md)
 - [`record` gives 0 without a whole topic, if its publisher closes while the recorder is stopping](record-lacks-a-topic-of-a-closed-life.md)
 - [`record` stops before a feed's last changes, and gives 0](record-stops-before-a-feeds-last-changes.md)
@@ -499,6 +514,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`sub` stops early, and gives 0, when the reader of its standard error goes](sub-stops-with-its-log.md)
 - [`sub` gives 0 without a message from before Ctrl-C, if that is the first on its topic](sub-stops-without-a-first-message.md)
 - [`sub` gives 0 without the messages of a publisher whose multicast misses the host](sub-stops-without-a-shut-out-publisher.md)
+- [`sub --count` gives 1 for a cut](sub-with-a-count-gives-1-for-a-cut.md)
 - [Subscribers that share a thread keep each other waiting for good](subscribers-keep-each-other-waiting.md)
 - [A desk that keeps subscribing is kept from a restarted publisher for seconds](subscribing-holds-up-a-successor.md)
 - [A desk without multicast could still miss the successor of a publisher that closed](successor-missed-as-multicast-fails.md)

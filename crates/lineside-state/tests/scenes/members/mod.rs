@@ -4,6 +4,7 @@ mod beginnings;
 mod changeovers;
 mod restarts;
 mod rewinds;
+mod runs;
 mod trains;
 mod world;
 
