@@ -20,7 +20,7 @@ Only lanes that stay late for a quarter of a window are outrunning the link, and
 **Tests.** `desks_that_return_from_a_long_cut_do_not_hold_back_…` and `copies_that_do_not_fit_a_publishers_link_…`. `…loses_nothing_of_a_file_beside_one_that_has_it` guards the earlier fix.
 
 **Cost.** Desks whose backlog does not fit beside the feed lose more of it. Beside a desk with multicast, one without may have to fetch the first 2.5 s of a file that fills the link, and stays seconds behind until that ends.
-A feed of over 15/16 of its link counts as a file, and so does one that takes over a quarter of a window to make up for a pause.
+A feed of over 15/16 of its link counts as a file. So did one that took over a quarter of a window to make up for a pause, which is [mended](a-feed-that-falls-behind-stays-behind.md).
 
 **Wrong guesses.** Repairs of the dropped copies took a quarter of the link, and made the feed pass for a file. Copies were first rationed like fetches. Heartbeats then waited 7 s behind them, so their desk did not know what it lacked, and lost it.
 

@@ -71,6 +71,7 @@ impl Publisher {
             self.life = Life::Lingering { until: now + self.settings.close_linger.unwrap_or(by_default) };
             self.heartbeat_timer.hurry();
         }
+        self.review_arrears(now);
         self.note_unsent(now);
         self.window.expire(now);
         let remembered_from = self.window.edge(now) - self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);

@@ -330,9 +330,15 @@ fn unsent_after_repeated_stops(longest_stop_ms: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "over a second behind")]
 fn repeated_stops_of_over_50_ms_do_not_leave_a_publisher_seconds_behind_its_feed() {
     let [short, long] = [40, 100].map(unsent_after_repeated_stops);
     assert!(short < 250_000, "even short stops leave {short} bytes");
     assert!(long < 1_000_000, "over a second behind, with {long} bytes");
+}
+
+#[test]
+#[should_panic(expected = "over a second behind")]
+fn repeated_stops_of_over_250_ms_do_not_leave_a_publisher_seconds_behind_its_feed() {
+    let unsent = unsent_after_repeated_stops(400);
+    assert!(unsent < 1_000_000, "over a second behind, with {unsent} bytes");
 }
