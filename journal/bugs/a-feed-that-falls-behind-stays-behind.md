@@ -26,6 +26,9 @@ Copies that would not fit beside that rate are dropped at once.
 
 **Left.** A burst that takes over a quarter of a window to send still makes a steady feed pass for a file, and it then stays so while others want the link.
 
+**Not traced.** In one of 28 real runs of `desks-without-multicast-hold-back-one-that-has-it` with this fix, the healthy desk fell a whole window behind, while `publish` never waited. The machine was heavily loaded.
+None of 15 runs without the fix did, and none of those was at that load. So the fix is not cleared.
+
 ## In fits
 
 **How it showed.** Repeated stops of up to 100 ms, between stamping packets and sending them, left a publisher 4.8 s behind its feed (fake clock).

@@ -12,6 +12,18 @@ Status: open
 - Chance loss of a tenth, with no waiting, kept the speed near 0.6. It is put down to chance only once cuts have nearly halved the speed, which they never did.
 - A speed is a multiple of the feed. That had gone quiet, and its rate fell from 950 to 360 kB/s before the debt was old enough to hold it.
 
-**Tried.** A mean over only the last second's packets, while loss is heavy and under 50 come in that time. It still lost in 6 of 12 seeds: 13,664 messages against 13,448. The other two causes have had no attempt.
+**Tried.** A mean over only the last second's packets, while loss is heavy and under 50 come in that time. It still lost in 6 of 12 seeds: 13,664 messages against 13,448.
+
+One more trial for each cause, on 36 simulated seeds. None was kept.
+
+| | Seeds that lose | Messages |
+|---|---|---|
+| No change | 15 | 28,727 |
+| Heavy loss fades four times as fast while there is no excess and no waiting | 13 | 27,377 |
+| With no waiting, light loss is chance once cuts have taken a tenth of the speed | 13 | 29,735 |
+| Any large debt counts as old, and so holds its feed's rate | 22 | 83,181 |
+| All three | 20 | 58,404 |
+
+The last trial changed nothing when it applied only at the quick price, so these desks probably catch up at the cheapest.
 
 **Test.** `desks_catch_up_within_the_window_after_a_spell_of_heavy_loss` is expected to fail.
