@@ -19,3 +19,7 @@ Status: partly fixed
 **Test.** `a_desk_keeps_half_of_a_large_message_through_a_short_silence` guards the second step.
 
 **Fix.** The pieces are kept unless the hold is crowded. The three seeds with large messages then passed 8 runs of 9, where they had passed 1 of 6. It deals new draws to simulated worlds with large messages, which have not been run with it.
+
+**Left.** At c817d030, seed 9126 lost one or two messages in 4 runs of 20, and every close succeeded. In the three that were captured, each was a publisher's first message.
+In the two that were read, its first eight pieces reached the desk's host, and the desk fetched them all the same, perhaps because it had yet to follow that publisher.
+They were sent again at one packet in about 2 s, though new messages went on leaving. The likely cause is that a sweep's pace is not made up after a wait for the link, so that it gets one packet in each flight. No fix was tried.
