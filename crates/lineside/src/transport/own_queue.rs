@@ -39,6 +39,10 @@ const WARY_FOR: Duration = Duration::from_secs(1);
 /// After it has dropped or reordered any, they take no larger share for this long. It would push out packets, or is fair already.
 const MODEST_FOR: Duration = Duration::from_secs(30);
 
+/// While another core is at the same queue, Linux may report success for packets that it then finds no room for. So for
+/// this long after a refusal, only so many more are queued than were then.
+const AFTER_REFUSAL: (Duration, usize) = (Duration::from_millis(250), 8);
+
 /// A link of 10 kbit/s sends a packet in this time.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 
@@ -83,6 +87,10 @@ pub(super) struct OwnQueue {
     holds_messages: bool,
     /// When it was last empty, or a flight ended.
     short_at: Instant,
+    /// When it was last empty. A drop shows only when it next is, and may be as old as this.
+    pub(super) busy_since: Instant,
+    /// When it last refused a packet, and how many were queued then.
+    refusal: Option<(Instant, usize)>,
     moved_at: Instant,
     wary_until: Instant,
     modest_until: Instant,
@@ -141,6 +149,8 @@ impl OwnQueue {
             last_size: 0,
             holds_messages: false,
             short_at: now,
+            busy_since: now,
+            refusal: None,
             moved_at: now,
             wary_until: now,
             modest_until: now,
@@ -164,7 +174,7 @@ impl OwnQueue {
     /// The kernel has taken these, as so many packets.
     pub(super) fn note_sent(&mut self, now: Instant, sent: &[Datagram<'_>], packets: usize) {
         if self.queued == 0 {
-            (self.short_at, self.moved_at) = (now, now);
+            (self.short_at, self.busy_since, self.moved_at) = (now, now, now);
         }
         self.queued += packets;
         (self.next_id, self.has_newest_left) = (self.next_id.wrapping_add(packets as u32), false);
@@ -174,8 +184,8 @@ impl OwnQueue {
     }
 
     /// The queue has refused a packet, which has used up a number.
-    pub(super) fn note_refused(&mut self) {
-        self.next_id = self.next_id.wrapping_add(1);
+    pub(super) fn note_refused(&mut self, now: Instant) {
+        (self.next_id, self.refusal) = (self.next_id.wrapping_add(1), Some((now, self.queued)));
     }
 
     /// A call has not sent all that it was given. It is not known exactly which numbers that has used up.
@@ -281,14 +291,17 @@ impl OwnQueue {
 
     /// A link that has shown itself wide can take a whole batch.
     pub(super) fn room(&self, now: Instant, is_wide: bool) -> Room {
+        let refusal = self.refusal.filter(|it| now - it.0 < AFTER_REFUSAL.0);
+        let most = refusal.map_or(usize::MAX, |it| (it.1 + AFTER_REFUSAL.1).saturating_sub(self.queued));
         match self.flight {
             _ if self.reports == Reports::Late => Room::For(BATCH),
             _ if self.queued > 0 && now - self.moved_at >= STUCK_AFTER => {
                 Room::Stuck { holds_messages: self.holds_messages }
             }
             Some(_) => Room::Full,
-            None if is_wide && !self.has_dropped_lately(now) => Room::For(BATCH),
-            None => Room::For(self.limit.saturating_sub(self.loaded.0.min(self.queued)).max(1)),
+            None if most == 0 => Room::Full,
+            None if is_wide && !self.has_dropped_lately(now) => Room::For(BATCH.min(most)),
+            None => Room::For(self.limit.saturating_sub(self.loaded.0.min(self.queued)).clamp(1, most)),
         }
     }
 
@@ -451,6 +464,22 @@ mod tests {
             }
             assert!(backlog < 500, "a second behind at {now} µs");
         }
+    }
+
+    #[test]
+    fn a_full_queue_that_suddenly_takes_everything_is_given_little_until_packets_leave() {
+        let mut queue = OwnQueue { limit: 400, ..OwnQueue::new(at(0)) };
+        queue.note_sent(at(0), &[DATA; 25], 25);
+        queue.note_refused(at(0));
+        let mut swallowed = 0;
+        while let Room::For(_) = queue.room(at(1000), false) {
+            queue.note_sent(at(1000), &[DATA], 1);
+            queue.review(at(1000));
+            swallowed += 1;
+        }
+        assert!(swallowed <= 8, "{swallowed} are lost");
+        queue.note_departure(at(7000), departure(0, 7000));
+        assert_eq!(queue.room(at(7000), false), Room::For(1));
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub(super) struct Refusals {
     expired: Option<String>,
     arrears: Option<Arrears>,
     dropped: Option<Arrears>,
+    /// When a message last expired that a desk was waiting for.
+    missed_at: Option<Instant>,
     shut_out: ShutOut,
     has_desks: bool,
     /// Whether the way out is a card. A veth knows at once that its cable is out.
@@ -69,6 +71,7 @@ impl Refusals {
             expired: None,
             arrears: None,
             dropped: None,
+            missed_at: None,
             shut_out: ShutOut::default(),
             has_desks: false,
             has_card: false,
@@ -154,6 +157,11 @@ impl Refusals {
         }
     }
 
+    /// Those drops may be as old as this, and so the cause of what desks have missed since.
+    pub(super) fn backdate_drops(&mut self, since: Instant) {
+        self.dropped.iter_mut().for_each(|it| it.has_missed_request |= self.missed_at >= Some(since));
+    }
+
     /// Whether datagrams for groups are being refused.
     pub(super) fn stand_for_groups(&self) -> bool {
         self.standing[1].is_some()
@@ -189,7 +197,8 @@ impl Refusals {
         }
     }
 
-    pub(super) fn note_missed_request(&mut self) {
+    pub(super) fn note_missed_request(&mut self, now: Instant) {
+        self.missed_at = Some(now);
         self.all_arrears().for_each(|it| it.has_missed_request = true);
     }
 
@@ -277,11 +286,22 @@ mod tests {
             // Bytes that were sent again prove nothing: they may be repeats.
             refusals.note_sent(at(109), &[on_lane(Purpose::CatchUp, &[0; 1400]); 3]);
             if fails {
-                refusals.note_missed_request();
+                refusals.note_missed_request(at(110));
             }
             assert_eq!(refusals.verdict(at(110), WINDOW).is_some(), fails);
             refusals.tend(at(112), "eth0");
             assert_eq!(refusals.verdict(at(200), WINDOW).is_some(), fails);
+        }
+    }
+
+    #[test]
+    fn drops_that_show_only_after_a_desk_has_missed_their_messages_fail_a_close() {
+        for (queue_empty_at, fails) in [(100, true), (116, false)] {
+            let mut refusals = Refusals::new(WINDOW);
+            refusals.note_missed_request(at(115));
+            refusals.note_dropped(at(118), "eth0");
+            refusals.backdate_drops(at(queue_empty_at));
+            assert_eq!(refusals.verdict(at(128), WINDOW).is_some(), fails);
         }
     }
 

@@ -252,6 +252,7 @@ impl Transport for Multicast {
         let now = crate::clock::now();
         if self.follow_queue(now) {
             self.refusals.note_dropped(now, &self.interface.name);
+            self.refusals.backdate_drops(self.dropped_since(now));
         }
         self.known_room(now)
     }
@@ -275,7 +276,7 @@ impl Transport for Multicast {
     }
 
     fn note_missed_request(&mut self) {
-        self.refusals.note_missed_request();
+        self.refusals.note_missed_request(crate::clock::now());
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {

@@ -40,6 +40,11 @@ impl Multicast {
         self.follow_departures(now) | std::mem::take(&mut self.ground.has_dropped)
     }
 
+    /// The earliest time of the drops that it has just told of.
+    pub(super) fn dropped_since(&self, now: Instant) -> Instant {
+        self.own_queue().map_or(now, |it| it.busy_since)
+    }
+
     fn follow_departures(&mut self, now: Instant) -> bool {
         let has_own_link = self.has_own_link();
         if self.gauge.is_none() {

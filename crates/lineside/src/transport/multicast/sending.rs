@@ -115,7 +115,7 @@ impl Multicast {
         }
         let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
         match &mut self.gauge {
-            Some(gauge) if is_refused_by_queue => gauge.queue.note_refused(),
+            Some(gauge) if is_refused_by_queue => gauge.queue.note_refused(now),
             Some(gauge) if count > 0 && self.has_carrier => gauge.queue.note_sent(now, &offered[..count], taken),
             _ => {}
         }

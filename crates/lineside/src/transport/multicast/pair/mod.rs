@@ -204,11 +204,11 @@ impl Transport for Pair {
 
     fn note_missed_request(&mut self) {
         self.blame_skipped_sides(clock::now());
-        self.refusals.note_missed_request();
+        self.refusals.note_missed_request(clock::now());
     }
 
     fn note_open_request(&mut self) {
-        self.refusals.note_missed_request();
+        self.refusals.note_missed_request(clock::now());
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {

@@ -33,6 +33,7 @@ impl Pair {
         for lan in (0..2).filter(|&lan| have_dropped[lan]) {
             if self.reach[lan] >= Reach::Sole || !self.sides[1 - lan].as_ref().is_some_and(|it| it.is_sound(now)) {
                 self.note_dropped(now, lan);
+                self.sides[lan].iter().for_each(|it| self.refusals.backdate_drops(it.dropped_since(now)));
             }
         }
     }
