@@ -716,3 +716,8 @@ Real, at a3cc20fb, with `STRICT=1`, once each, on six cores of a busy machine. I
 | Starved | `deaf-rack`, `dealt-unicast`, `dealt-state`, `desk-faults-key`, `dealt-crowd` |
 
 `languages`, `lans-fail-in-turn`, `dealt-old-screens` and `cuts-on-copies` have passed since, after fixes.
+
+## Wire format 9
+
+Real, at 7a7013e5, with `STRICT=1`, once each, five at a time on six cores each. The simulator's tests shared those cores for most of the time, so the rules on delay show little.
+Of the 125 default scenes, 50 passed, 122 failed and 78 were starved. It needs a run on idle cores.

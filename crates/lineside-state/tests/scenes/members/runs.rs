@@ -101,13 +101,13 @@ fn messages(topic: &str, count: u64, text: &str) -> Vec<Message> {
 }
 
 #[test]
-#[should_panic(expected = "the epochs have")]
+#[should_panic(expected = "these seeds failed")]
 fn runs_that_are_alike_all_come_to_a_desk_that_was_away() {
     for_seeds(0..120, |seed| assert_each_run_is_an_epoch(seed, &vec![messages("t.x", 12, "timetable"); 3]));
 }
 
 #[test]
-#[should_panic(expected = "the epochs have")]
+#[should_panic(expected = "these seeds failed")]
 fn a_later_runs_own_topic_comes_in_its_own_epoch() {
     for_seeds(0..120, |seed| {
         let runs = ["1", "2", "3"].map(|it| [messages(&format!("t.{it}"), 5, it), messages("t.x", 10, it)].concat());
