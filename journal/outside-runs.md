@@ -720,4 +720,6 @@ Real, at a3cc20fb, with `STRICT=1`, once each, on six cores of a busy machine. I
 ## Wire format 9
 
 Real, at 7a7013e5, with `STRICT=1`, once each, five at a time on six cores each. The simulator's tests shared those cores for most of the time, so the rules on delay show little.
-Of the 125 default scenes, 50 passed, 122 failed and 78 were starved. It needs a run on idle cores.
+Of the 125 default scenes, 25 passed, 61 failed and 39 were starved. Healthy desks lost messages, with notices, in 21. It needs a run on idle cores.
+
+These breaches are not of delay, and are not traced: `recording-believed` in `recording` and `dealt-medley-key`, `notice-too-wide` in `churn-faults`, and in the `dealt-*` scenes `no-open-notice`, `open-after-close`, `life-untold`, `named-only`, `unasked`, `order`, `unbounded` and `behind-unadmitted`.
