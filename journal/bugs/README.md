@@ -14,6 +14,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
+- [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
 - [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
 - [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
@@ -52,7 +53,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
 - [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
-- [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)

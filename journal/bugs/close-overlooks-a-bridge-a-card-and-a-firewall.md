@@ -24,6 +24,6 @@ And any peer that left unanswered counted as a desk, though it was `top` or anot
 | Have each report name its port | That needs reports with payloads, and helps only if the uplink is the port that reports |
 | Send a marker straight through the uplink | It shows no drop, and a fair queue lets it overtake |
 
-**Cost.** A publisher on a bridge has a thread that reads its ports once a second. Several veths or cards needed [a later fix](close-overlooks-one-of-a-bridges-ports.md).
+**Cost.** A publisher on a bridge has a thread that reads its ports once a second. Among several veths or cards, a desk's port cannot be told from an uplink. So its loss fails the close if it takes all the desks, and not if it takes only some. Drops at one of several veths do not count.
 A card whose cable is pulled for a window, within 2 s of the last message and before any desk is heard again, fails it too, though that message may have left.
 A firewall that drops a desk's requests on their way in still looks like a bus with no desk.

@@ -1,6 +1,9 @@
 # `close` overlooks one of a bridge's several ports
 
-Status: partly fixed
+Status: open
+
+**The fix below is 37c07eba, and was undone.** In the one whole run of the command's tests with it, both that flood a bridge's uplink failed because their desk never heard. Alone they passed six of six.
+They also let their first message expire if the desk took 4 s to start, which is mended, so the fix may be blameless.
 
 **Found by** reading [an earlier fix](close-overlooks-a-bridge-a-card-and-a-firewall.md), and shown on real processes by `close-succeeds-though-one-of-two-cards-is-pulled`.
 

@@ -1,6 +1,6 @@
 //! Asking the kernel about this network namespace's interfaces, addresses, routes and neighbours, by rtnetlink(7).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
@@ -85,8 +85,6 @@ pub(crate) struct Port {
     pub(crate) kind: PortKind,
     /// How many packets its queue has dropped.
     pub(crate) drops: u32,
-    /// Those that it is known to lead to, after [`place_hosts`].
-    pub(crate) hosts: BTreeSet<Ipv4Addr>,
 }
 
 /// From the least likely to be an uplink.
@@ -128,33 +126,9 @@ fn ports_of(bridge: u32) -> io::Result<Vec<Port>> {
             _ => PortKind::Card,
         };
         let index = link.header.index;
-        let drops = drops.get(&index).copied().unwrap_or(0);
-        Some(Port { index, name: device_name(index)?, kind, drops, hosts: BTreeSet::new() })
+        Some(Port { index, name: device_name(index)?, kind, drops: drops.get(&index).copied().unwrap_or(0) })
     };
     Ok(links(request, NLM_F_DUMP)?.into_iter().filter_map(read).collect())
-}
-
-/// Finds the port of each of an interface's neighbours, and of the router to each of these other hosts. A bridge forgets
-/// what was behind a port as that loses its carrier. This waits for the same lock.
-pub(crate) fn place_hosts(ports: &mut [Port], interface: u32, others: &[Ipv4Addr]) -> io::Result<()> {
-    let mut places = HashMap::new();
-    for entry in neighbours(AddressFamily::Bridge)? {
-        // The rest are a port's own tables.
-        if entry.attributes.iter().any(|it| matches!(it, NeighbourAttribute::Controller(_))) {
-            places.extend(link_address(&entry).zip(ports.iter().position(|it| it.index == entry.header.ifindex)));
-        }
-    }
-    let near = neighbours(AddressFamily::Inet)?.into_iter().filter(|it| it.header.ifindex == interface);
-    let near: HashMap<_, _> = near.filter_map(|it| Some((host_of(&it)?, *places.get(&link_address(&it)?)?))).collect();
-    let far =
-        others.iter().filter(|it| !near.contains_key(it)).filter_map(|it| Some((it, near.get(&router_to(*it)?)?)));
-    near.iter().chain(far).for_each(|(&host, &place)| _ = ports[place].hosts.insert(host));
-    Ok(())
-}
-
-fn router_to(host: Ipv4Addr) -> Option<Ipv4Addr> {
-    let router = |it| if let RouteAttribute::Gateway(RouteAddress::Inet(router)) = it { Some(router) } else { None };
-    route(host, Vec::new()).ok()?.into_iter().find_map(router)
 }
 
 /// By the index of the interface.
@@ -254,33 +228,18 @@ pub(crate) fn neighbour_table() -> io::Result<(u32, u64)> {
 
 /// This namespace's ARP entries that cannot be evicted, each with whether it is permanent. This waits for the same lock.
 pub(crate) fn held_neighbours() -> io::Result<Vec<(Ipv4Addr, bool)>> {
-    let read = |entry: NeighbourMessage| {
-        let state = entry.header.state;
-        let is_idle = (NeighbourState::Stale | NeighbourState::Failed | NeighbourState::NoArp).contains(state);
-        (!is_idle).then_some((host_of(&entry)?, state.contains(NeighbourState::Permanent)))
-    };
-    Ok(neighbours(AddressFamily::Inet)?.into_iter().filter_map(read).collect())
-}
-
-fn neighbours(family: AddressFamily) -> io::Result<Vec<NeighbourMessage>> {
     let mut request = NeighbourMessage::default();
-    request.header.family = family;
-    let answers = ask(Message::GetNeighbour(request), NLM_F_DUMP)?.into_iter();
-    Ok(answers.filter_map(|it| if let Message::NewNeighbour(entry) = it { Some(entry) } else { None }).collect())
-}
-
-fn host_of(entry: &NeighbourMessage) -> Option<Ipv4Addr> {
-    entry.attributes.iter().find_map(|it| match it {
-        NeighbourAttribute::Destination(NeighbourAddress::Inet(host)) => Some(*host),
-        _ => None,
-    })
-}
-
-fn link_address(entry: &NeighbourMessage) -> Option<Vec<u8>> {
-    entry.attributes.iter().find_map(|it| match it {
-        NeighbourAttribute::LinkLayerAddress(address) => Some(address.clone()),
-        _ => None,
-    })
+    request.header.family = AddressFamily::Inet;
+    let read = |answer| {
+        let Message::NewNeighbour(NeighbourMessage { header, attributes, .. }) = answer else { return None };
+        let host = attributes.into_iter().find_map(|it| match it {
+            NeighbourAttribute::Destination(NeighbourAddress::Inet(host)) => Some(host),
+            _ => None,
+        });
+        let is_idle = (NeighbourState::Stale | NeighbourState::Failed | NeighbourState::NoArp).contains(header.state);
+        (!is_idle).then_some((host?, header.state.contains(NeighbourState::Permanent)))
+    };
+    Ok(ask(Message::GetNeighbour(request), NLM_F_DUMP)?.into_iter().filter_map(read).collect())
 }
 
 pub(crate) fn open(kind: Type) -> io::Result<Socket> {

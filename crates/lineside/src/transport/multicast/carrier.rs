@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::Ipv4Addr;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lineside_proto::Instant;
@@ -10,7 +9,7 @@ use lineside_proto::Instant;
 use super::Multicast;
 use crate::clock;
 use crate::rereader::Rereader;
-use crate::sys::netlink::{self, Footing, Port};
+use crate::sys::netlink::{self, Footing};
 use crate::transport::refusals::{NO_CARRIER, Refusals};
 use crate::transport::uplinks::Uplinks;
 
@@ -24,8 +23,6 @@ pub(super) struct Ground {
     /// Of a bridge. Reading waits for a lock that the whole machine shares.
     reader: Option<Rereader<io::Result<Footing>>>,
     pub(super) uplinks: Uplinks,
-    /// The hosts of the desks, for the reader.
-    desks: Arc<Mutex<Vec<Ipv4Addr>>>,
     /// When the last two readings were taken in. The later may have been made at any time since the earlier.
     read_at: [Instant; 2],
     /// When messages were last sent to a group.
@@ -44,20 +41,6 @@ impl Ground {
     }
 }
 
-fn read_footing(index: u32, desks: &[Ipv4Addr]) -> io::Result<Footing> {
-    let mut footing = netlink::footing_of(index)?;
-    if let Footing::Bridge(ports) = &mut footing
-        && ports.len() > 1
-    {
-        _ = netlink::place_hosts(ports, index, desks);
-    }
-    Ok(footing)
-}
-
-fn want_of(port: &Port) -> io::Error {
-    io::Error::other(format!("its port {} is down or has no carrier", port.name))
-}
-
 impl Multicast {
     pub(super) fn follow_carrier(&mut self, now: Instant) {
         if !self.has_carrier || now - self.carrier_seen_at >= CARRIER_STANDS_FOR {
@@ -72,14 +55,8 @@ impl Multicast {
         if !self.has_carrier {
             return Some(io::Error::other(NO_CARRIER));
         }
-        self.ground.uplinks.lost_to_all().filter(|_| is_multicast).map(want_of)
-    }
-
-    /// Why multicast that has left for some desks has not for others. That fails a close, but must hold nothing back.
-    /// On two LANs they may have the other.
-    pub(super) fn want_of_one_card(&self) -> Option<io::Error> {
-        let uplinks = Some(&self.ground.uplinks).filter(|_| self.refusals.has_card && !self.is_one_of_two)?;
-        uplinks.lost().filter(|_| uplinks.lost_to_all().is_none()).map(want_of)
+        let port = self.ground.uplinks.lost().filter(|_| is_multicast)?;
+        Some(io::Error::other(format!("its port {} is down or has no carrier", port.name)))
     }
 
     /// Call it when a publisher has come to an interface.
@@ -93,12 +70,9 @@ impl Multicast {
     /// Called about once a second, in the bus's network namespace.
     pub(super) fn tend_ground(&mut self) {
         let index = self.interface.index;
-        let desks = Arc::clone(&self.ground.desks);
-        _ = desks.try_lock().map(|mut it| it.clone_from(&self.ground.uplinks.desks));
         if self.ground.reader.is_none() && matches!(self.ground.footing, Footing::Bridge(_)) {
-            let read = move || read_footing(index, &desks.lock().map(|it| it.clone()).unwrap_or_default());
-            self.take_footing(read());
-            self.ground.reader = Rereader::start("lineside-ports", read).ok();
+            self.ground.reader = Rereader::start("lineside-ports", move || netlink::footing_of(index)).ok();
+            self.take_footing(netlink::footing_of(index));
         } else if let Some(reading) = self.ground.reader.as_mut().and_then(Rereader::take) {
             self.take_footing(reading);
         }
@@ -107,7 +81,7 @@ impl Multicast {
     /// For a publisher that is leaving. The kernel may know of a fault that the quicker ways of asking do not show yet.
     pub(super) fn take_last_look(&mut self) -> Option<io::Error> {
         if matches!(self.ground.footing, Footing::Card | Footing::Bridge(_)) && self.is_in_own_namespace() {
-            self.take_footing(read_footing(self.interface.index, &self.ground.uplinks.desks));
+            self.take_footing(netlink::footing_of(self.interface.index));
             let has_carrier = |name: &str| netlink::has_carrier(name).unwrap_or(true);
             self.has_carrier &= has_carrier(&self.interface.name);
             self.ground.uplinks.follow_carriers(has_carrier);

@@ -74,7 +74,7 @@ impl Multicast {
             Room::Down
         } else if self.egress.refuses_all() {
             Room::Stuck { holds_messages: self.queue_is(OwnQueue::holds_messages) }
-        } else if self.refusals.cut_off_groups(|at| self.egress.is_full(at)) && self.want_of_one_card().is_none() {
+        } else if self.refusals.cut_off_groups(|at| self.egress.is_full(at)) {
             Room::Down
         } else {
             self.own_queue().map_or(Room::For(BATCH), |it| it.room(now, self.egress.is_wide()))

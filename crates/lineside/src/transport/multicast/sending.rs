@@ -190,12 +190,7 @@ impl Multicast {
             } else {
                 self.counters.datagrams_sent += count as u64;
                 self.egress.note_sent(now, done);
-                match self.want_of_one_card().filter(|_| multicast) {
-                    Some(error) => {
-                        done.iter().for_each(|it| self.refusals.note_refused(now, it, &error, &self.interface.name))
-                    }
-                    None => self.refusals.note_sent(now, done),
-                }
+                self.refusals.note_sent(now, done);
                 progress.note_sent(count);
             }
             (rest, progress.done) = (later, progress.done + count);
