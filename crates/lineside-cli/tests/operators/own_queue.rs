@@ -376,8 +376,12 @@ fn pub_does_not_fail_for_a_guest_of_its_bridge_that_has_stopped() {
 fn flood_a_bridges_uplink() -> (Option<i32>, bool) {
     let network = behind_a_bridge_with_a_guest();
     shape(&network, "eth0", "2mbit", "pfifo limit 20");
+    // A desk that started later could miss the first message's short window.
+    let mut desk = start(network.host(1), "sub --rewind 60s news");
+    crate::shell::discard_output(&mut desk);
+    assert_eq!(counter(&desk, "messages_delivered"), 0);
     let mut publisher = publishing(&network, "--interface hub --set window=4s");
-    let desk = listening(network.host(1), "news");
+    eventually("the desk hears", || (counter(&desk, "messages_delivered") > 0).then_some(()));
     await_judged_lans(&publisher);
     feed(&mut publisher, kilobytes(3000));
     (code_and_log(publisher).0, counter(&desk, "messages_delivered") >= 3000)
