@@ -4,18 +4,18 @@
 use rustc_hash::FxHashSet;
 
 use super::desk::Desk;
-use super::feed::Feed;
 use super::presence::Standing;
+use super::remote_epoch::RemoteEpoch;
 use super::succession::{are_twins, replaces, was_born_before};
 use crate::{Instant, member};
 
 /// Ends the side that the other has replaced, and makes the other wait for that. Says whether any name has both sides.
-pub(super) fn settle(now: Instant, feeds: &mut [&mut Feed], desk: &mut Desk) -> bool {
+pub(super) fn settle(now: Instant, feeds: &mut [&mut RemoteEpoch], desk: &mut Desk) -> bool {
     // The merge gives the members' open notices at its next review.
     feeds.iter_mut().for_each(|it| _ = it.awaited_changeover_at.take_if(|at| desk.merger.has_reviewed_after(*at)));
     let open = || feeds.iter().enumerate().filter(|(_, it)| !it.is_over());
     let with_members = FxHashSet::from_iter(open().filter_map(|(_, it)| feed_of(it)));
-    let is_shared = |it: &Feed| feed_of(it).is_none() && with_members.contains(it.source().publisher);
+    let is_shared = |it: &RemoteEpoch| feed_of(it).is_none() && with_members.contains(it.source().publisher);
     let names = Vec::from_iter(open().filter(|(_, it)| is_shared(it)).map(|(index, plain)| {
         let members = open().filter(|(_, it)| feed_of(it) == Some(plain.source().publisher));
         ([index], Vec::from_iter(members.map(|it| it.0)))
@@ -29,7 +29,7 @@ pub(super) fn settle(now: Instant, feeds: &mut [&mut Feed], desk: &mut Desk) -> 
 
 /// Whether a member that has not closed still keeps the name from this plain publisher. If it has restarted, its next life
 /// has a window in which to load.
-pub(super) fn keeps_name_from(now: Instant, member: &Feed, plain: &Feed) -> bool {
+pub(super) fn keeps_name_from(now: Instant, member: &RemoteEpoch, plain: &RemoteEpoch) -> bool {
     match member.standing {
         Standing::Current => !replaces(now, plain, member),
         Standing::Superseded => {
@@ -39,11 +39,11 @@ pub(super) fn keeps_name_from(now: Instant, member: &Feed, plain: &Feed) -> bool
     }
 }
 
-fn succeed(now: Instant, feeds: &mut [&mut Feed], (old, new): (&[usize], &[usize]), desk: &mut Desk) {
+fn succeed(now: Instant, feeds: &mut [&mut RemoteEpoch], (old, new): (&[usize], &[usize]), desk: &mut Desk) {
     // One that has closed ends by itself.
-    let is_open = |it: &Feed| it.standing == Standing::Current && !it.liveness.has_closed();
+    let is_open = |it: &RemoteEpoch| it.standing == Standing::Current && !it.liveness.has_closed();
     let old = Vec::from_iter(old.iter().copied().filter(|&it| is_open(feeds[it])));
-    let may_succeed = |it: &Feed| {
+    let may_succeed = |it: &RemoteEpoch| {
         let mut topics = old.iter().flat_map(|&old| feeds[old].directory().wanted_names());
         !it.is_over() && !it.is_suspect() && topics.all(|name| it.streams().refusals.permit(name))
     };
@@ -64,6 +64,6 @@ fn succeed(now: Instant, feeds: &mut [&mut Feed], (old, new): (&[usize], &[usize
     }
 }
 
-fn feed_of(feed: &Feed) -> Option<&str> {
+fn feed_of(feed: &RemoteEpoch) -> Option<&str> {
     feed.survey.is_merged.then(|| member::feed_of(feed.source().publisher))?
 }

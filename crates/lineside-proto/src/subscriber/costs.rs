@@ -3,9 +3,9 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::loan::Loan;
 use super::parts::Subscriber;
+use super::remote_epoch::RemoteEpoch;
 use crate::time::{ms, us};
 use crate::{Instant, Publisher, Settings, TopicId};
 
@@ -45,7 +45,7 @@ impl Pair {
         }
     }
 
-    fn feed(&self) -> &Feed {
+    fn feed(&self) -> &RemoteEpoch {
         self.desk.feeds[0].as_ref().unwrap()
     }
 }

@@ -173,7 +173,7 @@ mod tests {
     use super::*;
     use crate::Publisher;
     use crate::Settings;
-    use crate::subscriber::feed::Feed;
+    use crate::subscriber::remote_epoch::RemoteEpoch;
     use crate::time::ms;
 
     /// For each millisecond of a desk's first two seconds: the pages of heartbeats, the follow-ups, and the
@@ -242,7 +242,7 @@ mod tests {
         assert_the_dead_are_left_alone(|feed| feed.reviews);
     }
 
-    fn assert_the_dead_are_left_alone(count: fn(&Feed) -> usize) {
+    fn assert_the_dead_are_left_alone(count: fn(&RemoteEpoch) -> usize) {
         let mut subscriber = meet_a_publisher_of(50).0;
         let [before, after] = [2000..60_000, 60_000..61_000].map(|millis| {
             for now in millis.map(|millis| Instant::default() + ms(millis)) {

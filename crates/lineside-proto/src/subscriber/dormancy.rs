@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::presence::Listened;
+use super::remote_epoch::RemoteEpoch;
 use crate::Instant;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,12 +31,15 @@ impl Dormancy {
     }
 
     /// All the other feeds.
-    pub fn active<'a>(&'a self, feeds: &'a [Option<Feed>]) -> impl Iterator<Item = &'a Feed> + Clone {
+    pub fn active<'a>(&'a self, feeds: &'a [Option<RemoteEpoch>]) -> impl Iterator<Item = &'a RemoteEpoch> + Clone {
         feeds.iter().enumerate().filter(|it| !self.has(it.0)).filter_map(|it| it.1.as_ref())
     }
 
     /// The same, each with its slot.
-    pub fn active_mut<'a>(&self, feeds: &'a mut [Option<Feed>]) -> impl Iterator<Item = (usize, &'a mut Feed)> {
+    pub fn active_mut<'a>(
+        &self,
+        feeds: &'a mut [Option<RemoteEpoch>],
+    ) -> impl Iterator<Item = (usize, &'a mut RemoteEpoch)> {
         feeds.iter_mut().enumerate().filter(|it| !self.has(it.0)).filter_map(|(slot, it)| Some((slot, it.as_mut()?)))
     }
 
@@ -71,7 +74,7 @@ impl Dormancy {
         (self.totals[0] - then[0], Listened { length: self.totals[1] - then[1], ..read })
     }
 
-    pub fn end_review(&mut self, now: Instant, feeds: &[Option<Feed>]) {
+    pub fn end_review(&mut self, now: Instant, feeds: &[Option<RemoteEpoch>]) {
         self.is_dormant.resize(feeds.len(), false);
         self.reviewed.resize(feeds.len(), None);
         for (slot, feed) in feeds.iter().enumerate() {

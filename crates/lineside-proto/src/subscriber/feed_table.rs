@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::parts::Subscriber;
 use super::presence::{RESERVED_NAMES, SILENT_AFTER, Standing};
+use super::remote_epoch::RemoteEpoch;
 use super::streams::Author;
 use super::{changeover, impostors, succession, unseen_freeze};
 use crate::tuning::STEP;
@@ -46,8 +46,8 @@ impl Subscriber {
                 self.feeds.push(None);
                 self.feeds.len() - 1
             });
-            let queue = self.feeds.iter().flatten().filter_map(Feed::transit_time).max().unwrap_or_default();
-            let feed = self.feeds[slot].insert(Feed::new(now, slot, epoch, beat, from, &mut self.desk));
+            let queue = self.feeds.iter().flatten().filter_map(RemoteEpoch::transit_time).max().unwrap_or_default();
+            let feed = self.feeds[slot].insert(RemoteEpoch::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
             feed.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
             feed.was_found_late = now - self.reading.until() > SILENT_AFTER;
@@ -86,7 +86,7 @@ impl Subscriber {
         });
         for feed in proven.iter_mut().filter(|feed| feed.standing == Standing::Pending) {
             let born_by = feed.contact.born_by();
-            let is_elder = |it: &Feed| it.contact.born_by() <= born_by || succession::was_born_before(it, feed);
+            let is_elder = |it: &RemoteEpoch| it.contact.born_by() <= born_by || succession::was_born_before(it, feed);
             if unproven.iter().any(|other| other.name_hash == feed.name_hash && is_elder(other)) {
                 feed.elders.await_answer(now);
             }
@@ -155,7 +155,7 @@ impl Subscriber {
             return;
         }
         let idle = proven().filter(|(_, feed)| feed.is_over() || feed.liveness.is_silent());
-        let rank = |it: &Feed| (!it.is_over(), it.lingers(now), it.is_announced(), Reverse(it.liveness.quiet()));
+        let rank = |it: &RemoteEpoch| (!it.is_over(), it.lingers(now), it.is_announced(), Reverse(it.liveness.quiet()));
         let mut idle = Vec::from_iter(idle.map(|(slot, it)| (rank(it), slot)));
         idle.sort_unstable();
         for (_, slot) in idle {

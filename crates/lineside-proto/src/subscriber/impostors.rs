@@ -5,16 +5,16 @@ use std::hash::{BuildHasher, Hasher};
 use rustc_hash::FxBuildHasher;
 
 use super::desk::Desk;
-use super::feed::Feed;
 use super::guard::Guard;
 use super::presence::Standing;
+use super::remote_epoch::RemoteEpoch;
 use super::succession;
 use crate::Instant;
 
 /// Settles the epochs of one name by lineage: those that may publish the same of each other's topics. None succeeds one of
 /// another lineage, but that the lineage with most rights succeeds all who went before it.
-pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk) {
-    let host = |feed: &Feed| feed.streams().refusals.pass.as_ref().map(|it| it.hosts[0]);
+pub(super) fn settle(now: Instant, namesakes: &mut [&mut RemoteEpoch], desk: &mut Desk) {
+    let host = |feed: &RemoteEpoch| feed.streams().refusals.pass.as_ref().map(|it| it.hosts[0]);
     if namesakes.iter().all(|it| host(it) == host(namesakes[0])) {
         namesakes.iter_mut().for_each(|it| it.is_outranked = false);
         return succession::settle(now, namesakes, desk);
@@ -50,14 +50,14 @@ pub(super) fn settle(now: Instant, namesakes: &mut [&mut Feed], desk: &mut Desk)
 
 /// A topic that was taken from an epoch stays behind until that or a refused successor closes, or one that may publish it
 /// has it, or the list lets in an epoch that has been replaced meanwhile.
-pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<Feed>]) {
+pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<RemoteEpoch>]) {
     if guard.unfed.is_empty() {
         return;
     }
     let may_be_fed = std::mem::take(&mut guard.may_be_fed);
     for feed in feeds.iter().flatten() {
         if feed.standing == Standing::Closed && feed.offends {
-            let is_replaced = |it: &&Feed| {
+            let is_replaced = |it: &&RemoteEpoch| {
                 it.name_hash == feed.name_hash && it.standing == Standing::Superseded && it.ended_at <= feed.ended_at
             };
             let lives = Vec::from_iter(feeds.iter().flatten().filter(is_replaced).chain([feed]).map(|it| it.epoch));

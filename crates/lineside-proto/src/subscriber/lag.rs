@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::desk::Desk;
-use super::feed::Feed;
 use super::names::Epochs;
 use super::parts::Subscriber;
+use super::remote_epoch::RemoteEpoch;
 use super::streams::Screen;
 use super::{impostors, members, succession};
 use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
@@ -23,7 +23,7 @@ impl Subscriber {
     pub fn cut_off_since(&self, now: Instant) -> Option<Instant> {
         let awaited = self.needed_feeds().filter(|it| it.should_be_heard(now) && !it.liveness.has_expired(now));
         // The silence of one that keeps state is a doubt of its own, which a watcher can be told to forget.
-        let present = |it: &Feed| {
+        let present = |it: &RemoteEpoch| {
             self.hush.lasts_since(it.voice(it.liveness.beat_came_at), self.read_until()).filter(|_| it.state.is_none())
         };
         // Where no publisher has ever answered, it was a recording that ended the hush.

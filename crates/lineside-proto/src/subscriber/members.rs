@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::desk::Desk;
-use super::feed::Feed;
 use super::freshness::Monitor;
 use super::presence::Standing;
+use super::remote_epoch::RemoteEpoch;
 use super::streams::{Carrier, Inbox, Reading, Vitals};
 use crate::wire::Heartbeat;
 use crate::{Instant, Loss, TopicKind};
@@ -13,7 +13,7 @@ use crate::{Instant, Loss, TopicKind};
 /// Takes in any pledge that a heartbeat has. It must come before the epoch's first message.
 pub(super) fn hear(
     now: Instant,
-    (slot, feed): (usize, &mut Feed),
+    (slot, feed): (usize, &mut RemoteEpoch),
     beat: &Heartbeat<'_>,
     monitor: &Monitor,
     desk: &mut Desk,
@@ -30,7 +30,7 @@ pub(super) fn hear(
 }
 
 /// The members' part of a survey, once each has had its own.
-pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor, desk: &mut Desk) {
+pub(super) fn survey(now: Instant, feeds: &[Option<RemoteEpoch>], monitor: &mut Monitor, desk: &mut Desk) {
     if desk.merger.is_empty() {
         return;
     }
@@ -50,7 +50,7 @@ pub(super) fn survey(now: Instant, feeds: &[Option<Feed>], monitor: &mut Monitor
     }
 }
 
-fn review(now: Instant, feeds: &[Option<Feed>], desk: &mut Desk) {
+fn review(now: Instant, feeds: &[Option<RemoteEpoch>], desk: &mut Desk) {
     let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
     for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
         let (names, vitals, subscriptions) = (feed.directory(), vitals(now, feed, desk), &desk.subscriptions);
@@ -67,7 +67,7 @@ fn review(now: Instant, feeds: &[Option<Feed>], desk: &mut Desk) {
     merger.review((now, subscriptions), read, &mut output);
 }
 
-fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
+fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
     // A stray that has taken the feed's name is none of its members.
     if feed.is_barred() && !feed.is_announced() {
         return Vitals { is_gone: true, is_over: true, is_barred: true, ..Vitals::default() };
@@ -103,7 +103,7 @@ fn vitals(now: Instant, feed: &Feed, desk: &Desk) -> Vitals {
     }
 }
 
-fn read(now: Instant, feed: &Feed, Carrier { slot, topic }: Carrier, inbox: &Inbox) -> Reading {
+fn read(now: Instant, feed: &RemoteEpoch, Carrier { slot, topic }: Carrier, inbox: &Inbox) -> Reading {
     let (names, streams) = (feed.directory(), feed.streams());
     let lag = feed.survey.lag_of_stream(now, topic, streams);
     // A change of state that waits is one member's copy, and counts only in that member's lag.

@@ -3,10 +3,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::freshness::Notice;
 use super::parts::{Subscriber, is_found};
 use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER, Standing};
+use super::remote_epoch::RemoteEpoch;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
 use crate::wire::{self, Ends, Heartbeat, LastEnd};
@@ -23,7 +23,7 @@ impl Subscriber {
 
     /// Whether some publisher hears more publishers of state than the desk does, or it is too early to take the bus for empty.
     pub fn may_miss_a_keeper(&self) -> bool {
-        let has_named_all = |it: &Feed| it.standing == Standing::Current && !it.may_lack_wanted_names();
+        let has_named_all = |it: &RemoteEpoch| it.standing == Standing::Current && !it.may_lack_wanted_names();
         self.lacks_keepers(has_named_all).unwrap_or(self.listened < SILENT_AFTER)
     }
 
@@ -33,7 +33,7 @@ impl Subscriber {
     }
 
     /// `is_known` says which of the silent ones count.
-    fn lacks_keepers(&self, is_known: impl Fn(&Feed) -> bool) -> Option<bool> {
+    fn lacks_keepers(&self, is_known: impl Fn(&RemoteEpoch) -> bool) -> Option<bool> {
         let heard = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
         let keepers = heard.map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max()?;
         let known = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent() || is_known(it));

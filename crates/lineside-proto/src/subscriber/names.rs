@@ -7,9 +7,9 @@ use std::time::Duration;
 use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use super::feed::Feed;
 use super::freshness::PublisherClock;
 use super::presence::{MaxAges, StreamKey};
+use super::remote_epoch::RemoteEpoch;
 use super::streams::{Author, Authors, Inbox, Names};
 use crate::wire::Stamp;
 use crate::{Epoch, Instant, Source, StreamId, TopicId, TopicKind, TopicMap, topic};
@@ -17,7 +17,7 @@ use crate::{Epoch, Instant, Source, StreamId, TopicId, TopicKind, TopicMap, topi
 /// The authors of all unread events.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Epochs<'a> {
-    pub feeds: &'a [Option<Feed>],
+    pub feeds: &'a [Option<RemoteEpoch>],
     pub departed: &'a Departed,
 }
 
@@ -91,7 +91,7 @@ impl Authors for Epochs<'_> {
 
 impl Departed {
     /// A feed leaves its slot. Keeps the names that its waiting events need.
-    pub fn take_in(&mut self, slot: usize, feed: &Feed, inbox: &mut Inbox) {
+    pub fn take_in(&mut self, slot: usize, feed: &RemoteEpoch, inbox: &mut Inbox) {
         if let Some(end) = inbox.end_of(slot) {
             let mut copy = NamesCopy::new(feed);
             let topics = feed.directory().topics_from(0);
@@ -120,7 +120,7 @@ impl Departed {
 
 impl NamesCopy {
     /// With no topics.
-    pub fn new(feed: &Feed) -> Self {
+    pub fn new(feed: &RemoteEpoch) -> Self {
         Self {
             epoch: feed.epoch,
             publisher: feed.name.clone(),
@@ -134,7 +134,7 @@ impl NamesCopy {
     }
 
     /// Takes in what reading needs, for all of the feed's topics.
-    pub fn update(&mut self, feed: &Feed) {
+    pub fn update(&mut self, feed: &RemoteEpoch) {
         let directory = feed.directory();
         (self.clock, self.max_ages) = (feed.survey.clock, directory.max_ages.clone());
         let copied = std::mem::replace(&mut self.topic_count, directory.topic_count());
@@ -144,7 +144,7 @@ impl NamesCopy {
         }
     }
 
-    fn add(&mut self, topic: TopicId, feed: &Feed) {
+    fn add(&mut self, topic: TopicId, feed: &RemoteEpoch) {
         let (name, stream_name, kind) = feed.topic(topic);
         let stream_name = (name != stream_name).then(|| stream_name.into());
         self.topics.push(topic, TopicCopy { name: name.into(), stream_name, stream: feed.stream(topic), kind });
@@ -205,7 +205,7 @@ impl Names for NamesCopy {
     }
 }
 
-impl Names for Feed {
+impl Names for RemoteEpoch {
     fn source(&self) -> Source<'_> {
         self.source()
     }

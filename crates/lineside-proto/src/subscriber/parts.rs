@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 use super::catch_up::Controller;
 use super::desk::Desk;
 use super::dormancy::Dormancy;
-use super::feed::Feed;
 use super::freshness::{Hearing, Monitor, Orphans};
 use super::guard::Guard;
 use super::live::Ring;
@@ -18,6 +17,7 @@ use super::mapping::{Groups, Standby};
 use super::names::{Departed, Epochs};
 use super::path::WidthMeter;
 use super::presence::{Blackouts, Dates, Hearsay, Hush, Ration, Reading, UnnamedState};
+use super::remote_epoch::RemoteEpoch;
 use super::streams::{Forgotten, Hold, Inbox, Merger, Promotion, Subscriptions, TooOld};
 use crate::other_formats::OtherFormats;
 use crate::peers::Peers;
@@ -43,7 +43,7 @@ pub struct Subscriber {
     pub(super) blind_since: Option<Instant>,
     /// While publishers are heard that the table of feeds has no room for.
     pub(super) turned_away: Option<Range<Instant>>,
-    pub(super) feeds: Vec<Option<Feed>>,
+    pub(super) feeds: Vec<Option<RemoteEpoch>>,
     pub(super) slots: FxHashMap<Epoch, usize>,
     pub(super) dormancy: Dormancy,
     /// Whether two epochs of one name were in play when names were last settled.
@@ -172,7 +172,7 @@ impl Subscriber {
     }
 
     /// All but the members of feeds that another member keeps up.
-    pub(super) fn needed_feeds(&self) -> impl Iterator<Item = &Feed> {
+    pub(super) fn needed_feeds(&self) -> impl Iterator<Item = &RemoteEpoch> {
         self.feeds
             .iter()
             .flatten()
@@ -183,7 +183,7 @@ impl Subscriber {
         Epochs { feeds: &self.feeds, departed: &self.departed }
     }
 
-    pub(super) fn active_feeds(&self) -> impl Iterator<Item = &Feed> + Clone {
+    pub(super) fn active_feeds(&self) -> impl Iterator<Item = &RemoteEpoch> + Clone {
         self.dormancy.active(&self.feeds)
     }
 
@@ -197,7 +197,7 @@ impl Subscriber {
         self.feeds.iter_mut().flatten().for_each(|feed| feed.survey.unpin());
     }
 
-    pub(super) fn each_feed(&mut self, mut act: impl FnMut(&mut Feed, &mut Desk)) {
+    pub(super) fn each_feed(&mut self, mut act: impl FnMut(&mut RemoteEpoch, &mut Desk)) {
         self.dormancy.wake_all();
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
             if let Some(feed) = feed {
@@ -212,11 +212,12 @@ impl Subscriber {
 pub(super) fn is_found(
     epoch: Epoch,
     slots: &FxHashMap<Epoch, usize>,
-    feeds: &[Option<Feed>],
+    feeds: &[Option<RemoteEpoch>],
     (forgotten, merger): (&Forgotten, &Merger),
 ) -> bool {
-    let is_spare =
-        |it: &Feed| it.survey.is_merged && !it.liveness.is_silent() && merger.stands_in_for(&it.name, Instant::NEVER);
+    let is_spare = |it: &RemoteEpoch| {
+        it.survey.is_merged && !it.liveness.is_silent() && merger.stands_in_for(&it.name, Instant::NEVER)
+    };
     match slots.get(&epoch) {
         Some(&slot) => {
             feeds[slot].as_ref().is_some_and(|feed| feed.is_found() || feed.is_of_no_concern() || is_spare(feed))

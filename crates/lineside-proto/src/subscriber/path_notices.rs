@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use compact_str::CompactString;
 
-use super::feed::Feed;
 use super::freshness::{Notice, Notices};
+use super::remote_epoch::RemoteEpoch;
 use crate::PathFault;
 use crate::lans::Lans;
 
@@ -28,7 +28,7 @@ impl PathNotices {
         Self { interfaces: interfaces.map(CompactString::from), down: BTreeMap::new() }
     }
 
-    pub(super) fn update(&mut self, lans: &mut Lans, feeds: &[Option<Feed>], notices: &mut Notices) {
+    pub(super) fn update(&mut self, lans: &mut Lans, feeds: &[Option<RemoteEpoch>], notices: &mut Notices) {
         let feeds = || feeds.iter().flatten();
         if self.down.len() >= MAX_DOWN {
             self.down.retain(|(name, _), _| feeds().any(|feed| feed.source().publisher == name));
@@ -40,7 +40,7 @@ impl PathNotices {
                 continue;
             }
             let there = followed().filter(|it| it.contact.address == path.peer);
-            for source in there.map(Feed::source) {
+            for source in there.map(RemoteEpoch::source) {
                 let key = (source.publisher.into(), path.lan);
                 let told = self.down.get(&key).copied();
                 // Each end finds in its own time that a cut is over.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use super::catch_up;
 use super::catch_up::Signs;
-use super::feed::Feed;
 use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
 use super::path::{Room, Traffic};
 use super::presence::{Listened, Standing, Urgency};
+use super::remote_epoch::RemoteEpoch;
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
 use crate::time::ms;
 use crate::tuning::STEP;
@@ -90,10 +90,10 @@ impl Subscriber {
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
         let mut signs = Signs::default();
         self.dormancy.active_mut(&mut self.feeds).for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
-        signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(Feed::queue));
+        signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(RemoteEpoch::queue));
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, &signs);
-        let live_bytes = self.dormancy.active(&self.feeds).map(Feed::mending_bytes).sum::<f64>();
+        let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
         self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
             if !self.dormancy.has(slot)
@@ -133,7 +133,7 @@ impl Subscriber {
         };
         let awaited =
             || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
-        let audience = awaited().map(Feed::proven_audience).max().unwrap_or(0);
+        let audience = awaited().map(RemoteEpoch::proven_audience).max().unwrap_or(0);
         self.desk.ration.share_among(audience, awaited().map(|feed| feed.contact.pulse.strength()));
         self.desk.awaits_many = awaited().filter(|it| it.contact.token().is_none()).count() >= MANY_PUBLISHERS;
         self.is_hurried = live().any(|feed| feed.is_hurried);
@@ -188,7 +188,8 @@ impl Subscriber {
             self.desk.swamp.note_stop();
         }
         if let Some(room) = self.desk.swamp.review(now, elapsed, signs.has_large_debt) {
-            let unit = self.dormancy.active(&self.feeds).map(Feed::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
+            let unit =
+                self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
             match room {
                 Room::AtLeast(rate) => self.desk.controller.begin_at(now, rate / unit),
                 Room::AtMost(rate) => self.desk.controller.ease_towards(rate / unit),
@@ -199,8 +200,9 @@ impl Subscriber {
     fn review_width(&mut self, now: Instant, elapsed: Duration, read: Listened) {
         let live = self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.is_silent());
         let heard = || live.clone().filter(|feed| feed.is_being_heard(now));
-        let (bus, is_queued) = (live.clone().map(Feed::bytes_per_second).sum(), heard().any(Feed::has_queue));
-        let is_late = live.clone().any(Feed::are_merged_lanes_late);
+        let (bus, is_queued) =
+            (live.clone().map(RemoteEpoch::bytes_per_second).sum(), heard().any(RemoteEpoch::has_queue));
+        let is_late = live.clone().any(RemoteEpoch::are_merged_lanes_late);
         // Neither a pause nor a socket that stays full or overflows leaves that much.
         let is_all_read = read.length > elapsed / 2 && elapsed < STEP * 4 + self.desk.rest;
         self.desk.width.review(now, elapsed, Traffic { bus, is_queued, is_late, is_all_read });

@@ -4,13 +4,13 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::freshness::DEAF_AFTER;
 use super::mapping::Doubt;
 use super::parts::{Subscriber, is_found};
 use super::path::Path;
 use super::path_notices::PathNotices;
 use super::presence::Urgency;
+use super::remote_epoch::RemoteEpoch;
 use crate::lans::Lans;
 use crate::time::ms;
 use crate::wire::Service;
@@ -98,7 +98,8 @@ impl Subscriber {
 
     /// Whether a host is known to be sending multicast that does not arrive.
     pub(super) fn is_kept_from(&self, now: Instant, host: Ipv4Addr) -> bool {
-        let is_missed = |feed: &Feed| feed.path.reception.lacks_multicast() && feed.path.reception.is_answering();
+        let is_missed =
+            |feed: &RemoteEpoch| feed.path.reception.lacks_multicast() && feed.path.reception.is_answering();
         self.roll_call.unheard(now).any(|it| it == host)
             || self.active_feeds().any(|feed| *feed.contact.address.ip() == host && is_missed(feed))
     }
@@ -165,8 +166,9 @@ impl Subscriber {
         }
         self.blind_since = blind_for.map(|time| self.blind_since.unwrap_or(now - time));
         // With no publisher left to show it, multicast may have failed unnoticed.
-        let is_by_peers =
-            |feed: &Feed| feed.path.reception.lacks_multicast() && self.peers.lead_to(feed.contact.proven_addresses());
+        let is_by_peers = |feed: &RemoteEpoch| {
+            feed.path.reception.lacks_multicast() && self.peers.lead_to(feed.contact.proven_addresses())
+        };
         let is_alone = (now - self.beat_heard_at >= DEAF_AFTER || proven().any(is_by_peers))
             && all().filter(|feed| feed.should_be_heard(now) && !feed.liveness.has_expired(now)).all(is_by_peers);
         self.peers.search(now, self.blind_since.is_some() || is_alone);

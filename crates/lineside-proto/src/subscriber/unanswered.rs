@@ -3,10 +3,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use super::feed::Feed;
 use super::feed_table::HALF_FULL;
 use super::freshness::Notice;
 use super::parts::Subscriber;
+use super::remote_epoch::RemoteEpoch;
 use crate::Instant;
 use crate::tuning::STEP;
 use crate::wire::Boot;
@@ -36,13 +36,13 @@ impl Subscriber {
         true
     }
 
-    fn origin_of(&self, feed: &Feed) -> Origin {
+    fn origin_of(&self, feed: &RemoteEpoch) -> Origin {
         let (came_at, was_followed) = (feed.liveness.beat_came_at, self.forgotten.get(feed.epoch).is_some());
         if !self.dates.is_recording(feed.apparent_age, came_at, was_followed) {
             return Origin::Life;
         }
         // A life that has answered from the same host has tied that host's boot clock to ours.
-        let age_beside = |known: &Feed| {
+        let age_beside = |known: &RemoteEpoch| {
             let (ours, theirs) =
                 feed.boot.zip(known.boot).filter(|it| it.0.id == it.1.id && has_answered_from(known, host_of(feed)))?;
             let present = theirs.born_after.saturating_add(known.contact.uptime_at(came_at));
@@ -57,8 +57,8 @@ impl Subscriber {
     }
 
     /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.
-    fn awaits_first_answer(&self, feed: &Feed) -> bool {
-        let is_successor = |it: &Feed| {
+    fn awaits_first_answer(&self, feed: &RemoteEpoch) -> bool {
+        let is_successor = |it: &RemoteEpoch| {
             it.name_hash == feed.name_hash
                 && it.contact.token().is_some()
                 && it.liveness.open_until(&it.contact) > feed.liveness.beat_came_at
@@ -84,7 +84,7 @@ impl Subscriber {
             let born_at = feed.liveness.beat_came_at - feed.liveness.beat_uptime;
             // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same
             // clock: a successor's lies between the elder's last heartbeat and the birth that our own clock shows.
-            let is_earlier = |it: &Feed| {
+            let is_earlier = |it: &RemoteEpoch| {
                 let possible = it.liveness.beat_uptime..=born_at - it.contact.born_after() + STEP;
                 has_answered_from(it, host) && birth_after(it, birth).is_some_and(|gap| possible.contains(&gap))
             };
@@ -95,16 +95,16 @@ impl Subscriber {
     }
 }
 
-fn host_of(feed: &Feed) -> Ipv4Addr {
+fn host_of(feed: &RemoteEpoch) -> Ipv4Addr {
     *feed.contact.heard_from(feed.contact.address)[0].ip()
 }
 
-fn has_answered_from(feed: &Feed, host: Ipv4Addr) -> bool {
+fn has_answered_from(feed: &RemoteEpoch, host: Ipv4Addr) -> bool {
     feed.contact.proven_addresses().any(|at| *at.ip() == host)
 }
 
 /// How long after an elder of its host a life was born. Wall clocks can be set back, so they count only for want of the other.
-fn birth_after(elder: &Feed, (born_on, boot): (Option<Duration>, Option<Boot>)) -> Option<Duration> {
+fn birth_after(elder: &RemoteEpoch, (born_on, boot): (Option<Duration>, Option<Boot>)) -> Option<Duration> {
     match elder.boot.zip(boot) {
         Some((elder, boot)) => boot.born_after.checked_sub(elder.born_after).filter(|_| boot.id == elder.id),
         None => born_on?.checked_sub(elder.born_on?),

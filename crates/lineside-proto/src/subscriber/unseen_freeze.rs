@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::desk::Desk;
-use super::feed::Feed;
 use super::presence::Freeze;
+use super::remote_epoch::RemoteEpoch;
 use crate::Instant;
 use crate::time::ms;
 
@@ -18,7 +18,7 @@ const ONE_MOMENT: Duration = ms(150);
 const UNHEARD_FOR: Duration = ms(400);
 
 /// The feed in this slot has just answered for the first time.
-pub(super) fn suspect(slot: usize, feeds: &mut [Option<Feed>], desk: &Desk) {
+pub(super) fn suspect(slot: usize, feeds: &mut [Option<RemoteEpoch>], desk: &Desk) {
     let Some(new) = &feeds[slot] else { return };
     let born_by = new.contact.born_by();
     let beside = older(feeds, new).filter(|old| {
@@ -34,7 +34,7 @@ pub(super) fn suspect(slot: usize, feeds: &mut [Option<Feed>], desk: &Desk) {
 }
 
 /// An older publisher that is heard again shows whether there was a freeze. If none is, there was.
-pub(super) fn settle(now: Instant, feeds: &mut [Option<Feed>], desk: &mut Desk) {
+pub(super) fn settle(now: Instant, feeds: &mut [Option<RemoteEpoch>], desk: &mut Desk) {
     for slot in 0..feeds.len() {
         let Some((new, after)) = feeds[slot].as_ref().and_then(|it| Some((it, it.may_follow_freeze?))) else {
             continue;
@@ -51,6 +51,6 @@ pub(super) fn settle(now: Instant, feeds: &mut [Option<Feed>], desk: &mut Desk) 
     }
 }
 
-fn older<'a>(feeds: &'a [Option<Feed>], new: &Feed) -> impl Iterator<Item = &'a Feed> {
+fn older<'a>(feeds: &'a [Option<RemoteEpoch>], new: &RemoteEpoch) -> impl Iterator<Item = &'a RemoteEpoch> {
     feeds.iter().flatten().filter(|old| old.contact.token().is_some() && old.answered_at < new.found_at)
 }

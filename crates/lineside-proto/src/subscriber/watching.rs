@@ -2,9 +2,9 @@
 
 use std::net::Ipv4Addr;
 
-use super::feed::Feed;
 use super::parts::Subscriber;
 use super::presence::Lived;
+use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
 use super::streams::Carrier;
 use crate::member::Placing;
@@ -104,7 +104,7 @@ impl Subscriber {
     pub fn has_dropped_after(&self, epoch: Epoch, topic: TopicId, seq: u64) -> bool {
         let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
         let last_unwanted =
-            |feed: &Feed| Some(feed.streams().all()[feed.directory().stream_of(topic)?.index()].last_unwanted);
+            |feed: &RemoteEpoch| Some(feed.streams().all()[feed.directory().stream_of(topic)?.index()].last_unwanted);
         feed.is_some_and(|feed| last_unwanted(feed) > Some(seq.saturating_add(feed.directory().base_of(topic))))
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER, SHORT_LIST};
 use crate::subscriber::catch_up::Channel;
@@ -20,7 +20,7 @@ const RETUNE_INTERVAL: Duration = ms(200);
 /// The pages of one beat follow each other sooner than this.
 const ONE_BEAT: std::time::Duration = ms(4);
 
-impl Feed {
+impl RemoteEpoch {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
         let was_silent = self.liveness.is_silent();

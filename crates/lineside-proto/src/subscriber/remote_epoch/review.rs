@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use super::parts::{CLOCK_HELLOS, Feed};
+use super::parts::{CLOCK_HELLOS, RemoteEpoch};
 use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, Standing};
 use crate::tuning::{STANDING_QUEUE, STEP};
 
-impl Feed {
+impl RemoteEpoch {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last.
     pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());

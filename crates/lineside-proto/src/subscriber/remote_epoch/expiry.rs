@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{SILENT_AFTER, Urgency};
 use crate::subscriber::streams::Uptimes;
@@ -10,7 +10,7 @@ use crate::tuning::STEP;
 use crate::wire::Located;
 use crate::{Instant, Purpose, Transmit};
 
-impl Feed {
+impl RemoteEpoch {
     /// Whether its heartbeats, or some pages of them, do not come.
     pub(super) fn is_unlisted(&self) -> bool {
         self.liveness.is_silent() || self.streams.unlisted_for() > SILENT_AFTER

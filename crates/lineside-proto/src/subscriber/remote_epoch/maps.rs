@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::mapping::{Groups, Listening};
 use crate::subscriber::presence::Urgency;
 
-impl Feed {
+impl RemoteEpoch {
     /// For how long its multicast has been missing, if it is worth a knock.
     pub fn lacks_multicast_for(&self, now: Instant) -> Option<Duration> {
         self.path.reception.lacking_for().filter(|_| self.is_worth_a_knock(now))

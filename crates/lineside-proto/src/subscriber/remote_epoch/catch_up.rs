@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::subscriber::catch_up::{self, Signs};
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
@@ -24,7 +24,7 @@ const MOST_FETCHED_AHEAD: f64 = 256_000.0;
 /// Lanes that bring nothing for this long, to a desk without multicast, are not being copied for it.
 const NO_COPIES_AFTER: Duration = ms(250);
 
-impl Feed {
+impl RemoteEpoch {
     /// Works out what it is owed, and how busy it is.
     pub(super) fn reckon_debt(&mut self, now: Instant) {
         if self.is_over() || self.survey.is_pinned() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::Channel;
@@ -19,7 +19,7 @@ const BY_A_TREE: Duration = ms(100);
 /// A desk is starved if it cannot pay its debt in one part in so many of the window.
 const PAID_IN_PART_OF_WINDOW: f64 = 3.0;
 
-impl Feed {
+impl RemoteEpoch {
     /// Otherwise what is known of its rates and its path may be out of date.
     pub fn is_being_heard(&self, now: Instant) -> bool {
         !self.is_over() && self.lanes.iter().any(|lane| now - lane.heard_at() < HEARTBEAT_INTERVAL * 3)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::{CLOCK_HELLOS, Feed};
+use super::parts::{CLOCK_HELLOS, RemoteEpoch};
 use crate::Instant;
 use crate::subscriber::catch_up::CatchUp;
 use crate::subscriber::desk::Desk;
@@ -20,7 +20,7 @@ const LONGEST_FIRST_PAUSE: Duration = ms(2000);
 const USUAL_WAIT: Duration = ms(1000);
 const FETCH_WHILE_WAITING_EVERY: Duration = ms(100);
 
-impl Feed {
+impl RemoteEpoch {
     /// A desk that missed an epoch's birth may have missed the one before, which still lingers and should go first.
     pub fn is_waiting_for_elders(&self) -> bool {
         self.elders.are_awaited() || self.may_follow_freeze.is_some()

@@ -2,14 +2,14 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::rights::Pass;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::subscriber::streams::Clocks;
 use crate::{Instant, TopicId};
 
-impl Feed {
+impl RemoteEpoch {
     /// It has answered, perhaps from another host than before.
     pub fn judge_if_moved(&mut self, now: Instant, desk: &mut Desk) {
         if self.streams.refusals.pass.as_ref().map(|it| it.hosts)

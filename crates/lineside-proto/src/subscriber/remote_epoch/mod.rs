@@ -16,4 +16,4 @@ mod rights;
 mod subscriptions;
 mod unnamed;
 
-pub(super) use parts::Feed;
+pub(super) use parts::RemoteEpoch;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Lived, SILENT_AFTER, Standing};
 use crate::subscriber::streams::Subscriptions;
 use crate::{Cause, Instant};
 
-impl Feed {
+impl RemoteEpoch {
     /// Whether it has topics whose names have not come, and lived while something was subscribed to.
     pub(super) fn may_owe_unnamed(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
         self.may_lack_wanted_names() && self.is_reached(now, subscriptions)

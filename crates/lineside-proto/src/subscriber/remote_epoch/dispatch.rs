@@ -3,14 +3,14 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Liveness;
 use crate::wire::Body;
 use crate::{Instant, SubscriberCounters};
 
-impl Feed {
+impl RemoteEpoch {
     #[inline]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
         if self.is_unheeded(from) {

@@ -23,7 +23,7 @@ use crate::{Epoch, Instant, Source};
 pub(super) const CLOCK_HELLOS: u32 = 6;
 
 #[derive(Debug)]
-pub(in crate::subscriber) struct Feed {
+pub(in crate::subscriber) struct RemoteEpoch {
     pub epoch: Epoch,
     pub name: CompactString,
     pub name_hash: u128,
@@ -141,7 +141,7 @@ pub(in crate::subscriber) struct Feed {
     pub(super) wake_at: Instant,
 }
 
-impl Feed {
+impl RemoteEpoch {
     pub fn new(
         now: Instant,
         slot: usize,

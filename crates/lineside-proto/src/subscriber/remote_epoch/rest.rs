@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::desk::Desk;
@@ -15,7 +15,7 @@ const DORMANT_AFTER: Duration = Duration::from_secs(3);
 /// By then a new epoch has its names, its starts and its lanes.
 const SETTLED_AFTER: Duration = Duration::from_secs(1);
 
-impl Feed {
+impl RemoteEpoch {
     /// Whether it is dead, has had all its notices, and is not being looked for.
     pub fn may_lie_dormant(&self, now: Instant) -> bool {
         let is_told = || match self.is_over() {

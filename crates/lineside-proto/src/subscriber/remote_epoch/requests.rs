@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::settings::MANY_PUBLISHERS;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::live::Workbench;
@@ -15,7 +15,7 @@ use crate::{Instant, Purpose, Transmit, peers};
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
 const SIGHTED_FOR: Duration = ms(2000);
 
-impl Feed {
+impl RemoteEpoch {
     pub(super) fn report_needs(&mut self, now: Instant) {
         if self.path.needs().call_for_service() {
             self.report_soon(now);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parts::Feed;
+use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
 use crate::subscriber::streams::{Clocks, JoinPoint, Stream, Subscriptions};
@@ -13,7 +13,7 @@ use crate::{Instant, TopicId};
 /// A life whose end has been told gets this long to say how far a rewind reaches. Then all of its window is named.
 const LOCATED_WITHIN: Duration = ms(75);
 
-impl Feed {
+impl RemoteEpoch {
     /// Whether a life that this publisher has seen end could have published what a subscription since `after` was owed.
     pub fn was_owed(&self, end: &End<'_>, after: Instant, subscriptions: &Subscriptions) -> bool {
         let [born_at, closed_at] = [end.lived, end.lingered].map(|time| end.gone_by.saturating_sub(time));
