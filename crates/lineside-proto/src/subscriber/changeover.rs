@@ -12,7 +12,7 @@ use crate::{Instant, member};
 /// Ends the side that the other has replaced, and makes the other wait for that. Says whether any name has both sides.
 pub(super) fn settle(now: Instant, feeds: &mut [&mut RemoteEpoch], desk: &mut Desk) -> bool {
     // The merge gives the members' open notices at its next review.
-    feeds.iter_mut().for_each(|it| _ = it.awaited_changeover_at.take_if(|at| desk.merger.has_reviewed_after(*at)));
+    feeds.iter_mut().for_each(|it| _ = it.life.awaited_changeover_at.take_if(|at| desk.merger.has_reviewed_after(*at)));
     let open = || feeds.iter().enumerate().filter(|(_, it)| !it.is_over());
     let with_members = FxHashSet::from_iter(open().filter_map(|(_, it)| feed_of(it)));
     let is_shared = |it: &RemoteEpoch| feed_of(it).is_none() && with_members.contains(it.source().publisher);
@@ -30,7 +30,7 @@ pub(super) fn settle(now: Instant, feeds: &mut [&mut RemoteEpoch], desk: &mut De
 /// Whether a member that has not closed still keeps the name from this plain publisher. If it has restarted, its next life
 /// has a window in which to load.
 pub(super) fn keeps_name_from(now: Instant, member: &RemoteEpoch, plain: &RemoteEpoch) -> bool {
-    match member.standing {
+    match member.life.standing {
         Standing::Current => !replaces(now, plain, member),
         Standing::Superseded => {
             are_twins(member, plain) && plain.contact.heard_at() - member.contact.heard_at() < member.liveness.window()
@@ -41,7 +41,7 @@ pub(super) fn keeps_name_from(now: Instant, member: &RemoteEpoch, plain: &Remote
 
 fn succeed(now: Instant, feeds: &mut [&mut RemoteEpoch], (old, new): (&[usize], &[usize]), desk: &mut Desk) {
     // One that has closed ends by itself.
-    let is_open = |it: &RemoteEpoch| it.standing == Standing::Current && !it.liveness.has_closed();
+    let is_open = |it: &RemoteEpoch| it.life.standing == Standing::Current && !it.liveness.has_closed();
     let old = Vec::from_iter(old.iter().copied().filter(|&it| is_open(feeds[it])));
     let may_succeed = |it: &RemoteEpoch| {
         let mut topics = old.iter().flat_map(|&old| feeds[old].directory().wanted_names());
@@ -51,7 +51,7 @@ fn succeed(now: Instant, feeds: &mut [&mut RemoteEpoch], (old, new): (&[usize], 
     if !new.iter().any(|&it| old.iter().any(|&old| are_twins(feeds[it], feeds[old]))) {
         for &it in &new {
             if old.iter().any(|&old| was_born_before(feeds[old], feeds[it])) {
-                feeds[it].awaited_changeover_at = Some(now);
+                feeds[it].life.awaited_changeover_at = Some(now);
             }
         }
     }

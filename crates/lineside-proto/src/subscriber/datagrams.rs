@@ -84,7 +84,7 @@ impl Subscriber {
         }
         let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
         let is_unproven = feed.contact.token().is_none();
-        let may_be_admitted = feed.standing == Standing::Pending && matches!(body, Body::Welcome(_));
+        let may_be_admitted = feed.life.standing == Standing::Pending && matches!(body, Body::Welcome(_));
         if matches!(body, Body::Catalog(_)) || feed.liveness.is_silent() {
             self.monitor.note_news();
         }
@@ -121,7 +121,7 @@ impl Subscriber {
         let ends_rest = !self.desk.rest.is_zero()
             && (self.data_packets > MOST_PACKETS_IN_REST || feed.rests_until(now, &self.desk).is_none());
         if is_unproven && feed.contact.token().is_some() {
-            self.dates.note_answer(feed.apparent_age);
+            self.dates.note_answer(feed.life.apparent_age);
         }
         if let Some(freeze) = feed.contact.freeze.take() {
             self.share_freeze(now, freeze);

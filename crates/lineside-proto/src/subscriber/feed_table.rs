@@ -49,8 +49,8 @@ impl Subscriber {
             let queue = self.feeds.iter().flatten().filter_map(RemoteEpoch::transit_time).max().unwrap_or_default();
             let feed = self.feeds[slot].insert(RemoteEpoch::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
-            feed.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
-            feed.was_found_late = now - self.reading.until() > SILENT_AFTER;
+            feed.life.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
+            feed.life.was_found_late = now - self.reading.until() > SILENT_AFTER;
             feed.forecast_verdict(&self.desk);
             self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));
             self.slots.insert(epoch, slot);
@@ -84,11 +84,11 @@ impl Subscriber {
         unproven.retain(|feed| {
             feed.liveness.has_closed() && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk, &[])
         });
-        for feed in proven.iter_mut().filter(|feed| feed.standing == Standing::Pending) {
+        for feed in proven.iter_mut().filter(|feed| feed.life.standing == Standing::Pending) {
             let born_by = feed.contact.born_by();
             let is_elder = |it: &RemoteEpoch| it.contact.born_by() <= born_by || succession::was_born_before(it, feed);
             if unproven.iter().any(|other| other.name_hash == feed.name_hash && is_elder(other)) {
-                feed.elders.await_answer(now);
+                feed.life.elders.await_answer(now);
             }
         }
         succession::drop_history(&mut proven);
@@ -107,7 +107,7 @@ impl Subscriber {
     pub(super) fn forget_feeds(&mut self, now: Instant) {
         self.make_room(now);
         for feed in self.dormancy.active(&self.feeds).filter(|it| !it.is_barred()) {
-            match feed.standing {
+            match feed.life.standing {
                 Standing::Current if !feed.liveness.is_silent() && !feed.may_lack_wanted_names() => {
                     self.orphans.release(feed.name_hash, now);
                 }
@@ -125,10 +125,10 @@ impl Subscriber {
             self.feeds[slot].iter_mut().for_each(|feed| feed.forecast_verdict(&self.desk));
             let Some(feed) = &self.feeds[slot] else { continue };
             let is_useless = if feed.contact.token().is_none() {
-                let is_hurried = is_besieged && now > feed.found_at + STEP;
+                let is_hurried = is_besieged && now > feed.life.found_at + STEP;
                 self.settle_unanswered(now, slot) || is_hurried
             } else {
-                feed.standing == Standing::Closed
+                feed.life.standing == Standing::Closed
                     && feed.liveness.has_left(now)
                     && feed.liveness.quiet() > REMEMBER_CLOSED
             };
@@ -168,7 +168,7 @@ impl Subscriber {
             {
                 (count, room) = (count - 1, room + feed.directory().places());
                 if !is_over {
-                    if feed.standing == Standing::Current && !feed.liveness.is_leaving() {
+                    if feed.life.standing == Standing::Current && !feed.liveness.is_leaving() {
                         let topics = feed.directory().wanted_names();
                         self.orphans.adopt(feed.name_hash, feed.liveness.beat_came_at, topics);
                     }

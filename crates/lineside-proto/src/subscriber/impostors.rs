@@ -16,7 +16,7 @@ use crate::Instant;
 pub(super) fn settle(now: Instant, namesakes: &mut [&mut RemoteEpoch], desk: &mut Desk) {
     let host = |feed: &RemoteEpoch| feed.streams().refusals.pass.as_ref().map(|it| it.hosts[0]);
     if namesakes.iter().all(|it| host(it) == host(namesakes[0])) {
-        namesakes.iter_mut().for_each(|it| it.is_outranked = false);
+        namesakes.iter_mut().for_each(|it| it.admission.is_outranked = false);
         return succession::settle(now, namesakes, desk);
     }
     let verdicts = Vec::from_iter(namesakes.iter().map(|feed| {
@@ -32,10 +32,10 @@ pub(super) fn settle(now: Instant, namesakes: &mut [&mut RemoteEpoch], desk: &mu
     }));
     let fewest = verdicts.iter().map(|it| it.0).min();
     let mut ranked = Vec::from_iter(verdicts.into_iter().zip(namesakes));
-    ranked.iter_mut().for_each(|(verdict, feed)| feed.is_outranked = Some(verdict.0) > fewest);
+    ranked.iter_mut().for_each(|(verdict, feed)| feed.admission.is_outranked = Some(verdict.0) > fewest);
     for index in 0..ranked.len() {
         let feed = &ranked[index].1;
-        let mut rightful = ranked.iter().filter(|it| feed.is_outranked && !it.1.is_outranked);
+        let mut rightful = ranked.iter().filter(|it| feed.admission.is_outranked && !it.1.admission.is_outranked);
         if let Some(&(lineage, _)) = rightful.clone().find(|it| succession::precedes(feed, it.1)) {
             ranked[index].0 = lineage;
         } else if !feed.is_over() && rightful.any(|it| succession::has_survived(now, it.1, feed)) {
@@ -56,9 +56,11 @@ pub(super) fn review_unfed(guard: &mut Guard, feeds: &[Option<RemoteEpoch>]) {
     }
     let may_be_fed = std::mem::take(&mut guard.may_be_fed);
     for feed in feeds.iter().flatten() {
-        if feed.standing == Standing::Closed && feed.offends {
+        if feed.life.standing == Standing::Closed && feed.admission.offends {
             let is_replaced = |it: &&RemoteEpoch| {
-                it.name_hash == feed.name_hash && it.standing == Standing::Superseded && it.ended_at <= feed.ended_at
+                it.name_hash == feed.name_hash
+                    && it.life.standing == Standing::Superseded
+                    && it.life.ended_at <= feed.life.ended_at
             };
             let lives = Vec::from_iter(feeds.iter().flatten().filter(is_replaced).chain([feed]).map(|it| it.epoch));
             guard.unfed.retain(|_, (epoch, _)| !lives.contains(epoch));

@@ -24,7 +24,9 @@ impl Subscriber {
         let awaited = self.needed_feeds().filter(|it| it.should_be_heard(now) && !it.liveness.has_expired(now));
         // The silence of one that keeps state is a doubt of its own, which a watcher can be told to forget.
         let present = |it: &RemoteEpoch| {
-            self.hush.lasts_since(it.voice(it.liveness.beat_came_at), self.read_until()).filter(|_| it.state.is_none())
+            self.hush
+                .lasts_since(it.voice(it.liveness.beat_came_at), self.read_until())
+                .filter(|_| it.discovery.state.is_none())
         };
         // Where no publisher has ever answered, it was a recording that ended the hush.
         let has_met_any = || self.feeds.iter().flatten().any(|it| it.contact.token().is_some());

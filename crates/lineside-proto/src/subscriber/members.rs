@@ -19,7 +19,7 @@ pub(super) fn hear(
     desk: &mut Desk,
 ) {
     let Some(pledge) = beat.pledge.0 else { return };
-    if pledge.is_member && feed.standing == Standing::Pending {
+    if pledge.is_member && feed.life.standing == Standing::Pending {
         desk.merger.join(now, (slot, feed.source()), beat.uptime, pledge);
     }
     feed.survey.is_merged = desk.merger.has(slot);
@@ -74,7 +74,7 @@ fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
     }
     let (uptime, has_lapsed) = (feed.contact.uptime(), feed.survey.lapse(now).is_some());
     let has_answered = feed.contact.token().is_some();
-    let is_open = feed.standing == Standing::Current && !feed.liveness.has_closed();
+    let is_open = feed.life.standing == Standing::Current && !feed.liveness.has_closed();
     Vitals {
         is_live: is_open && !feed.is_stale() && !feed.is_barred() && !has_lapsed,
         has_answered,
@@ -83,7 +83,9 @@ fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
         is_over: feed.is_over(),
         has_closed: feed.liveness.has_closed(),
         is_barred: feed.is_barred(),
-        has_whole_state: is_open && !feed.is_suspect() && feed.state.is_some_and(|it| it.complete_topics.is_some()),
+        has_whole_state: is_open
+            && !feed.is_suspect()
+            && feed.discovery.state.is_some_and(|it| it.complete_topics.is_some()),
         has_lapsed,
         born_by: feed.contact.born_by(),
         open_until: feed.liveness.open_until(&feed.contact),
@@ -92,7 +94,7 @@ fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
         } else {
             (now, feed.contact.uptime_at(now))
         },
-        listed_until: match feed.closed_at.filter(|_| has_answered && !feed.may_lack_wanted_names()) {
+        listed_until: match feed.life.closed_at.filter(|_| has_answered && !feed.may_lack_wanted_names()) {
             Some(closed_at) => closed_at,
             None => feed.survey.listed_until(feed.streams()),
         },

@@ -23,7 +23,7 @@ impl Subscriber {
 
     /// Whether some publisher hears more publishers of state than the desk does, or it is too early to take the bus for empty.
     pub fn may_miss_a_keeper(&self) -> bool {
-        let has_named_all = |it: &RemoteEpoch| it.standing == Standing::Current && !it.may_lack_wanted_names();
+        let has_named_all = |it: &RemoteEpoch| it.life.standing == Standing::Current && !it.may_lack_wanted_names();
         self.lacks_keepers(has_named_all).unwrap_or(self.listened < SILENT_AFTER)
     }
 
@@ -35,15 +35,16 @@ impl Subscriber {
     /// `is_known` says which of the silent ones count.
     fn lacks_keepers(&self, is_known: impl Fn(&RemoteEpoch) -> bool) -> Option<bool> {
         let heard = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent());
-        let keepers = heard.map(|it| usize::from(it.keepers) + usize::from(it.state_topics > 0)).max()?;
+        let keepers =
+            heard.map(|it| usize::from(it.discovery.keepers) + usize::from(it.discovery.state_topics > 0)).max()?;
         let known = self.feeds.iter().flatten().filter(|it| !it.liveness.is_silent() || is_known(it));
-        Some(keepers > known.filter(|it| it.state_topics > 0).count())
+        Some(keepers > known.filter(|it| it.discovery.state_topics > 0).count())
     }
 
     /// Takes in what a heartbeat says of other lives. It counts only if its sender has answered and it is not an old one.
     pub(super) fn hear_of_others(&mut self, now: Instant, slot: usize, beat: &Heartbeat<'_>, is_copy: bool) {
         if let Some(feed) = self.feeds[slot].as_mut().filter(|_| !(is_copy && self.peers.are_given())) {
-            feed.keepers = beat.keepers.0.unwrap_or(0);
+            feed.discovery.keepers = beat.keepers.0.unwrap_or(0);
         }
         let Some(feed) = self.feeds[slot].as_ref().filter(|feed| feed.contact.token().is_some()) else { return };
         // One that has a publisher only through its `peers` may have no way to that publisher's neighbours.
@@ -69,8 +70,8 @@ impl Subscriber {
             }
         }
         beat.last_end.into_iter().for_each(|last| self.hear_of_end(now, slot, last));
-        if let Some(feed) = self.feeds[slot].as_mut().filter(|feed| !feed.ends_read.is_behind()) {
-            feed.ends_read.all_read_at = Some(feed.contact.time_of(beat.uptime));
+        if let Some(feed) = self.feeds[slot].as_mut().filter(|feed| !feed.life.ends_read.is_behind()) {
+            feed.life.ends_read.all_read_at = Some(feed.contact.time_of(beat.uptime));
         }
     }
 
@@ -80,19 +81,19 @@ impl Subscriber {
         let Some(feed) = &mut self.feeds[slot] else { return };
         let was_owed =
             || self.desk.subscriptions.spans().any(|(join, _)| feed.contact.uptime_at(join.since) <= last.gone_by);
-        let is_settled = is_known || (feed.ends_read.is_unread(last) && !was_owed());
-        if feed.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
+        let is_settled = is_known || (feed.life.ends_read.is_unread(last) && !was_owed());
+        if feed.life.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
             self.hearsay.note_end(epoch);
-        } else if !is_settled && feed.ends_read.is_behind() {
-            let since = feed.ends_read.all_read_at.unwrap_or(feed.contact.born_after());
-            feed.ends_read.keep(now, last, since);
+        } else if !is_settled && feed.life.ends_read.is_behind() {
+            let since = feed.life.ends_read.all_read_at.unwrap_or(feed.contact.born_after());
+            feed.life.ends_read.keep(now, last, since);
         }
     }
 
     /// Gives the open notice for each life that a publisher has seen end, and that no feed of ours accounts for.
     pub(super) fn tell_of_ends(&mut self, slot: usize, ends: &Ends<'_>) {
         let asker = self.feeds[slot].as_mut().filter(|feed| feed.contact.token() == Some(ends.token));
-        if !asker.is_some_and(|feed| feed.ends_read.accept(ends)) {
+        if !asker.is_some_and(|feed| feed.life.ends_read.accept(ends)) {
             return;
         }
         for end in ends.lives.clone().filter(|end| topic::check_name(end.name).is_ok()) {
@@ -121,7 +122,7 @@ impl Subscriber {
     pub(super) fn tell_of_lapsed(&mut self, now: Instant) {
         let mut lapsed = self.hearsay.lapsed(now);
         let gone = self.dormancy.active_mut(&mut self.feeds).map(|it| it.1).filter(|feed| feed.is_past_asking(now));
-        lapsed.extend(gone.filter_map(|feed| feed.ends_read.take_unread()));
+        lapsed.extend(gone.filter_map(|feed| feed.life.ends_read.take_unread()));
         for Rumour { epoch, name, state_topics, heard_of_at, missed_at } in lapsed {
             let was_wanted = self.desk.subscriptions.spans().any(|(_, ended_at)| ended_at.unwrap_or(now) >= missed_at);
             if !was_wanted || self.unanswered_uptime(epoch).is_some() {
@@ -143,7 +144,7 @@ impl Subscriber {
         let lives = self.dormancy.active(&self.feeds).filter(|it| it.contact.token().is_some()).map(|it| Lifetime {
             born_by: it.contact.born_by(),
             alive_until: it.contact.alive_until(),
-            answered_at: it.answered_at,
+            answered_at: it.life.answered_at,
         });
         let unproven = self.active_feeds().filter(|it| it.contact.token().is_none() && !it.liveness.is_silent());
         let unproven_birth = unproven.map(|it| it.contact.born_by()).min().unwrap_or(Instant::NEVER);
@@ -164,7 +165,7 @@ impl Subscriber {
     /// Whether it is news to a watcher that a life ended with so many topics of state.
     fn has_unheard_state(&self, epoch: Epoch, state_topics: u32) -> bool {
         let heard = || match self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref()) {
-            Some(feed) if feed.contact.token().is_some() => feed.state_topics,
+            Some(feed) if feed.contact.token().is_some() => feed.discovery.state_topics,
             _ => self.forgotten.get(epoch).map_or(0, |_| u32::MAX),
         };
         self.desk.has_watcher && state_topics > heard() && !self.desk.unnamed_state.has(epoch)

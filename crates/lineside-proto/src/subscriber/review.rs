@@ -105,17 +105,18 @@ impl Subscriber {
             }
         }
         if self.has_rivals
-            || self
-                .active_feeds()
-                .any(|it| it.standing != Standing::Current || it.may_follow_freeze.is_some() || it.liveness.is_silent())
+            || self.active_feeds().any(|it| {
+                it.life.standing != Standing::Current || it.life.may_follow_freeze.is_some() || it.liveness.is_silent()
+            })
         {
             self.settle_names(now);
         }
         self.monitor.note_news();
         self.tell_of_lapsed(now);
         self.tell_of_blackouts(read.until);
-        let unread = self.dormancy.active(&self.feeds).filter(|it| it.ends_read.is_behind() && !it.is_past_asking(now));
-        let unread = unread.map(|it| (it.contact.born_after(), it.ends_read.all_read_at.unwrap_or_default()));
+        let unread =
+            self.dormancy.active(&self.feeds).filter(|it| it.life.ends_read.is_behind() && !it.is_past_asking(now));
+        let unread = unread.map(|it| (it.contact.born_after(), it.life.ends_read.all_read_at.unwrap_or_default()));
         self.hush.review(read.until, unread);
         self.review_paths(now);
         self.desk.groups.review(now);
@@ -129,16 +130,16 @@ impl Subscriber {
         let live = || {
             self.dormancy
                 .active(&self.feeds)
-                .filter(|feed| feed.standing == Standing::Current && !feed.liveness.is_silent())
+                .filter(|feed| feed.life.standing == Standing::Current && !feed.liveness.is_silent())
         };
         let awaited =
             || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
         let audience = awaited().map(RemoteEpoch::proven_audience).max().unwrap_or(0);
         self.desk.ration.share_among(audience, awaited().map(|feed| feed.contact.pulse.strength()));
         self.desk.awaits_many = awaited().filter(|it| it.contact.token().is_none()).count() >= MANY_PUBLISHERS;
-        self.is_hurried = live().any(|feed| feed.is_hurried);
+        self.is_hurried = live().any(|feed| feed.live.is_hurried);
         let counters = &mut self.desk.counters;
-        counters.backlog_messages = live().map(|feed| feed.backlog).fold(0, u64::saturating_add);
+        counters.backlog_messages = live().map(|feed| feed.recovery.backlog).fold(0, u64::saturating_add);
         counters.publishers = live().count() as u64;
         counters.speed_percent = (self.desk.controller.speed() * 100.0) as u64;
         counters.on_shadows = live().filter(|feed| feed.is_on_shadows()).count() as u64;
@@ -147,7 +148,7 @@ impl Subscriber {
         counters.unheard_hosts = self.roll_call.unheard(now).count() as u64;
         counters.unreachable_publishers =
             live().filter(|feed| feed.contact.unanswered_hellos() > UNREACHABLE_AFTER_HELLOS).count() as u64;
-        counters.other_groups = live().filter(|feed| feed.has_other_groups).count() as u64;
+        counters.other_groups = live().filter(|feed| feed.live.has_other_groups).count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
         self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
         counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });

@@ -157,7 +157,7 @@ impl Subscriber {
         }
         self.hearsay.poll_knocks(now).for_each(|address| self.peers.knock_at(address));
         self.peers.search_sources(now, is_found);
-        for seeker in all().filter(|feed| feed.elders.are_knocks_due()) {
+        for seeker in all().filter(|feed| feed.life.elders.are_knocks_due()) {
             let namesakes = all().filter(|feed| feed.name_hash == seeker.name_hash);
             // No elder can be where another has been since its birth.
             let later = all().filter(|feed| feed.contact.alive_until() > seeker.contact.born_by());

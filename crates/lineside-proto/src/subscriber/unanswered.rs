@@ -38,13 +38,16 @@ impl Subscriber {
 
     fn origin_of(&self, feed: &RemoteEpoch) -> Origin {
         let (came_at, was_followed) = (feed.liveness.beat_came_at, self.forgotten.get(feed.epoch).is_some());
-        if !self.dates.is_recording(feed.apparent_age, came_at, was_followed) {
+        if !self.dates.is_recording(feed.life.apparent_age, came_at, was_followed) {
             return Origin::Life;
         }
         // A life that has answered from the same host has tied that host's boot clock to ours.
         let age_beside = |known: &RemoteEpoch| {
-            let (ours, theirs) =
-                feed.boot.zip(known.boot).filter(|it| it.0.id == it.1.id && has_answered_from(known, host_of(feed)))?;
+            let (ours, theirs) = feed
+                .life
+                .boot
+                .zip(known.life.boot)
+                .filter(|it| it.0.id == it.1.id && has_answered_from(known, host_of(feed)))?;
             let present = theirs.born_after.saturating_add(known.contact.uptime_at(came_at));
             Some(present.saturating_sub(ours.born_after.saturating_add(feed.liveness.beat_uptime)))
         };
@@ -80,7 +83,7 @@ impl Subscriber {
             }
         }
         if feed.liveness.has_closed() && feed.has_ended_unasked() {
-            let (name_hash, host, birth) = (feed.name_hash, host_of(feed), (feed.born_on, feed.boot));
+            let (name_hash, host, birth) = (feed.name_hash, host_of(feed), (feed.life.born_on, feed.life.boot));
             let born_at = feed.liveness.beat_came_at - feed.liveness.beat_uptime;
             // A recording seems to be born as it is played. Its date gives it away, but only beside one from the same
             // clock: a successor's lies between the elder's last heartbeat and the birth that our own clock shows.
@@ -89,7 +92,7 @@ impl Subscriber {
                 has_answered_from(it, host) && birth_after(it, birth).is_some_and(|gap| possible.contains(&gap))
             };
             for elder in self.feeds.iter_mut().flatten().filter(|it| it.name_hash == name_hash && is_earlier(it)) {
-                elder.name_taken_at = elder.name_taken_at.max(born_at);
+                elder.life.name_taken_at = elder.life.name_taken_at.max(born_at);
             }
         }
     }
@@ -105,8 +108,8 @@ fn has_answered_from(feed: &RemoteEpoch, host: Ipv4Addr) -> bool {
 
 /// How long after an elder of its host a life was born. Wall clocks can be set back, so they count only for want of the other.
 fn birth_after(elder: &RemoteEpoch, (born_on, boot): (Option<Duration>, Option<Boot>)) -> Option<Duration> {
-    match elder.boot.zip(boot) {
+    match elder.life.boot.zip(boot) {
         Some((elder, boot)) => boot.born_after.checked_sub(elder.born_after).filter(|_| boot.id == elder.id),
-        None => born_on?.checked_sub(elder.born_on?),
+        None => born_on?.checked_sub(elder.life.born_on?),
     }
 }

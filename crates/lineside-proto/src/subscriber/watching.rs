@@ -13,7 +13,11 @@ use crate::{Epoch, Instant, Source, TopicId, topic};
 impl Subscriber {
     /// The epochs that it knows of which keep state.
     pub fn state_sources(&self) -> impl Iterator<Item = StateSource<'_>> {
-        self.feeds.iter().flatten().filter(|feed| feed.state.is_some()).map(|feed| StateSource(feed, &self.desk.inbox))
+        self.feeds
+            .iter()
+            .flatten()
+            .filter(|feed| feed.discovery.state.is_some())
+            .map(|feed| StateSource(feed, &self.desk.inbox))
     }
 
     /// The lives that have been found, since the last call, to have gone with topics of state whose names never came.

@@ -34,73 +34,73 @@ impl RemoteEpoch {
         {
             self.reckonings += 1;
         }
-        self.backlog = self.streams.backlog().messages;
-        let rate = self.streams.messages_per_second() * self.message_bytes;
-        let least = self.catch_up.least_rate(now, self.backlog as f64 * self.message_bytes, rate);
-        self.catch_up.wanted_rate = rate.max(least);
-        self.catch_up.whole_rate = self.bytes_per_second().max(least);
+        self.recovery.backlog = self.streams.backlog().messages;
+        let rate = self.streams.messages_per_second() * self.recovery.message_bytes;
+        let least = self.recovery.catch_up.least_rate(now, self.recovery.backlog_bytes(), rate);
+        self.recovery.catch_up.wanted_rate = rate.max(least);
+        self.recovery.catch_up.whole_rate = self.bytes_per_second().max(least);
     }
 
     /// Ends a step for its path, and tells the desk's controller of it. One that cannot be fetched from has no say.
     pub fn add_signs(&mut self, now: Instant, desk: &Desk, signs: &mut Signs) {
         self.reckon_debt(now);
         if desk.controller.has_just_stopped() && !desk.controller.runs_in_fits() {
-            self.calm.forget_depth();
+            self.live.calm.forget_depth();
         }
-        let debt = self.backlog as f64 * self.message_bytes;
-        self.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
-        self.catch_up.depth = self.calm.depth();
-        self.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
-        if self.catch_up.review_delay(now, &desk.controller, signs) {
-            self.calm.start_afresh(now);
-            self.contact.note_longer_route(self.catch_up.delay.detour());
-            self.backoff.round_trip = self.contact.round_trip();
+        let debt = self.recovery.backlog_bytes();
+        self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
+        self.recovery.catch_up.depth = self.live.calm.depth();
+        self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
+        if self.recovery.catch_up.review_delay(now, &desk.controller, signs) {
+            self.live.calm.start_afresh(now);
+            self.contact.note_longer_route(self.recovery.catch_up.delay.detour());
+            self.live.backoff.round_trip = self.contact.round_trip();
         }
-        self.calm.jitter = self.catch_up.delay.disorder.max(self.catch_up.delay.jitter());
-        self.backoff.reorders = self.catch_up.delay.disorder > STEP / 2;
-        self.contact.way_back.allow_for(self.calm.jitter);
-        if (self.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
+        self.live.calm.jitter = self.recovery.catch_up.delay.disorder.max(self.recovery.catch_up.delay.jitter());
+        self.live.backoff.reorders = self.recovery.catch_up.delay.disorder > STEP / 2;
+        self.contact.way_back.allow_for(self.live.calm.jitter);
+        if (self.recovery.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
             || (desk.controller.has_widened() && self.contact.way_back.is_full())
         {
             self.contact.measure_afresh(now);
-            self.lookup.ask_again(now);
-            self.locator.ask_again(now);
+            self.discovery.lookup.ask_again(now);
+            self.discovery.locator.ask_again(now);
         }
         if !self.is_over() && !self.liveness.is_silent() {
-            self.catch_up.add_signs(now, (desk.controller.step(), self.contact.round_trip()), debt, signs);
+            self.recovery.catch_up.add_signs(now, (desk.controller.step(), self.contact.round_trip()), debt, signs);
         }
     }
 
     /// The queue that `add_signs` found, if it is being fetched from.
     pub fn queue(&self) -> Option<catch_up::Queue> {
-        self.catch_up.queue().filter(|_| !self.is_over() && !self.liveness.is_silent())
+        self.recovery.catch_up.queue().filter(|_| !self.is_over() && !self.liveness.is_silent())
     }
 
     pub fn is_on_shadows(&self) -> bool {
-        self.catch_up.is_on_shadows()
+        self.recovery.catch_up.is_on_shadows()
     }
 
     /// What it sends while a loss is mended.
     pub fn mending_bytes(&self) -> f64 {
         let time = if self.is_stale() { Duration::ZERO } else { self.contact.round_trip() * ROUND_TRIPS_IN_HOLD };
-        self.catch_up.wanted_rate * time.as_secs_f64()
+        self.recovery.catch_up.wanted_rate * time.as_secs_f64()
     }
 
     /// The bytes a second that a speed of 1 stands for.
     pub fn wanted_rate(&self) -> f64 {
-        self.catch_up.wanted_rate.max(LEAST_FEED)
+        self.recovery.catch_up.wanted_rate.max(LEAST_FEED)
     }
 
     /// Of all its messages, wanted or not.
     pub fn bytes_per_second(&self) -> f64 {
-        self.streams.routes().total_rate() * self.message_bytes
+        self.streams.routes().total_rate() * self.recovery.message_bytes
     }
 
     pub fn want_snapshot(&mut self, now: Instant, topic: TopicId, since: Option<u64>, desk: &mut Desk) {
-        if self.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
+        if self.life.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
             let base = self.directory().stream_of(topic).map(|_| self.directory().base_of(topic));
             let since = since.zip(base).map(|(since, base)| since + base);
-            self.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
+            self.discovery.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
             self.wake_at = now;
         }
     }
@@ -108,42 +108,42 @@ impl RemoteEpoch {
     /// It is one of a row of lives that take turns. If it has closed and owes no backlog, that is asked for now, and held
     /// until its turn. Otherwise a desk would spend two round trips on each.
     pub fn fetch_ahead(&mut self, now: Instant, desk: &Desk) {
-        let is_due = now >= self.fetch_ahead.due_at()
-            && (desk.controller.runs_in_fits() || self.fetch_ahead.attempts() < FETCHES_AHEAD);
-        if !is_due || !self.liveness.is_leaving() || self.catch_up.is_fetching() {
+        let is_due = now >= self.recovery.fetch_ahead.due_at()
+            && (desk.controller.runs_in_fits() || self.recovery.fetch_ahead.attempts() < FETCHES_AHEAD);
+        if !is_due || !self.liveness.is_leaving() || self.recovery.catch_up.is_fetching() {
             return;
         }
         let owed = self.streams.lacking_ahead(&self.contact).map(|(_, it)| it.unheard_of() - it.next().seq);
-        let bytes = owed.fold(0, u64::saturating_add) as f64 * self.message_bytes;
+        let bytes = owed.fold(0, u64::saturating_add) as f64 * self.recovery.message_bytes;
         if bytes > 0.0
             && (desk.controller.runs_in_fits() || bytes <= MOST_FETCHED_AHEAD)
             && desk.hold.bytes() < desk.hold.limit_bytes() / 4
         {
-            (self.is_fetch_ahead_due, self.wake_at) = (true, now);
-            self.fetch_ahead.sent(now, FETCH_AHEAD_EVERY / 2);
+            (self.recovery.is_fetch_ahead_due, self.wake_at) = (true, now);
+            self.recovery.fetch_ahead.sent(now, FETCH_AHEAD_EVERY / 2);
         }
     }
 
     pub(super) fn review_catch_up(&mut self, now: Instant, desk: &mut Desk) {
-        self.catch_up.review(now, &desk.controller);
-        self.lanes.is_hopeless = desk.controller.loss.is_hopeless(now);
-        self.lanes.are_holes_fetched = desk.controller.runs_in_fits() && self.catch_up.has_large_debt;
-        if !self.catch_up.is_on_shadows() {
-            self.shadows.leave_all(&mut desk.groups);
+        self.recovery.catch_up.review(now, &desk.controller);
+        self.live.lanes.is_hopeless = desk.controller.loss.is_hopeless(now);
+        self.live.lanes.are_holes_fetched = desk.controller.runs_in_fits() && self.recovery.catch_up.has_large_debt;
+        if !self.recovery.catch_up.is_on_shadows() {
+            self.live.shadows.leave_all(&mut desk.groups);
         }
-        self.shadows.leave_by(now, &mut desk.groups);
-        let has_verdict = self.review_price(now, desk);
-        let has_news =
-            self.lanes.leave_by(now, &mut desk.groups) || (self.is_cheapest && desk.width.get() != self.width);
+        self.live.shadows.leave_by(now, &mut desk.groups);
+        let has_verdict = self.live.review_price(now, &self.recovery, desk);
+        let has_news = self.live.lanes.leave_by(now, &mut desk.groups)
+            || (self.live.is_cheapest && desk.width.get() != self.live.width);
         if has_verdict || (has_news && !self.contact.reports_seldom()) {
             self.contact.report_soon(now);
         }
-        self.wake_at = self.wake_at.min(self.catch_up.deadline()).min(self.contact.hello_due_at());
+        self.wake_at = self.wake_at.min(self.recovery.catch_up.deadline()).min(self.contact.hello_due_at());
     }
 
     pub(super) fn write_fetch_ahead(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> usize {
         let lacking = Vec::from_iter(self.streams.lacking_ahead(&self.contact).map(|(id, it)| (id, it.due())));
-        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
+        let mut fetch = self.recovery.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         (fetch.can_share, fetch.interval) = (false, FETCH_AHEAD_EVERY);
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
         _ = catch_up::wants(&lacking, self.streams.all()).all(|want| writer.try_put(&want));
@@ -151,71 +151,73 @@ impl RemoteEpoch {
     }
 
     pub(super) fn poll_fetch(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> Option<usize> {
-        if now < self.catch_up.deadline() {
+        if now < self.recovery.catch_up.deadline() {
             return None;
         }
-        let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.backoff.delay) * 4).min(STEP * 2);
+        let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.live.backoff.delay) * 4).min(STEP * 2);
         // Where any packet may be held up, a second try is better than a wait for the first.
         let patience =
-            answer_time + self.lanes.longest_backoff().filter(|_| !self.backoff.reorders).unwrap_or_default();
-        let was_fetching = self.catch_up.is_fetching();
-        let mut lacking = self.catch_up.poll(
+            answer_time + self.live.lanes.longest_backoff().filter(|_| !self.live.backoff.reorders).unwrap_or_default();
+        let was_fetching = self.recovery.catch_up.is_fetching();
+        let mut lacking = self.recovery.catch_up.poll(
             now,
             &self.streams,
             if desk.controller.runs_in_fits() { Duration::ZERO } else { patience },
         );
         // A desk that gets no copies will lack what has been published since the heartbeat, too.
-        let lanes_heard = || self.lanes.iter().map(|lane| lane.newest_sent_at()).max().unwrap_or_default();
-        if self.path.needs().lacks_multicast && self.catch_up.latest.saturating_sub(lanes_heard()) > NO_COPIES_AFTER {
+        let lanes_heard = || self.live.lanes.iter().map(|lane| lane.newest_sent_at()).max().unwrap_or_default();
+        if self.path.needs().lacks_multicast
+            && self.recovery.catch_up.latest.saturating_sub(lanes_heard()) > NO_COPIES_AFTER
+        {
             lacking.iter_mut().for_each(|(_, until)| *until = Position::END);
         }
         // A request takes a round trip of the window, and any change of speed another.
         let round_trip = self.contact.last_trip;
-        let is_new = !was_fetching || self.catch_up.fetching_for(now) + STEP * 4 < round_trip;
-        if is_new && !lacking.is_empty() && !self.is_cheapest {
+        let is_new = !was_fetching || self.recovery.catch_up.fetching_for(now) + STEP * 4 < round_trip;
+        if is_new && !lacking.is_empty() && !self.live.is_cheapest {
             self.reckon_debt(now);
             let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
-            if self.catch_up.needed_speed(self.backlog as f64 * self.message_bytes) + in_transit > AT_THE_EDGE {
-                desk.controller.outrun_the_edge(now, self.catch_up.delay.mean_wait);
+            if self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE {
+                desk.controller.outrun_the_edge(now, self.recovery.catch_up.delay.mean_wait);
             }
         }
         // A long round trip slows a backlog's start, and may have been measured in the queue that caused it.
         if !was_fetching && !lacking.is_empty() && self.contact.round_trip() > STEP * 4 {
             self.reckon_debt(now);
-            if !self.catch_up.is_small(self.backlog as f64 * self.message_bytes) {
+            if !self.recovery.catch_up.is_small(self.recovery.backlog_bytes()) {
                 self.contact.measure_afresh(now);
             }
         }
-        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.is_cheapest {
-            desk.controller.make_up_for_stops(now, self.catch_up.delay.mean_wait);
+        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.live.is_cheapest {
+            desk.controller.make_up_for_stops(now, self.recovery.catch_up.delay.mean_wait);
         }
         let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
         let mut shadows: Vec<_> = shadows.filter(|&shadow| desk.groups.can_join_as_shadow(shadow)).collect();
         let has_shadows = !shadows.is_empty();
-        shadows.retain(|_| self.catch_up.is_on_shadows());
-        self.shadows.tune_to(now, shadows, true, &mut desk.groups);
+        shadows.retain(|_| self.recovery.catch_up.is_on_shadows());
+        self.live.shadows.tune_to(now, shadows, true, &mut desk.groups);
         // A last, empty fetch gives its share to the others.
         if lacking.is_empty() && !was_fetching {
             return None;
         }
-        let mut fetch = self.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
+        let mut fetch = self.recovery.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
-        fetch.is_congested |= self.is_cheapest && self.calm.has_had_queue(now, true);
-        fetch.is_congested &= self.catch_up.would_give_way(&desk.controller);
+        fetch.is_congested |= self.live.is_cheapest && self.live.calm.has_had_queue(now, true);
+        fetch.is_congested &= self.recovery.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {
-            (fetch.can_share, fetch.interval) = (false, self.catch_up.interval_in_fits);
+            (fetch.can_share, fetch.interval) = (false, self.recovery.catch_up.interval_in_fits);
         }
         let mut writer = Body::Fetch(fetch).start(self.epoch, buffer);
-        let most = self.catch_up.most_holes().max(lacking.len());
+        let most = self.recovery.catch_up.most_holes().max(lacking.len());
         let mut wants = catch_up::wants(&lacking, self.streams.all());
         if wants.by_ref().take(most).take_while(|want| writer.try_put(want)).count() < lacking.len() {
-            self.catch_up.go_on_soon(now, &desk.controller);
+            self.recovery.catch_up.go_on_soon(now, &desk.controller);
         }
         // A full socket leaves thousands of small holes, and says nothing against the path.
         if desk.swamp.has_overflowed_lately(now) && wants.next().is_some() {
-            self.catch_up.hurry(now + STEP / 8);
+            self.recovery.catch_up.hurry(now + STEP / 8);
         }
-        self.catch_up.last_bytes = writer.finish();
-        Some(self.catch_up.last_bytes)
+        self.recovery.catch_up.last_bytes = writer.finish();
+        Some(self.recovery.catch_up.last_bytes)
     }
 }

@@ -40,7 +40,9 @@ impl RemoteEpoch {
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             Body::Filler(_) | Body::Ends(_) | Body::Beacon(_) => {}
             // If its clock has stood still, the question may have been too late.
-            Body::Located(located) if self.is_over() && self.forgoes_at.is_some() && !self.contact.seems_frozen => {
+            Body::Located(located)
+                if self.is_over() && self.life.forgoes_at.is_some() && !self.contact.seems_frozen =>
+            {
                 self.name_located_rewinds(now, &located, desk);
             }
             _ if self.is_over() => desk.counters.dropped_unknown_epoch += 1,
@@ -52,8 +54,8 @@ impl RemoteEpoch {
                 self.receive(now, data.records.clone(), desk);
                 if desk.groups.is_shadow(data.lane.group) && matches!(body, Body::Data(_)) {
                     // Live messages come in their turn, but another desk's snapshot never will be of use.
-                    let is_of_use = self.snapshots.is_empty() || news(&desk.counters) != before;
-                    self.catch_up.hear_on_shadow(now, data.lane.sent_at, is_of_use);
+                    let is_of_use = self.discovery.snapshots.is_empty() || news(&desk.counters) != before;
+                    self.recovery.catch_up.hear_on_shadow(now, data.lane.sent_at, is_of_use);
                 }
                 self.hear_on_lane(now, &data.lane, &body, desk);
             }
@@ -61,22 +63,22 @@ impl RemoteEpoch {
             Body::Probe(ref header) => self.hear_on_lane(now, header, &body, desk),
             Body::Replay(replay) => {
                 self.hear_time(now, replay.sent_at, Channel::Unicast, desk);
-                self.catch_up.fetched_delay.hear(now - desk.idle_wait, replay.sent_at, Duration::ZERO);
-                self.catch_up.hear_replay(now, &replay, &mut desk.controller);
+                self.recovery.catch_up.fetched_delay.hear(now - desk.idle_wait, replay.sent_at, Duration::ZERO);
+                self.recovery.catch_up.hear_replay(now, &replay, &mut desk.controller);
                 self.receive(now, replay.records, desk);
             }
             Body::Digest(digest) => self.handle_digest(now, &digest, desk),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
             Body::Located(located) => {
-                if let Some(asked_at) = self.locator.asked_at(&located) {
+                if let Some(asked_at) = self.discovery.locator.asked_at(&located) {
                     self.contact.check(now, asked_at, located.uptime);
                     self.contact.was_misled_after.take().into_iter().for_each(|after| self.begin_again(after, desk));
                 }
-                self.locator.handle_located(&located, &self.contact, &mut self.streams, &mut desk.sink());
+                self.discovery.locator.handle_located(&located, &self.contact, &mut self.streams, &mut desk.sink());
                 self.follow_up(now, desk);
             }
             Body::SnapshotOffer(offer) => {
-                self.snapshots.handle_offer(now, &offer, &mut self.streams, &mut desk.sink());
+                self.discovery.snapshots.handle_offer(now, &offer, &mut self.streams, &mut desk.sink());
                 self.follow_up(now, desk);
             }
             Body::Nak(_)
@@ -105,11 +107,11 @@ impl RemoteEpoch {
     #[inline]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
-            Body::Replay(replay) => self.catch_up.is_answered_by(desk.came_at, replay),
-            Body::Heartbeat(beat) => beat.askers > 1 && self.catch_up.is_fetching(),
+            Body::Replay(replay) => self.recovery.catch_up.is_answered_by(desk.came_at, replay),
+            Body::Heartbeat(beat) => beat.askers > 1 && self.recovery.catch_up.is_fetching(),
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
             Body::Located(located) => located.streams.clone().next().is_some(),
-            Body::Catalog(page) => self.lookup.is_answered_by(page),
+            Body::Catalog(page) => self.discovery.lookup.is_answered_by(page),
             _ => false,
         }
     }

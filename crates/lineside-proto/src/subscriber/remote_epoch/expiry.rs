@@ -26,37 +26,40 @@ impl RemoteEpoch {
         // While heartbeats come, no repair is overtaken that waits in the same queue.
         let is_unlisted = self.is_unlisted();
         let uptime = if is_unlisted { uptimes.now } else { self.liveness.beat_uptime };
-        self.edge_forecast.expire(uptime, &mut self.streams, &mut desk.sink());
-        let may_ask =
-            (is_unlisted || self.edge_forecast.is_in_use() || now < desk.makes_room_until) && !self.path.is_left_out();
-        if may_ask && self.forecast_due_at == Instant::NEVER && self.edge_forecast.is_needed(uptimes, &self.streams) {
+        self.recovery.edge_forecast.expire(uptime, &mut self.streams, &mut desk.sink());
+        let may_ask = (is_unlisted || self.recovery.edge_forecast.is_in_use() || now < desk.makes_room_until)
+            && !self.path.is_left_out();
+        if may_ask
+            && self.recovery.forecast_due_at == Instant::NEVER
+            && self.recovery.edge_forecast.is_needed(uptimes, &self.streams)
+        {
             // If all feeds asked together, a full port would have room for only the first answer.
-            self.forecast_due_at = now + (STEP * 2).mul_f64(desk.rng.random());
+            self.recovery.forecast_due_at = now + (STEP * 2).mul_f64(desk.rng.random());
         }
     }
 
     pub(super) fn poll_forecast(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
-        if now < self.forecast_due_at {
+        if now < self.recovery.forecast_due_at {
             return None;
         }
-        self.forecast_due_at = Instant::NEVER;
+        self.recovery.forecast_due_at = Instant::NEVER;
         let token = self.contact.token().filter(|_| desk.ration.try_spend(now, Urgency::Needed))?;
-        let tags = (self.epoch, token, self.locator.secret_for_forecasts());
-        let len = self.edge_forecast.poll(tags, self.uptimes(now), &self.streams, &mut desk.rng, buffer)?;
+        let tags = (self.epoch, token, self.discovery.locator.secret_for_forecasts());
+        let len = self.recovery.edge_forecast.poll(tags, self.uptimes(now), &self.streams, &mut desk.rng, buffer)?;
         Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
     }
 
     /// Says whether it is one. It stays true, so even a recording of it does no harm.
     pub(super) fn hear_forecast(&mut self, now: Instant, located: &Located<'_>) -> bool {
-        let (secret, uptime) = (self.locator.secret_for_forecasts(), self.contact.uptime_at(now));
-        self.edge_forecast.hear(secret, uptime, located, &self.streams)
+        let (secret, uptime) = (self.discovery.locator.secret_for_forecasts(), self.contact.uptime_at(now));
+        self.recovery.edge_forecast.hear(secret, uptime, located, &self.streams)
     }
 
     fn uptimes(&self, now: Instant) -> Uptimes {
         let window = self.liveness.window();
         let kept_for = window.saturating_add(self.streams.lateness.most());
         let has_only_records = self.liveness.is_silent() && self.liveness.is_within_reach(now);
-        let heard = if has_only_records { self.catch_up.latest } else { self.liveness.beat_uptime };
+        let heard = if has_only_records { self.recovery.catch_up.latest } else { self.liveness.beat_uptime };
         Uptimes { now: self.contact.uptime_at(now), heard, window, kept_for }
     }
 }

@@ -23,12 +23,12 @@ const FETCH_WHILE_WAITING_EVERY: Duration = ms(100);
 impl RemoteEpoch {
     /// A desk that missed an epoch's birth may have missed the one before, which still lingers and should go first.
     pub fn is_waiting_for_elders(&self) -> bool {
-        self.elders.are_awaited() || self.may_follow_freeze.is_some()
+        self.life.elders.are_awaited() || self.life.may_follow_freeze.is_some()
     }
 
     /// Whether it has answered, and has neither been replaced nor said that it would be gone by now.
     pub fn should_be_heard(&self, now: Instant) -> bool {
-        self.contact.token().is_some() && self.standing != Standing::Superseded && !self.liveness.has_left(now)
+        self.contact.token().is_some() && self.life.standing != Standing::Superseded && !self.liveness.has_left(now)
     }
 
     /// For one that has not answered: whether a pause would explain that.
@@ -43,12 +43,12 @@ impl RemoteEpoch {
 
     pub fn voice(&self, heard_until: Instant) -> Voice {
         let (host, has_answered) = (*self.contact.address.ip(), self.contact.token().is_some());
-        Voice { host, has_answered, found_at: self.found_at, heard_until }
+        Voice { host, has_answered, found_at: self.life.found_at, heard_until }
     }
 
     /// False only of an epoch that closed before anything that is wanted of it.
     pub fn may_owe(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
-        self.closed_at.is_none_or(|closed_at| {
+        self.life.closed_at.is_none_or(|closed_at| {
             self.streams.may_owe(closed_at, &self.contact) || self.may_owe_unnamed(now, subscriptions)
         })
     }
@@ -71,22 +71,24 @@ impl RemoteEpoch {
 
     /// Whether it closed before all that any subscription reaches, and has yet to send everything.
     fn sends_unowed_backlog(&self, now: Instant, desk: &Desk) -> bool {
-        self.closed_at.is_some() && !self.liveness.is_leaving() && !self.is_reached(now, &desk.subscriptions)
+        self.life.closed_at.is_some() && !self.liveness.is_leaving() && !self.is_reached(now, &desk.subscriptions)
     }
 
     /// Whether it keeps state, and has said that this is complete.
     fn has_list(&self) -> bool {
-        self.state.is_some_and(|it| it.complete_topics.is_some())
+        self.discovery.state.is_some_and(|it| it.complete_topics.is_some())
     }
 
     pub(super) fn is_reached(&self, now: Instant, subscriptions: &Subscriptions) -> bool {
-        let reaches = |back| self.closed_at.is_none_or(|closed_at| closed_at >= self.contact.uptime_before(now, back));
+        let reaches =
+            |back| self.life.closed_at.is_none_or(|closed_at| closed_at >= self.contact.uptime_before(now, back));
         subscriptions.reach(now).is_some_and(reaches)
     }
 
     /// If it was taken for dead, and a later subscription has been told nothing of it: a time before that began.
     pub fn given_up_before_a_subscription(&self) -> Option<Instant> {
-        (self.standing == Standing::Superseded && self.subscribed_at >= self.untold_since).then_some(self.untold_since)
+        (self.life.standing == Standing::Superseded && self.life.subscribed_at >= self.life.untold_since)
+            .then_some(self.life.untold_since)
     }
 
     /// Whether such a one has answered since, and lately. Only a heartbeat can let it back in.
@@ -100,13 +102,13 @@ impl RemoteEpoch {
     pub fn is_found(&self) -> bool {
         let is_shut_out = self.given_up_before_a_subscription().is_some() && !self.liveness.is_leaving();
         let is_heard = self.path.reception.is_answering() && !is_shut_out;
-        self.contact.token().is_some() && (self.standing == Standing::Closed || is_heard)
+        self.contact.token().is_some() && (self.life.standing == Standing::Closed || is_heard)
     }
 
     /// A successor waits for it. If rewinds keep putting its end off, any further ones are named and not delivered.
     pub fn give_way(&mut self, now: Instant, desk: &Desk) {
-        let is_put_off = self.put_off_since.is_some_and(|since| now - since > GRACE);
-        let is_kept_by_watcher = desk.has_watcher && self.state.is_some();
+        let is_put_off = self.life.put_off_since.is_some_and(|since| now - since > GRACE);
+        let is_kept_by_watcher = desk.has_watcher && self.discovery.state.is_some();
         if is_put_off && self.is_announced() && self.liveness.is_leaving() && !is_kept_by_watcher {
             self.streams.asks_until = self.served_until();
         }
@@ -114,12 +116,12 @@ impl RemoteEpoch {
 
     /// It waits for an epoch that may go on sending for over a window. Its holes must not expire meanwhile.
     pub fn fetch_while_waiting(&mut self, now: Instant, desk: &Desk) {
-        if now >= self.fetch_ahead.due_at().max(self.answered_at + USUAL_WAIT)
+        if now >= self.recovery.fetch_ahead.due_at().max(self.life.answered_at + USUAL_WAIT)
             && desk.hold.bytes() < desk.hold.limit_bytes() / 2
             && self.streams.lacking_ahead(&self.contact).next().is_some()
         {
-            (self.is_fetch_ahead_due, self.wake_at) = (true, now);
-            self.fetch_ahead.put_off(now + FETCH_WHILE_WAITING_EVERY);
+            (self.recovery.is_fetch_ahead_due, self.wake_at) = (true, now);
+            self.recovery.fetch_ahead.put_off(now + FETCH_WHILE_WAITING_EVERY);
         }
     }
 
@@ -132,7 +134,7 @@ impl RemoteEpoch {
 
     /// Lets its messages through.
     pub fn make_current(&mut self, now: Instant, desk: &mut Desk) {
-        self.standing = Standing::Current;
+        self.life.standing = Standing::Current;
         // One that was taken for dead is back, and its open notice no longer stands in for `Behind`.
         self.notices.has_told_of_unnamed &= self.liveness.is_silent();
         self.streams.needs_tuning = true;
@@ -142,31 +144,33 @@ impl RemoteEpoch {
     /// Whether it has closed, and has either given all that was asked of it or left.
     pub fn may_end(&self, now: Instant) -> bool {
         let has_all = || self.streams.are_complete(self.served_until()) && !self.may_lack_wanted_names();
-        let is_done = || self.snapshots.is_empty() && self.is_clock_checked() && has_all();
-        self.liveness.is_leaving() && self.standing == Standing::Current && (is_done() || self.liveness.has_left(now))
+        let is_done = || self.discovery.snapshots.is_empty() && self.is_clock_checked() && has_all();
+        self.liveness.is_leaving()
+            && self.life.standing == Standing::Current
+            && (is_done() || self.liveness.has_left(now))
     }
 
     /// Whether it may, and no watcher has the last word on that.
     pub fn is_done(&self, now: Instant, desk: &Desk) -> bool {
-        self.may_end(now) && !(desk.has_watcher && self.state.is_some())
+        self.may_end(now) && !(desk.has_watcher && self.discovery.state.is_some())
     }
 
     /// For one that has closed and missed its turn: whether to wait a little longer for what exact notices need.
     pub fn awaits_its_list(&mut self, now: Instant) -> bool {
         let is_listed = !self.may_lack_wanted_names() && self.streams.have_final_ends();
-        !is_listed && now < *self.listed_by.get_or_insert(now + LISTED_WITHIN)
+        !is_listed && now < *self.life.listed_by.get_or_insert(now + LISTED_WITHIN)
     }
 
     /// Settles every stream for good.
     pub fn end(&mut self, now: Instant, desk: &mut Desk) {
         // One that is still sending what nobody here wants has nothing to come back for.
-        let owes_nothing = self.standing == Standing::Pending && !self.may_owe(now, &desk.subscriptions);
-        let ends_early = self.standing == Standing::Current && self.sends_unowed_backlog(now, desk);
+        let owes_nothing = self.life.standing == Standing::Pending && !self.may_owe(now, &desk.subscriptions);
+        let ends_early = self.life.standing == Standing::Current && self.sends_unowed_backlog(now, desk);
         let is_closed = self.liveness.is_leaving() || owes_nothing || ends_early;
-        if self.standing == Standing::Current {
+        if self.life.standing == Standing::Current {
             self.give_up_on_clock(now, desk);
-            self.snapshots.end(&mut self.streams, &mut desk.sink());
-            let close = (self.closed_at.unwrap_or(Duration::MAX), self.served_until());
+            self.discovery.snapshots.end(&mut self.streams, &mut desk.sink());
+            let close = (self.life.closed_at.unwrap_or(Duration::MAX), self.served_until());
             self.streams.end(
                 &self.contact,
                 desk.subscriptions.first_join(),
@@ -178,23 +182,22 @@ impl RemoteEpoch {
             if is_closed {
                 self.notices.tell_of_close(&mut desk.inbox);
             }
-        } else if self.standing == Standing::Pending && !owes_nothing {
+        } else if self.life.standing == Standing::Pending && !owes_nothing {
             self.notices.has_missed_its_turn = true;
-            self.streams.forgo(self.closed_at, &self.contact, &mut desk.sink());
+            self.streams.forgo(self.life.closed_at, &self.contact, &mut desk.sink());
             self.give_up_unnamed(now, desk);
         }
-        self.standing = if is_closed { Standing::Closed } else { Standing::Superseded };
-        (self.untold_since, self.listed_by) = (now, None);
-        (self.ended_at, self.catch_up) = (now, CatchUp::new(now));
+        self.life.standing = if is_closed { Standing::Closed } else { Standing::Superseded };
+        (self.life.untold_since, self.life.listed_by) = (now, None);
+        (self.life.ended_at, self.recovery.catch_up) = (now, CatchUp::new(now));
         self.streams.drop_held(&mut desk.hold);
-        self.lanes.leave_all(&mut desk.groups);
-        self.shadows.leave_all(&mut desk.groups);
+        self.live.leave_all(&mut desk.groups);
     }
 
     /// Gives back what it holds of the desk's, and says what it takes to go on from here without repeating anything.
     pub fn discard(mut self, desk: &mut Desk) -> Remains {
         self.streams.release(&mut desk.hold, &mut desk.topic_room);
-        let is_closed = self.standing == Standing::Closed;
+        let is_closed = self.life.standing == Standing::Closed;
         let lingering = self.liveness.leaves_at().filter(|_| is_closed).map(|at| (self.name, at));
         Remains { is_closed, lingering, notices: self.notices, cursors: self.streams.cursors() }
     }

@@ -20,7 +20,7 @@ impl RemoteEpoch {
     }
 
     pub fn remind_of_control(&self, now: Instant, groups: &mut Groups) {
-        groups.remind_of_all(now, &[], self.lanes.source, self.is_routed);
+        groups.remind_of_all(now, &[], self.live.lanes.source, self.live.is_routed);
     }
 
     pub(super) fn review_path(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
@@ -28,7 +28,7 @@ impl RemoteEpoch {
         if self.path.review(listened, self.liveness.window()) {
             let needs = self.path.needs();
             if needs.lacks_multicast && !before.lacks_multicast && self.contact.token().is_some() && !self.is_over() {
-                desk.groups.remind_of_all(now, self.lanes.groups(), self.lanes.source, self.is_routed);
+                desk.groups.remind_of_all(now, self.live.lanes.groups(), self.live.lanes.source, self.live.is_routed);
             }
             self.contact.report_soon(now);
             self.has_stirred = true;
@@ -45,7 +45,7 @@ impl RemoteEpoch {
         if reception.lacking_for().is_some_and(|time| time >= crate::settings::HEARTBEAT_INTERVAL * 10) {
             0
         } else {
-            self.silent_lanes.count()
+            self.live.silent_lanes.count()
         }
     }
 
@@ -54,16 +54,16 @@ impl RemoteEpoch {
         if !self.path.reception.has_had_multicast() {
             return;
         }
-        let used_after = self.streams.routes().used_after(self.lanes.groups());
-        let lanes = Vec::from_iter(self.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
+        let used_after = self.streams.routes().used_after(self.live.lanes.groups());
+        let lanes = Vec::from_iter(self.live.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
             group: lane.group,
-            heard_at: if self.path.reception.lacks_only_lanes() { self.found_at } else { lane.heard_at() },
+            heard_at: if self.path.reception.lacks_only_lanes() { self.life.found_at } else { lane.heard_at() },
             used_after: self.contact.time_of(uptime),
         }));
-        if let Some(cure) = self.silent_lanes.review(now, &lanes) {
+        if let Some(cure) = self.live.silent_lanes.review(now, &lanes) {
             desk.counters.times_forgotten += u64::from(cure.is_forgotten);
             if desk.ration.try_spend(now, Urgency::Needed) {
-                desk.groups.cure(&cure, self.lanes.source, self.is_routed);
+                desk.groups.cure(&cure, self.live.lanes.source, self.live.is_routed);
             }
         }
     }

@@ -1,13 +1,18 @@
-//! One epoch of one publisher, as a subscriber sees it. It only connects the parts that deal with that epoch.
+//! One epoch of one publisher, as a subscriber sees it. `RemoteEpoch` connects the parts that deal with that epoch.
 
+mod admission;
 mod catch_up;
+mod discovery;
 mod dispatch;
 mod expiry;
 mod life;
+mod lifecycle;
 mod live;
+mod live_reception;
 mod maps;
 mod parts;
 mod pulses;
+mod recovery;
 mod repeats;
 mod requests;
 mod rest;

@@ -31,12 +31,12 @@ impl RemoteEpoch {
             beat.first_stream.index() == 0
         };
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
-            self.steady_since = now;
+            self.life.steady_since = now;
         }
         if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
-            self.locator.early.note_heartbeat();
+            self.discovery.locator.early.note_heartbeat();
         }
-        (self.born_on, self.boot) = (self.born_on.or(beat.born_on.0), self.boot.or(beat.boot.0));
+        (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on.0), self.life.boot.or(beat.boot.0));
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
         self.contact.allow_for_wait(now, desk.came_at, beat.uptime);
@@ -44,7 +44,7 @@ impl RemoteEpoch {
         if self.survey.clock.notice_stop(now, beat.uptime, self.contact.round_trip()) {
             self.contact.report_soon(now);
         }
-        if self.standing == Standing::Current && !self.liveness.is_silent() {
+        if self.life.standing == Standing::Current && !self.liveness.is_silent() {
             self.notices.has_told_of_unnamed = false;
         }
         // That it is back comes before whatever it has to say.
@@ -53,19 +53,19 @@ impl RemoteEpoch {
         let beat = &self.streams.follow_turnover((beat, is_over), clocks, desk.for_names());
         let is_at_rest = is_recent
             && !was_silent
-            && self.standing == Standing::Current
+            && self.life.standing == Standing::Current
             && beat.topics == self.directory().topic_count()
             && !is_list_long
             && self.streams.awake().next().is_none();
-        let repeated = self.repeats.hear(beat, is_at_rest).filter(|&count| count == self.streams.all().len());
+        let repeated = self.discovery.repeats.hear(beat, is_at_rest).filter(|&count| count == self.streams.all().len());
         self.survey.hear(beat, &self.streams);
         match repeated {
             Some(streams) => self.streams.hear_same_list(beat, streams),
             None => self.streams.hear_list(beat),
         }
         // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
-        if !self.is_over() && self.state.is_none_or(|state| state.complete_topics.is_none()) {
-            self.state = beat.state.0.or(self.state);
+        if !self.is_over() && self.discovery.state.is_none_or(|state| state.complete_topics.is_none()) {
+            self.discovery.state = beat.state.0.or(self.discovery.state);
         }
         // Also of one that was taken for dead, which may be let back in before its next heartbeat.
         let has_more_topics = self.count_topics(beat);
@@ -75,37 +75,41 @@ impl RemoteEpoch {
             }
             return;
         }
-        self.closed_at = self.closed_at.or(beat.closed_at.0);
+        self.life.closed_at = self.life.closed_at.or(beat.closed_at.0);
         self.streams.lateness.hear(beat);
         if !self.is_over() {
-            self.lanes.linger = beat.linger.min(ms(100));
-            (self.is_merged, self.is_cheapest) = (beat.is_merged, beat.is_cheapest);
-            self.is_making_up = beat.unsent_for > GENTLE_WAIT;
-            self.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
+            self.live.lanes.linger = beat.linger.min(ms(100));
+            (self.live.is_merged, self.live.is_cheapest) = (beat.is_merged, beat.is_cheapest);
+            self.live.is_making_up = beat.unsent_for > GENTLE_WAIT;
+            self.live.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
-                self.catch_up.hear_heartbeat(now, beat);
+                self.recovery.catch_up.hear_heartbeat(now, beat);
                 self.contact.pulse.hear_beat(beat.stopped_for.0);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
-                self.contact.pace_reports(beat.is_cheapest, (beat.audience, publishers), self.catch_up.whole_rate);
+                self.contact.pace_reports(
+                    beat.is_cheapest,
+                    (beat.audience, publishers),
+                    self.recovery.catch_up.whole_rate,
+                );
                 // A full line still passes somebody's fetches. One that passes nobody's is cut, and no ration cures that.
-                self.is_deaf = beat.askers == 0 && self.catch_up.is_unanswered(now);
-                if beat.stopped_for.0.is_some() || self.is_deaf {
+                self.recovery.is_deaf = beat.askers == 0 && self.recovery.catch_up.is_unanswered(now);
+                if beat.stopped_for.0.is_some() || self.recovery.is_deaf {
                     self.contact.way_back.note_stop();
                 }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
-                self.catch_up.spacing = self.contact.way_back.spacing();
+                self.recovery.catch_up.spacing = self.contact.way_back.spacing();
             }
-            self.streams.needs_tuning |= repeated.is_none() && now >= self.tuned_at + RETUNE_INTERVAL;
-            self.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
+            self.streams.needs_tuning |= repeated.is_none() && now >= self.live.tuned_at + RETUNE_INTERVAL;
+            self.recovery.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
             let is_wanted = self.streams.wanted().next().is_some();
-            self.is_hurried = beat.is_hurried && is_wanted;
+            self.live.is_hurried = beat.is_hurried && is_wanted;
             let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
             if repeated.is_none() {
                 self.streams.learn_states(beat, clocks, &mut desk.sink());
             }
         }
         if repeated.is_some() {
-            let has_work = self.ends_read.is_behind() || self.streams.needs_tuning;
+            let has_work = self.life.ends_read.is_behind() || self.streams.needs_tuning;
             self.wake_at = self.wake_at.min(if has_work { now } else { self.contact.hello_due_at() });
         } else if begins_beat {
             self.follow_up(now, desk);
@@ -116,9 +120,9 @@ impl RemoteEpoch {
 
     /// Says whether it has declared more than was known.
     pub(super) fn count_topics(&mut self, beat: &Heartbeat<'_>) -> bool {
-        let has_more = beat.topics > self.lookup.declared;
+        let has_more = beat.topics > self.discovery.lookup.declared;
         if has_more {
-            (self.lookup.declared, self.state_topics) = (beat.topics, beat.state_topics());
+            (self.discovery.lookup.declared, self.discovery.state_topics) = (beat.topics, beat.state_topics());
         }
         has_more
     }
@@ -130,7 +134,7 @@ impl RemoteEpoch {
         }
         self.liveness.note_records(now, desk.came_at);
         if self.streams.hear_digest(digest) {
-            self.lookup.ask_for_list(now);
+            self.discovery.lookup.ask_for_list(now);
         }
         (self.needs_follow_up, self.wake_at) = (true, now);
     }
@@ -146,7 +150,7 @@ impl RemoteEpoch {
                 self.begin_again(after, desk);
             }
             if is_first {
-                self.answered_at = now;
+                self.life.answered_at = now;
                 desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
                 self.await_elders(now, desk);
             }
@@ -157,13 +161,15 @@ impl RemoteEpoch {
             }
             self.path.hear_service(welcome.service);
             self.path.size_check.note_welcome(self.may_get_only_short_packets());
-            self.backoff.round_trip = self.contact.round_trip();
-            self.catch_up.spacing = self.contact.way_back.spacing();
+            self.live.backoff.round_trip = self.contact.round_trip();
+            self.recovery.catch_up.spacing = self.contact.way_back.spacing();
             self.judge_if_moved(now, desk);
-            std::mem::take(&mut self.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
+            std::mem::take(&mut self.discovery.early_names)
+                .pages()
+                .for_each(|page| self.handle_catalog(now, &page, desk));
             if was_slow && self.contact.round_trip() < HELD_UP {
-                self.lookup.ask_again(now);
-                self.locator.ask_again(now);
+                self.discovery.lookup.ask_again(now);
+                self.discovery.locator.ask_again(now);
             }
             self.follow_up(now, desk);
         }
@@ -171,19 +177,20 @@ impl RemoteEpoch {
 
     /// An elder that closed before the subscriptions began owes them nothing, and is not waited for.
     fn await_elders(&mut self, now: Instant, desk: &Desk) {
-        self.elders.begin(self.contact.round_trip(), self.found_at);
+        self.life.elders.begin(self.contact.round_trip(), self.life.found_at);
         let reach = desk.subscriptions.reach(now);
         if !self.liveness.has_closed() && reach.is_none_or(|back| !self.contact.uptime_before(now, back).is_zero()) {
             return;
         }
-        let rewinds_at_start = self.found_at - desk.started_at < MEET_ALL_WITHIN && reach > Some(now - desk.started_at);
-        let has_missed_birth = self.contact.uptime_at(self.found_at) >= NEWCOMER;
-        let follows_a_cut = desk.hears_again_at.is_some_and(|at| self.found_at - at < MEET_ALL_WITHIN);
+        let rewinds_at_start =
+            self.life.found_at - desk.started_at < MEET_ALL_WITHIN && reach > Some(now - desk.started_at);
+        let has_missed_birth = self.contact.uptime_at(self.life.found_at) >= NEWCOMER;
+        let follows_a_cut = desk.hears_again_at.is_some_and(|at| self.life.found_at - at < MEET_ALL_WITHIN);
         if has_missed_birth || rewinds_at_start || follows_a_cut {
-            self.elders.await_heartbeats(now, self.found_at);
+            self.life.elders.await_heartbeats(now, self.life.found_at);
         }
         if !self.path.reception.has_had_multicast() {
-            self.elders.await_sweep();
+            self.life.elders.await_sweep();
         }
     }
 
@@ -192,21 +199,21 @@ impl RemoteEpoch {
         let (subscriptions, topic_room, mut sink) = desk.for_names();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         if self.contact.token().is_none() {
-            self.early_names.keep(page);
+            self.discovery.early_names.keep(page);
         } else if self.streams.learn_names(page, clocks, subscriptions, topic_room, &mut sink) {
-            for later in std::mem::take(&mut self.early_names).pages() {
+            for later in std::mem::take(&mut self.discovery.early_names).pages() {
                 self.streams.learn_names(&later, clocks, subscriptions, topic_room, &mut sink);
                 if later.first_topic > self.streams.directory.topic_count() {
-                    self.early_names.keep(&later);
+                    self.discovery.early_names.keep(&later);
                 }
             }
             self.look_for_offence(known, desk);
-            self.lookup.note_page(now, page, self.contact.answer_time());
+            self.discovery.lookup.note_page(now, page, self.contact.answer_time());
             self.tell(desk);
             self.streams.receive_nameless(&mut desk.sink());
             self.follow_up(now, desk);
         } else if page.first_topic > known {
-            self.early_names.keep(page);
+            self.discovery.early_names.keep(page);
         }
     }
 
@@ -221,25 +228,25 @@ impl RemoteEpoch {
             return;
         }
         let kept = self.directory().topic_count();
-        let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.lookup.declared);
-        self.lookup.ask_from(next_name, now.max(self.contact.named_by()));
-        if self.standing != Standing::Current {
+        let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.discovery.lookup.declared);
+        self.discovery.lookup.ask_from(next_name, now.max(self.contact.named_by()));
+        if self.life.standing != Standing::Current {
             return;
         }
         self.tell(desk);
         if self.streams.take_turn_at_errands(now) {
             self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
-            self.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
+            self.discovery.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
             self.streams.finish_partings(&mut desk.hold);
         }
-        self.locator.reconsider(now, &self.streams);
+        self.discovery.locator.reconsider(now, &self.streams);
         if self.streams.have_holes() {
-            self.catch_up.wake(now);
+            self.recovery.catch_up.wake(now);
         }
     }
 
     pub(super) fn tell(&mut self, desk: &mut Desk) {
-        if self.standing == Standing::Current {
+        if self.life.standing == Standing::Current {
             let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
             let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
             // One that has waited long for its turn may have left meanwhile, as it said it would.

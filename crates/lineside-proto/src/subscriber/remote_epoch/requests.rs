@@ -38,10 +38,10 @@ impl RemoteEpoch {
                 return Some(peers::knock(self.bus, self.contact.address, buffer));
             }
         }
-        if let Some((first, token)) = self.ends_read.poll(now).zip(self.contact.token())
+        if let Some((first, token)) = self.life.ends_read.poll(now).zip(self.contact.token())
             && desk.ration.try_spend(now, Urgency::Needed)
         {
-            let since = desk.subscriptions.spans().map(|(join, _)| join.since).fold(self.found_at, Instant::min);
+            let since = desk.subscriptions.spans().map(|(join, _)| join.since).fold(self.life.found_at, Instant::min);
             let recall = Body::Recall(Recall { token, first, since: self.contact.uptime_before(since, SIGHTED_FOR) });
             return Some(Transmit::unicast(
                 self.contact.address,
@@ -56,13 +56,13 @@ impl RemoteEpoch {
         self.wake_at = Instant::NEVER;
         let has_stirred = std::mem::take(&mut self.has_stirred);
         if self.is_over()
-            && self.forgoes_at.is_some()
-            && let Some(len) = self.locator.poll(
+            && self.life.forgoes_at.is_some()
+            && let Some(len) = self.discovery.locator.poll(
                 now,
                 self.epoch,
                 &self.contact,
                 &self.streams,
-                (desk.topic_room, self.closed_at),
+                (desk.topic_room, self.life.closed_at),
                 buffer,
             )
         {
@@ -70,7 +70,7 @@ impl RemoteEpoch {
             return Some(Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         // Without multicast, only copies of its heartbeats can name a successor on another host.
-        if self.standing == Standing::Closed && self.lacks_multicast_for(now).is_none() {
+        if self.life.standing == Standing::Closed && self.lacks_multicast_for(now).is_none() {
             return None;
         }
         if !self.liveness.is_within_reach(now) {
@@ -83,7 +83,11 @@ impl RemoteEpoch {
             let request = hello.or_else(|| {
                 let token =
                     self.contact.token().filter(|_| has_stirred && self.path.is_left_out() && !self.is_over())?;
-                Some(Body::Lookup(self.lookup.poll(now, token, &self.contact)?).start(self.epoch, buffer).finish())
+                Some(
+                    Body::Lookup(self.discovery.lookup.poll(now, token, &self.contact)?)
+                        .start(self.epoch, buffer)
+                        .finish(),
+                )
             });
             return request.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
@@ -92,12 +96,12 @@ impl RemoteEpoch {
         self.wake_at = rationed(self.contact.hello_due_at(), self.urgency_of_hello(now, desk) == Urgency::Needed);
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines = [
-                self.lanes.deadline(),
-                self.shadows.deadline(),
-                rationed(self.catch_up.deadline(), self.would_repeat_fetch(desk)),
-                rationed(self.lookup.deadline(), self.lookup.is_waiting()),
-                rationed(self.locator.deadline(), self.locator.is_waiting()),
-                self.snapshots.deadline(),
+                self.live.lanes.deadline(),
+                self.live.shadows.deadline(),
+                rationed(self.recovery.catch_up.deadline(), self.would_repeat_fetch(desk)),
+                rationed(self.discovery.lookup.deadline(), self.discovery.lookup.is_waiting()),
+                rationed(self.discovery.locator.deadline(), self.discovery.locator.is_waiting()),
+                self.discovery.snapshots.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
         }
@@ -108,10 +112,11 @@ impl RemoteEpoch {
         if !self.is_over() && !desk.swamp.keeps_off_lanes() && std::mem::take(&mut self.streams.needs_tuning) {
             let mut groups = self.streams.lanes_wanted();
             groups.retain(|&group| desk.groups.is_lane(group));
-            self.tuned_at = now;
+            self.live.tuned_at = now;
             let skips_past = self.streams.routes().is_moving();
-            let has_joined = self.lanes.tune_to(now, groups, skips_past, &mut desk.groups);
-            let has_given_up_waiting = self.is_routed && self.lanes.await_trees(&self.streams.routes().lanes_in_use());
+            let has_joined = self.live.lanes.tune_to(now, groups, skips_past, &mut desk.groups);
+            let has_given_up_waiting =
+                self.live.is_routed && self.live.lanes.await_trees(&self.streams.routes().lanes_in_use());
             let has_first_interests = self.contact.has_yet_to_report() && self.streams.wanted().next().is_some();
             if has_joined || has_given_up_waiting || has_first_interests {
                 self.contact.report_lanes(now);
@@ -127,62 +132,75 @@ impl RemoteEpoch {
             }
         }
         if self.contact.token().is_none() && !self.contact.way_back.is_rationed() {
-            let (whom, subscriptions) = ((self.epoch, self.lookup.declared), &desk.subscriptions);
-            return Some((self.locator.poll_early(now, whom, &self.contact, subscriptions, buffer)?, Purpose::Control));
+            let (whom, subscriptions) = ((self.epoch, self.discovery.lookup.declared), &desk.subscriptions);
+            return Some((
+                self.discovery.locator.poll_early(now, whom, &self.contact, subscriptions, buffer)?,
+                Purpose::Control,
+            ));
         }
         let token = self.contact.token().filter(|_| !self.is_over())?;
         let (epoch, Desk { ring, rng, counters, .. }) = (self.epoch, &mut *desk);
-        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
-        let nak = [&mut self.lanes, &mut self.shadows].into_iter().find_map(|lanes| {
-            lanes.poll_nak(now, (epoch, token, self.multicast_echo), self.contact.way_back.has_room(now), bench, buffer)
+        let bench = &mut Workbench { backoff: self.live.backoff, ring, rng, counters, is_outage: false };
+        let nak = [&mut self.live.lanes, &mut self.live.shadows].into_iter().find_map(|lanes| {
+            lanes.poll_nak(
+                now,
+                (epoch, token, self.live.multicast_echo),
+                self.contact.way_back.has_room(now),
+                bench,
+                buffer,
+            )
         });
-        if std::mem::take(&mut self.lanes.is_unanswered) {
+        if std::mem::take(&mut self.live.lanes.is_unanswered) {
             self.contact.try_way_back(now);
             // Unicast repair may itself be filling a link that gives no other sign for a while.
-            if !desk.controller.loss.is_heavy_by_nature() && !self.backoff.reorders && !self.is_deaf {
-                self.calm.note_trouble(now, &mut desk.rng);
+            if !desk.controller.loss.is_heavy_by_nature() && !self.live.backoff.reorders && !self.recovery.is_deaf {
+                self.live.calm.note_trouble(now, &mut desk.rng);
             }
         }
         if let Some(len) = nak {
             return Some((len, Purpose::Nak));
         }
-        if self.lanes.have_given_up() | self.shadows.have_given_up() {
-            self.catch_up.give_up_on_lanes(now, &self.streams);
+        if self.live.lanes.have_given_up() | self.live.shadows.have_given_up() {
+            self.recovery.catch_up.give_up_on_lanes(now, &self.streams);
         }
-        if now >= self.lookup.deadline()
-            && (!self.lookup.is_waiting() || self.lookup.is_overdue(now) || self.may_repeat(now, desk))
-            && let Some(lookup) = self.lookup.poll(now, token, &self.contact)
+        if now >= self.discovery.lookup.deadline()
+            && (!self.discovery.lookup.is_waiting()
+                || self.discovery.lookup.is_overdue(now)
+                || self.may_repeat(now, desk))
+            && let Some(lookup) = self.discovery.lookup.poll(now, token, &self.contact)
         {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if now >= self.locator.deadline()
-            && (!self.locator.is_waiting() || self.locator.is_overdue(now) || self.may_repeat(now, desk))
+        if now >= self.discovery.locator.deadline()
+            && (!self.discovery.locator.is_waiting()
+                || self.discovery.locator.is_overdue(now)
+                || self.may_repeat(now, desk))
             && let Some(len) =
-                self.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
+                self.discovery.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
         {
             return Some((len, Purpose::Control));
         }
-        if let Some(len) = self.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
+        if let Some(len) = self.discovery.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
             return Some((len, Purpose::Control));
         }
         if self.path.size_check.poll_probe(|| desk.ration.try_spend(now, Urgency::Optional)) {
             return Some((Body::SizeProbe(SizeProbe { token }).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if std::mem::take(&mut self.is_fetch_ahead_due) {
+        if std::mem::take(&mut self.recovery.is_fetch_ahead_due) {
             return Some((self.write_fetch_ahead(now, token, desk, buffer), Purpose::Fetch));
         }
-        if now >= self.catch_up.deadline() && self.would_repeat_fetch(desk) && !self.may_repeat(now, desk) {
+        if now >= self.recovery.catch_up.deadline() && self.would_repeat_fetch(desk) && !self.may_repeat(now, desk) {
             return None;
         }
         let len = self.poll_fetch(now, token, desk, buffer)?;
-        self.fetched_at = now;
+        self.recovery.fetched_at = now;
         Some((len, Purpose::Fetch))
     }
 
     /// Whether the last fetch has brought nothing yet. Each publisher bounds those that it gets, but not their sum at a desk of many.
     fn would_repeat_fetch(&self, desk: &Desk) -> bool {
         desk.counters.publishers >= MANY_PUBLISHERS as u64
-            && self.catch_up.unanswered_since().is_some_and(|at| at <= self.fetched_at)
+            && self.recovery.catch_up.unanswered_since().is_some_and(|at| at <= self.recovery.fetched_at)
             && self.streams.have_holes()
     }
 
@@ -215,10 +233,10 @@ impl RemoteEpoch {
         is_desk_calm
             && !self.must_keep_reporting(desk)
             && !self.path.size_check.is_under_way()
-            && self.vote.get() == Verdict::Content
-            && self.silent_lanes.count() == 0
-            && self.catch_up.delay.delay < STEP
-            && !(self.is_cheapest || self.catch_up.has_large_debt || self.is_stale())
+            && self.live.vote.get() == Verdict::Content
+            && self.live.silent_lanes.count() == 0
+            && self.recovery.catch_up.delay.delay < STEP
+            && !(self.live.is_cheapest || self.recovery.catch_up.has_large_debt || self.is_stale())
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -227,18 +245,18 @@ impl RemoteEpoch {
     }
 
     fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
-        self.width = desk.width.get();
+        self.live.width = desk.width.get();
         self.path.size_check.note_hello();
         let report = Report {
-            loss_ppm: self.loss.report(),
+            loss_ppm: self.live.loss.report(),
             round_trip: self.contact.round_trip(),
-            backlog: self.backlog,
-            verdict: self.vote.get(),
-            width: self.width,
+            backlog: self.recovery.backlog,
+            verdict: self.live.vote.get(),
+            width: self.live.width,
             behind_by: desk.behind_by,
             silent_lanes: self.silent_lane_count() as u16,
             unheard_hosts: desk.counters.unheard_hosts as u16,
-            has_other_groups: self.has_other_groups,
+            has_other_groups: self.live.has_other_groups,
             was_forgotten: desk.groups.was_forgotten(now),
             gets_only_short: self.path.size_check.has_failed(),
             is_rationed: self.contact.way_back.is_full(),
@@ -246,17 +264,18 @@ impl RemoteEpoch {
             name: Rare(desk.name),
         };
         // A lost hello is only chance while NAKs get through.
-        let loss = if self.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };
+        let loss = if self.live.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };
         let interests = self.streams.interests(buffer.len() / 4);
         let mut writer =
             Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, loss)).start(self.epoch, buffer);
-        _ = self.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
+        _ = self.live.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
         writer.finish()
     }
 
     /// Whether its hellos are answered and its fetches are not, with nothing else to explain that.
     pub(super) fn may_get_only_short_packets(&self) -> bool {
         let is_answered = |since| self.contact.has_answered_since(self.path.size_check.suspects_from(since));
-        self.catch_up.unanswered_since().is_some_and(is_answered) && !(self.has_queue() || self.liveness.is_silent())
+        self.recovery.catch_up.unanswered_since().is_some_and(is_answered)
+            && !(self.has_queue() || self.liveness.is_silent())
     }
 }

@@ -19,30 +19,30 @@ impl RemoteEpoch {
     /// Whether it is dead, has had all its notices, and is not being looked for.
     pub fn may_lie_dormant(&self, now: Instant) -> bool {
         let is_told = || match self.is_over() {
-            true => self.survey.is_spent() && self.forgoes_at.is_none(),
+            true => self.survey.is_spent() && self.life.forgoes_at.is_none(),
             false => self.survey.is_pinned() && self.is_long_dead(now),
         };
         self.liveness.quiet() > DORMANT_AFTER
             && self.liveness.has_expired(now)
             && is_told()
             && !(self.path.reception.is_answering() || self.path.reception.lacks_multicast())
-            && self.may_follow_freeze.is_none()
+            && self.life.may_follow_freeze.is_none()
     }
 
     /// If it is thin and all is well with it, the time until which nothing but a datagram can change that.
     pub fn rests_until(&self, now: Instant, desk: &Desk) -> Option<Instant> {
-        let is_asking = self.catch_up.is_fetching()
-            || self.lookup.is_waiting()
-            || self.locator.is_waiting()
-            || !self.snapshots.is_empty();
-        let is_changing = now - self.answered_at < SETTLED_AFTER
+        let is_asking = self.recovery.catch_up.is_fetching()
+            || self.discovery.lookup.is_waiting()
+            || self.discovery.locator.is_waiting()
+            || !self.discovery.snapshots.is_empty();
+        let is_changing = now - self.life.answered_at < SETTLED_AFTER
             || self.liveness.has_closed()
             || self.streams.routes().is_moving()
-            || self.silent_lanes.has_suspects();
-        let is_well = self.standing == Standing::Current
+            || self.live.silent_lanes.has_suspects();
+        let is_well = self.life.standing == Standing::Current
             && !(is_asking || is_changing || self.survey.is_merged)
             && self.bytes_per_second() < LEAST_FEED
-            && self.catch_up.delay.queue() <= STANDING_QUEUE
+            && self.recovery.catch_up.delay.queue() <= STANDING_QUEUE
             && self.is_calm(desk);
         is_well.then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3)
     }

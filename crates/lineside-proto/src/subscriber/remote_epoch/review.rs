@@ -18,54 +18,53 @@ impl RemoteEpoch {
         if self.liveness.is_silent() {
             self.contact.fall_back(&mut desk.rng);
         }
-        self.elders.review(now, read.until);
+        self.life.elders.review(now, read.until);
         // After a rest, the part of it since the last heartbeat already counts towards a knock.
         let unheard = (read.until - self.liveness.beat_came_at).min(desk.rest).min(read.length);
         self.review_path(now, read.length - unheard, desk);
         if !unheard.is_zero() {
             self.review_path(now, unheard, desk);
         }
-        if self.forgoes_at.is_some_and(|at| now >= at) {
+        if self.life.forgoes_at.is_some_and(|at| now >= at) {
             self.forgo_rewinds(desk);
         }
         if self.is_over() {
             return;
         }
         let (uptime, is_silent) = (self.contact.uptime_at(now), self.liveness.is_silent());
-        self.snapshots.review(
+        self.discovery.snapshots.review(
             now,
             uptime,
-            (is_silent, self.catch_up.is_on_shadows()),
+            (is_silent, self.recovery.catch_up.is_on_shadows()),
             &mut self.streams,
             &mut desk.sink(),
         );
-        self.wake_at = self.wake_at.min(self.snapshots.deadline());
+        self.wake_at = self.wake_at.min(self.discovery.snapshots.deadline());
         if self.liveness.is_leaving() && self.contact.unanswered_hellos() > CLOCK_HELLOS {
             self.give_up_on_clock(now, desk);
         }
         if self.is_done(now, desk) {
             return self.end(now, desk);
         }
-        if self.standing == Standing::Current && !self.liveness.has_expired(now) {
-            (self.leaves_open_at, self.notices.has_told_of_unnamed) = (now, false);
+        if self.life.standing == Standing::Current && !self.liveness.has_expired(now) {
+            (self.life.leaves_open_at, self.notices.has_told_of_unnamed) = (now, false);
         }
-        if self.standing == Standing::Current && self.liveness.has_expired(now) {
-            if now >= self.leaves_open_at {
+        if self.life.standing == Standing::Current && self.liveness.has_expired(now) {
+            if now >= self.life.leaves_open_at {
                 self.leave_open(now, desk);
             }
             // The dead make room for the living. A heartbeat would tune it again.
             if !desk.groups.has_lane_room() {
-                self.lanes.leave_all(&mut desk.groups);
-                self.shadows.leave_all(&mut desk.groups);
+                self.live.leave_all(&mut desk.groups);
             }
-        } else if self.standing == Standing::Current {
+        } else if self.life.standing == Standing::Current {
             self.expire_by_own_clock(now, desk);
             let (lacks_names, (subscriptions, _, mut sink)) = (self.may_lack_wanted_names(), desk.for_names());
             self.streams.give_up_old_holes(
                 now,
                 &self.survey.clock,
                 (lacks_names, subscriptions),
-                &mut self.stalls,
+                &mut self.recovery.stalls,
                 &mut sink,
             );
         }
@@ -73,13 +72,13 @@ impl RemoteEpoch {
             self.streams.abandon_assemblies(&mut desk.hold);
         }
         self.make_room_for_heartbeats(now, desk);
-        let is_fetching = self.catch_up.is_fetching() && self.streams.have_holes();
-        let is_asking = is_fetching || self.lookup.is_waiting() || self.locator.is_waiting();
+        let is_fetching = self.recovery.catch_up.is_fetching() && self.streams.have_holes();
+        let is_asking = is_fetching || self.discovery.lookup.is_waiting() || self.discovery.locator.is_waiting();
         self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(&mut desk.hold);
         }
-        if self.silent_lanes.is_due(now) {
+        if self.live.silent_lanes.is_due(now) {
             self.cure_silent_lanes(now, desk);
         }
         #[cfg(test)]
@@ -100,15 +99,15 @@ impl RemoteEpoch {
     /// beats. Once notices may soon be due, so do those of the other feeds.
     fn make_room_for_heartbeats(&mut self, now: Instant, desk: &mut Desk) {
         let is_full = desk.controller.loss.is_hopeless(now)
-            || (self.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.loss.is_heavy());
+            || (self.recovery.catch_up.delay.possible_queue() > STANDING_QUEUE && desk.controller.loss.is_heavy());
         let is_crowded_out = is_full && self.is_unlisted() && self.is_being_heard(now);
-        let lacks_forecast = is_full && self.is_unlisted() && self.forecast_due_at != Instant::NEVER;
-        if lacks_forecast || (is_crowded_out && self.catch_up.fetching_for(now) > self.liveness.window() / 2) {
+        let lacks_forecast = is_full && self.is_unlisted() && self.recovery.forecast_due_at != Instant::NEVER;
+        if lacks_forecast || (is_crowded_out && self.recovery.catch_up.fetching_for(now) > self.liveness.window() / 2) {
             desk.makes_room_until = now + STEP * 2;
         }
         if is_crowded_out || now < desk.makes_room_until || desk.swamp.keeps_off_lanes() {
-            self.lanes.leave_all(&mut desk.groups);
-            self.tuned_at = now;
+            self.live.lanes.leave_all(&mut desk.groups);
+            self.live.tuned_at = now;
         }
     }
 
@@ -120,7 +119,7 @@ impl RemoteEpoch {
         let is_all_named =
             self.streams.expire(&self.contact, desk.subscriptions.first_join(), heard_at, edge, &mut desk.sink());
         self.streams.finish_partings(&mut desk.hold);
-        self.leaves_open_at = if is_all_named { Instant::NEVER } else { now };
+        self.life.leaves_open_at = if is_all_named { Instant::NEVER } else { now };
         self.give_up_unnamed(now, desk);
     }
 
@@ -156,13 +155,15 @@ impl RemoteEpoch {
 
     /// If it has closed while its application gave no sign of life, the lag of its topics.
     pub fn lapse_at_close(&self, now: Instant) -> Option<Duration> {
-        let is_shown = self.standing == Standing::Closed && self.is_announced() && !self.survey.is_merged;
+        let is_shown = self.life.standing == Standing::Closed && self.is_announced() && !self.survey.is_merged;
         is_shown.then(|| self.survey.lapse(now))?
     }
 
     /// Whether it has had all its open notices, and only a datagram, a subscription or its end can change its streams.
     pub fn is_long_dead(&self, now: Instant) -> bool {
-        self.standing == Standing::Current && self.leaves_open_at == Instant::NEVER && self.liveness.has_expired(now)
+        self.life.standing == Standing::Current
+            && self.life.leaves_open_at == Instant::NEVER
+            && self.liveness.has_expired(now)
     }
 
     /// The worst lag of the wanted topics that match.

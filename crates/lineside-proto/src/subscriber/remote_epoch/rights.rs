@@ -39,28 +39,28 @@ impl RemoteEpoch {
     /// is silent until it moves again or the list changes.
     #[inline]
     pub(super) fn is_unheeded(&self, from: SocketAddrV4) -> bool {
-        self.is_estranged && self.contact.answered_from == Some(from)
+        self.admission.is_estranged && self.contact.answered_from == Some(from)
     }
 
     /// Works out, for one that has yet to answer, whether an answer could bring anything.
     pub fn forecast_verdict(&mut self, desk: &Desk) {
         let Some(rights) = desk.guard.rights.as_ref().filter(|_| self.contact.token().is_none()) else { return };
         let (hosts, subscriptions) = (self.hosts(self.contact.address), desk.subscriptions.issued());
-        if self.forecast.is_none_or(|it| (it.1, it.2) != (hosts, subscriptions)) {
+        if self.admission.forecast.is_none_or(|it| (it.1, it.2) != (hosts, subscriptions)) {
             let is_open = |pattern| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern));
-            self.forecast =
+            self.admission.forecast =
                 Some((subscriptions > 0 && !desk.subscriptions.patterns().any(is_open), hosts, subscriptions));
         }
     }
 
     /// Whether it has not answered, and would be refused every topic that is wanted if it did.
     pub fn is_of_no_concern(&self) -> bool {
-        self.forecast.is_some_and(|it| it.0) && self.contact.token().is_none()
+        self.admission.forecast.is_some_and(|it| it.0) && self.contact.token().is_none()
     }
 
     /// Applies the desk's list to all its topics, and to those to come.
     pub fn judge(&mut self, now: Instant, desk: &mut Desk) {
-        self.forecast = None;
+        self.admission.forecast = None;
         self.forecast_verdict(desk);
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
         let met_as = self.streams.refusals.pass.as_ref().map_or(address, |it| it.met_as);
@@ -79,29 +79,30 @@ impl RemoteEpoch {
             );
             pass = former;
         }
-        (self.is_estranged, self.streams.refusals.pass) = (forfeit.is_some(), Some(pass));
+        (self.admission.is_estranged, self.streams.refusals.pass) = (forfeit.is_some(), Some(pass));
         desk.guard.verdicts += 1;
-        if self.standing == Standing::Current && self.gains_a_topic(desk) {
+        if self.life.standing == Standing::Current && self.gains_a_topic(desk) {
             self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);
         }
         let fed_at = now - self.lag_of(now, ">").unwrap_or_default();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         let (subscriptions, _, mut sink) = desk.for_names();
-        self.streams.admit_forgotten(self.standing == Standing::Current, clocks, subscriptions, &mut sink);
-        for topic in self.streams.judge_again(self.standing == Standing::Current, clocks, subscriptions, &mut sink) {
+        self.streams.admit_forgotten(self.life.standing == Standing::Current, clocks, subscriptions, &mut sink);
+        for topic in self.streams.judge_again(self.life.standing == Standing::Current, clocks, subscriptions, &mut sink)
+        {
             let name = self.directory().names(topic).0;
             if desk.subscriptions.join_point(name).is_some() {
                 desk.guard.unfed.insert(name.into(), (self.epoch, fed_at));
             }
         }
         desk.guard.unfed.retain(|name, (epoch, _)| *epoch != self.epoch || !self.streams.refusals.permit(name));
-        let has_offended = self.offends;
+        let has_offended = self.admission.offends;
         self.look_for_offence(0, desk);
-        if has_offended && !self.offends {
+        if has_offended && !self.admission.offends {
             self.hosts(address).into_iter().for_each(|host| desk.guard.pardon(&self.name, host));
         }
         if self.streams.needs_tuning {
-            self.leaves_open_at = self.leaves_open_at.min(now + self.liveness.window());
+            self.life.leaves_open_at = self.life.leaves_open_at.min(now + self.liveness.window());
             self.follow_up(now, desk);
         }
     }
@@ -119,7 +120,7 @@ impl RemoteEpoch {
         let mut refused =
             self.streams.refusals.topics.range(TopicId(first_topic)..).map(|(&topic, _)| directory.names(topic).0);
         let offence = refused.find(|name| subscriptions.join_point(name).is_some());
-        self.offends = offence.is_some() || (self.offends && first_topic > 0);
+        self.admission.offends = offence.is_some() || (self.admission.offends && first_topic > 0);
         guard.may_be_fed = true;
         if let Some(topic) = offence.filter(|_| !self.is_over()) {
             guard.report(self.source(), pass.hosts[0], topic, &mut counters.offenders, &mut inbox.notices);
@@ -129,7 +130,9 @@ impl RemoteEpoch {
     /// Whether the list casts doubt on its being who its name says.
     pub fn is_suspect(&self) -> bool {
         let is_disowned = |pass: &Pass| pass.hosts.iter().all(|&host| pass.rights.disown(&pass.publisher, host));
-        self.offends || self.is_outranked || self.streams.refusals.pass.as_ref().is_some_and(is_disowned)
+        self.admission.offends
+            || self.admission.is_outranked
+            || self.streams.refusals.pass.as_ref().is_some_and(is_disowned)
     }
 
     /// Whether it is suspect, and has no topic that the desk takes.

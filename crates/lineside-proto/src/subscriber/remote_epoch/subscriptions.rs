@@ -30,18 +30,18 @@ impl RemoteEpoch {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.subscribe(pattern, join, clocks, &desk.subscriptions, &mut desk.hold);
         self.look_for_offence(0, desk);
-        self.subscribed_at = now;
+        self.life.subscribed_at = now;
         self.forecast_verdict(desk);
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
         let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
         if !self.liveness.has_closed() || (!join.rewind.is_zero() && reaches() && has_match()) {
-            self.joined_at = now;
-            self.put_off_since = self.put_off_since.or(self.liveness.has_closed().then_some(now));
+            self.life.joined_at = now;
+            self.life.put_off_since = self.life.put_off_since.or(self.liveness.has_closed().then_some(now));
             self.streams.asks_until = self.streams.asks_until.max(now);
         }
         self.check_clock(now);
-        if self.leaves_open_at == Instant::NEVER {
-            self.leaves_open_at = now + self.liveness.window();
+        if self.life.leaves_open_at == Instant::NEVER {
+            self.life.leaves_open_at = now + self.liveness.window();
         }
         // A rewind reaches one that has closed for as long as it lingers. But it has only one turn.
         if self.is_over() && self.liveness.has_closed() && !self.liveness.has_left(now) {
@@ -59,34 +59,34 @@ impl RemoteEpoch {
     }
 
     fn reaches_close(&self, join: JoinPoint) -> bool {
-        self.closed_at.is_none_or(|closed_at| join.start(&self.contact).uptime() <= closed_at)
+        self.life.closed_at.is_none_or(|closed_at| join.start(&self.contact).uptime() <= closed_at)
     }
 
     /// Once it has closed, its end does not wait for subscriptions after this time.
     pub(super) fn served_until(&self) -> Instant {
-        self.joined_at.max(self.liveness.closed_by.unwrap_or(Instant::NEVER))
+        self.life.joined_at.max(self.liveness.closed_by.unwrap_or(Instant::NEVER))
     }
 
     /// A subscription has turned out to begin before its end. It is delivered if it has yet to have its turn, and else named.
     fn reach_behind_end(&mut self, now: Instant, desk: &mut Desk) {
-        if self.standing == Standing::Superseded || !self.notices.is_untold() {
+        if self.life.standing == Standing::Superseded || !self.notices.is_untold() {
             self.name_what_is_owed(now, desk);
         } else if self.may_owe(now, &desk.subscriptions) {
-            self.standing = Standing::Pending;
+            self.life.standing = Standing::Pending;
         }
     }
 
     /// It lingers, and can have no further turn. Tells the subscriptions since its end what they cannot have.
     pub fn name_what_is_owed(&mut self, now: Instant, desk: &mut Desk) {
-        if let Some(closed_at) = self.closed_at.filter(|_| self.standing == Standing::Superseded) {
+        if let Some(closed_at) = self.life.closed_at.filter(|_| self.life.standing == Standing::Superseded) {
             self.streams.leave_unstarted_open(closed_at, &self.contact, &mut desk.sink());
         }
         if self.streams.all().iter().any(Stream::is_rewinding) {
-            self.forgoes_at.get_or_insert(now + LOCATED_WITHIN);
-            self.locator.ask_now(now);
+            self.life.forgoes_at.get_or_insert(now + LOCATED_WITHIN);
+            self.discovery.locator.ask_now(now);
             self.wake_at = now;
         }
-        let since = std::mem::replace(&mut self.untold_since, now + Duration::from_nanos(1));
+        let since = std::mem::replace(&mut self.life.untold_since, now + Duration::from_nanos(1));
         if self.may_lack_wanted_names()
             && desk.subscriptions.spans().any(|(join, _)| join.since >= since && self.reaches_close(join))
             && desk.subscriptions.select_more_than(self.directory(), since)
@@ -98,20 +98,21 @@ impl RemoteEpoch {
 
     /// One request may not hold all of them, so each answer draws the next.
     pub(super) fn name_located_rewinds(&mut self, now: Instant, located: &Located<'_>, desk: &mut Desk) {
-        let (closed_at, answers) = (self.closed_at.unwrap_or(Duration::MAX), self.locator.answers(located));
+        let (closed_at, answers) =
+            (self.life.closed_at.unwrap_or(Duration::MAX), self.discovery.locator.answers(located));
         answers.iter().for_each(|(start, asked)| self.streams.forgo_rewind(start, *asked, closed_at, &mut desk.sink()));
         if !self.streams.all().iter().any(|stream| stream.rewinds_to(closed_at)) {
-            self.forgoes_at = None;
+            self.life.forgoes_at = None;
         } else if !answers.is_empty() {
-            (self.forgoes_at, self.wake_at) = (Some(now + LOCATED_WITHIN), now);
-            self.locator.ask_now(now);
+            (self.life.forgoes_at, self.wake_at) = (Some(now + LOCATED_WITHIN), now);
+            self.discovery.locator.ask_now(now);
         }
     }
 
     /// Names the rewinds that came after its end, and have had no answer.
     pub(super) fn forgo_rewinds(&mut self, desk: &mut Desk) {
-        if self.forgoes_at.take().is_some() && self.is_over() {
-            self.streams.forgo_rewinds(self.closed_at.unwrap_or(Duration::MAX), &mut desk.sink());
+        if self.life.forgoes_at.take().is_some() && self.is_over() {
+            self.streams.forgo_rewinds(self.life.closed_at.unwrap_or(Duration::MAX), &mut desk.sink());
         }
     }
 
@@ -120,7 +121,7 @@ impl RemoteEpoch {
         self.forgo_rewinds(desk);
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
-        let is_closed = self.standing == Standing::Closed;
+        let is_closed = self.life.standing == Standing::Closed;
         self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
         self.streams.withdraw(now, pattern, &self.survey.clock, &mut desk.inbox);
         self.look_for_offence(0, desk);
@@ -134,7 +135,7 @@ impl RemoteEpoch {
 
     /// The desk's clock has been found to have stood still. If this has first answered since, it may have been joined late.
     pub fn allow_for_freeze(&mut self, now: Instant, freeze: Freeze, desk: &mut Desk) {
-        if self.contact.token().is_some() && self.answered_at > freeze.after && self.contact.allow_for(freeze) {
+        if self.contact.token().is_some() && self.life.answered_at > freeze.after && self.contact.allow_for(freeze) {
             self.begin_again(Instant::default(), desk);
             if self.is_over() {
                 self.reach_behind_end(now, desk);
@@ -145,7 +146,7 @@ impl RemoteEpoch {
 
     /// Whether the latest subscription begins no later than its call, even if the publisher's clock has stood still.
     pub(super) fn is_clock_checked(&self) -> bool {
-        self.contact.is_checked_since(self.joined_at)
+        self.contact.is_checked_since(self.life.joined_at)
     }
 
     /// An answer shows that, and is not left to the next report if there is a sign of it or little time.
@@ -167,6 +168,6 @@ impl RemoteEpoch {
     pub(super) fn begin_again(&mut self, after: Instant, desk: &Desk) {
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.begin_again(after, clocks, &desk.subscriptions);
-        self.locator.disbelieve_answers();
+        self.discovery.locator.disbelieve_answers();
     }
 }

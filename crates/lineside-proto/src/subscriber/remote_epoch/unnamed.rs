@@ -27,7 +27,7 @@ impl RemoteEpoch {
 
     /// Whether all its heartbeats lay unread until it had gone, so that its want of an answer says nothing against it.
     pub fn has_ended_unasked(&self) -> bool {
-        self.was_found_late && self.liveness.beat_came_at < self.found_at + SILENT_AFTER
+        self.life.was_found_late && self.liveness.beat_came_at < self.life.found_at + SILENT_AFTER
     }
 
     pub fn has_told_of_unnamed(&self) -> bool {
@@ -62,7 +62,7 @@ impl RemoteEpoch {
     }
 
     fn list_unnamed_state(&self, desk: &mut Desk) {
-        if self.state_topics > 0 && self.may_lack_wanted_names() {
+        if self.discovery.state_topics > 0 && self.may_lack_wanted_names() {
             desk.unnamed_state.add(self.source(), Lived::BornBy(self.contact.born_by()));
         }
     }
@@ -71,7 +71,7 @@ impl RemoteEpoch {
     /// its unnamed topics gets the notice for those too.
     pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
         let may_be_unnamed = || !self.directory().has_all_matching(pattern);
-        if self.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
+        if self.life.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
             desk.tell_of_missed(self.source(), Instant::NEVER);
             self.list_unnamed_state(desk);
         }

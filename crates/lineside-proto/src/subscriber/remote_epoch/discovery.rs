@@ -1,0 +1,36 @@
+//! What a desk must learn of an epoch before it can deliver: topic names, starting points and snapshots.
+
+use rand_chacha::ChaCha12Rng;
+
+use super::repeats::Repeats;
+use crate::subscriber::presence::{EarlyNames, NameLookup};
+use crate::subscriber::streams::{Locator, SnapshotRequests};
+use crate::wire::StateSummary;
+
+#[derive(Debug)]
+pub(in crate::subscriber) struct Discovery {
+    pub(super) lookup: NameLookup,
+    pub(super) early_names: EarlyNames,
+    pub(super) locator: Locator,
+    pub(super) repeats: Repeats,
+    pub state: Option<StateSummary>,
+    pub state_topics: u32,
+    /// How many other publishers of state it hears, if the desk looks for all of those.
+    pub keepers: u16,
+    pub snapshots: SnapshotRequests,
+}
+
+impl Discovery {
+    pub(super) fn new(rng: &mut ChaCha12Rng) -> Self {
+        Self {
+            lookup: NameLookup::IDLE,
+            early_names: EarlyNames::default(),
+            locator: Locator::new(rng),
+            repeats: Repeats::default(),
+            state: None,
+            state_topics: 0,
+            keepers: 0,
+            snapshots: SnapshotRequests::new(),
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Reception of an epoch's multicast: its lanes and shadows, the NAK backoff, and what its packets show of the path.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use super::recovery::Recovery;
+use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
+use crate::subscriber::catch_up::{CatchUp, Channel};
+use crate::subscriber::desk::Desk;
+use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::mapping::{Groups, SilentLanes};
+use crate::subscriber::presence::Contact;
+use crate::time::ms;
+use crate::tuning::{CAUTIOUS_BACKOFF, LARGE_AUDIENCE, LONGEST_OUTAGE, STARVED_SPEED};
+use crate::wire::{Body, Heartbeat, LaneHeader, Width};
+
+/// A packet that is later than this, and a round trip, may have waited for a router's processor.
+const BY_A_TREE: Duration = ms(100);
+
+/// A desk is starved if it cannot pay its debt in one part in so many of the window.
+const PAID_IN_PART_OF_WINDOW: f64 = 3.0;
+
+/// What a packet on a lane calls for.
+pub(super) struct LaneNews {
+    /// When the next NAK or report is due.
+    pub wake_at: Instant,
+    /// The records of each packet that parity has rebuilt.
+    pub recovered: Vec<Vec<u8>>,
+}
+
+#[derive(Debug)]
+pub(in crate::subscriber) struct LiveReception {
+    pub(super) lanes: Lanes,
+    pub(super) shadows: Lanes,
+    pub silent_lanes: SilentLanes,
+    pub(super) is_routed: bool,
+    pub has_other_groups: bool,
+    /// Whether we want something of it, and it is in a hurry.
+    pub is_hurried: bool,
+    pub(super) is_merged: bool,
+    /// Its last heartbeat waited in a long queue before it reached the socket.
+    pub(super) came_late: bool,
+    /// Its lanes are at their cheapest price.
+    pub(super) is_cheapest: bool,
+    /// The publisher is sending the backlog of a stop.
+    pub(super) is_making_up: bool,
+    pub(super) vote: Vote,
+    /// What this publisher was last told.
+    pub(super) width: Width,
+    pub(super) tuned_at: Instant,
+    pub(super) backoff: Backoff,
+    /// The latest uptime seen by multicast.
+    pub(super) multicast_echo: Duration,
+    pub(super) calm: Calm,
+    /// By the publisher's uptime.
+    last_gap_at: Duration,
+    silent_until: Duration,
+    pub(super) loss: LossMeter,
+}
+
+impl LiveReception {
+    pub(super) fn new(now: Instant, source: Ipv4Addr, beat: &Heartbeat<'_>, groups: &Groups) -> Self {
+        Self {
+            lanes: Lanes::new(source),
+            shadows: Lanes::new(source),
+            silent_lanes: SilentLanes::default(),
+            is_routed: beat.is_routed(),
+            has_other_groups: beat.groups != groups.limit(),
+            is_hurried: false,
+            is_merged: false,
+            came_late: false,
+            is_cheapest: false,
+            is_making_up: false,
+            vote: Vote::default(),
+            width: Width::default(),
+            tuned_at: now,
+            backoff: Backoff::default(),
+            multicast_echo: Duration::ZERO,
+            calm: Calm::new(now),
+            last_gap_at: Duration::ZERO,
+            silent_until: Duration::ZERO,
+            loss: LossMeter::default(),
+        }
+    }
+
+    pub(super) fn is_being_heard(&self, now: Instant) -> bool {
+        self.lanes.iter().any(|lane| now - lane.heard_at() < HEARTBEAT_INTERVAL * 3)
+    }
+
+    /// Leaves the groups of all lanes and shadows.
+    pub(super) fn leave_all(&mut self, groups: &mut Groups) {
+        self.lanes.leave_all(groups);
+        self.shadows.leave_all(groups);
+    }
+
+    /// Says whether its verdict on the lanes' price is news.
+    pub(super) fn review_price(&mut self, now: Instant, recovery: &Recovery, desk: &mut Desk) -> bool {
+        let controller = &desk.controller;
+        if self.is_being_heard(now) && (recovery.has_queue() || controller.loss.is_proven_heavy()) {
+            self.calm.note_full(now);
+        }
+        if recovery.has_queue() {
+            self.calm.note_queue(now);
+        }
+        if controller.loss.is_heavy() || (self.is_cheapest && controller.is_in_policed_crowd(now)) {
+            self.calm.note_trouble(now, &mut desk.rng);
+        }
+        // Catch-up gives way to a queue, so one that outlasts it is the lanes' own.
+        let is_slight = controller.greatest_speed() <= STARVED_SPEED;
+        if !is_slight {
+            self.calm.end_spell();
+        }
+        let needed = recovery.catch_up.needed_speed(recovery.backlog_bytes()) * PAID_IN_PART_OF_WINDOW;
+        let is_starved = recovery.catch_up.is_fetching() && controller.is_congested(now) && controller.speed() < needed;
+        // Quick lanes would leave a crowd that keeps meeting a policer no room at all.
+        let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);
+        let symptoms = Symptoms {
+            is_cheapest: self.is_cheapest,
+            is_making_up: self.is_making_up,
+            is_congested: self.calm.is_congested(now),
+            is_starved: is_starved || is_policed,
+            loss: controller.loss.recent(),
+            has_backlog: recovery.catch_up.has_large_debt
+                || is_policed
+                || (self.is_making_up && recovery.catch_up.is_fetching()),
+            is_lossy: controller.loss.is_heavy_by_nature(),
+            is_hopeless: controller.loss.is_hopeless(now),
+        };
+        self.vote.review(now, symptoms)
+    }
+
+    /// Takes note of a time that the publisher has put in a packet.
+    #[inline]
+    pub(super) fn hear_time(
+        &mut self,
+        now: Instant,
+        sent_at: Duration,
+        channel: Channel,
+        catch_up: &mut CatchUp,
+        desk: &mut Desk,
+    ) {
+        if !matches!(channel, Channel::Unicast) {
+            self.multicast_echo = self.multicast_echo.max(sent_at);
+        }
+        if catch_up.hear(now - desk.idle_wait, sent_at, channel) {
+            desk.width.bottleneck.note_wait();
+        }
+    }
+
+    /// Shows a packet to its lane or shadow, and returns what parity recovers by it.
+    #[inline]
+    pub(super) fn hear_on_lane(
+        &mut self,
+        now: Instant,
+        (header, body): (&LaneHeader, &Body<'_>),
+        contact: &mut Contact,
+        catch_up: &mut CatchUp,
+        desk: &mut Desk,
+    ) -> LaneNews {
+        contact.note_arrival(desk.came_at, header.sent_at);
+        let is_shadow = desk.groups.is_shadow(header.group);
+        // A resend may have come by unicast, ahead of what waits in the other socket.
+        if !matches!(body, Body::Resend(_)) {
+            self.hear_time(
+                now,
+                header.sent_at,
+                if is_shadow { Channel::Shadows } else { Channel::Lanes },
+                catch_up,
+                desk,
+            );
+            if is_shadow && matches!(body, Body::Data(_)) {
+                catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
+            }
+        }
+        let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
+        if let Body::Data(data) = body {
+            self.backoff.for_parity = data.patience.min(CAUTIOUS_BACKOFF);
+        }
+        let Desk { ring, rng, counters, controller, .. } = desk;
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
+        let gap_end = header.number + u64::from(!matches!(body, Body::Data(_) | Body::Resend(_)));
+        lanes.returned_at = catch_up.returned_at;
+        let (missed_elsewhere, mut wake_at) = lanes.follow_trail(now, header, gap_end, bench);
+        let Some(lane) = lanes.hear_on(header.group) else { return LaneNews { wake_at, recovered: Vec::new() } };
+        if let Some(has_tree) = &mut lane.has_tree {
+            let delay = contact.uptime_at(now - desk.idle_wait).saturating_sub(header.sent_at);
+            if std::mem::replace(has_tree, delay <= contact.round_trip() + BY_A_TREE) != *has_tree {
+                contact.report_soon(now);
+                wake_at = wake_at.min(contact.hello_due_at());
+            }
+        }
+        let was_away = lane.newest_sent_at() < catch_up.returned_at;
+        let was_long_away = was_away && header.sent_at > lane.newest_sent_at() + LONGEST_OUTAGE * 2;
+        // An outage leaves a gap in every lane, and is still one event.
+        let is_fresh = missed_elsewhere > 0 || lane.newest_sent_at() >= self.last_gap_at;
+        let spans_silence = lane.newest_sent_at() < self.silent_until;
+        if !is_shadow && !matches!(body, Body::Resend(_)) && self.calm.ends_silence(header.sent_at) {
+            self.silent_until = header.sent_at;
+        }
+        let mended = bench.counters.packets_mended;
+        let missed = match body {
+            Body::Data(data) | Body::Resend(data) => lane.hear_data(now, data, bench),
+            _ => lane.hear_probe(now, header, bench),
+        };
+        // Many may be back from the same cut, and a copy for each by the fast path would go at no speed of theirs.
+        if was_long_away && missed > Some(2) && catch_up.audience >= LARGE_AUDIENCE {
+            lane.give_up();
+        }
+        let was_overtaken = bench.counters.packets_mended > mended && matches!(body, Body::Data(_));
+        if was_overtaken {
+            controller.loss.count_overtaken();
+        }
+        let missed = if missed_elsewhere > 0 { Some(missed.unwrap_or(0) + missed_elsewhere) } else { missed };
+        let is_new_gap = is_fresh && missed > Some(0);
+        if is_new_gap {
+            self.last_gap_at = header.sent_at;
+        }
+        if !is_shadow && !matches!(body, Body::Resend(_)) {
+            if contact.way_back.is_full() && !controller.loss.is_heavy_by_nature() {
+                self.calm.note_trouble(now, bench.rng);
+            }
+            // A repair will wait in the queue as it is now.
+            self.backoff.delay = self.calm.hear(desk.came_at, header.sent_at, is_new_gap, bench.rng);
+            // Unicast repair is elastic too. Once a path has been full, its room is left to the shadows until they have done.
+            // Where even the cheapest lanes are a tight fit, symbols mend all who are behind it for less.
+            let is_scarce = self.calm.is_tight(now, self.is_cheapest) || controller.are_shadows_in_use();
+            let stays = !self.backoff.is_clear() && is_scarce;
+            let least = if stays { self.backoff.caution } else { Duration::ZERO };
+            (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
+            if catch_up.must_spare_others(controller) {
+                self.backoff.caution = CAUTIOUS_BACKOFF;
+            } else if controller.loss.is_heavy_by_nature()
+                && !controller.is_in_policed_crowd(now)
+                && !self.calm.has_had_queue(now, self.is_cheapest)
+            {
+                self.backoff.caution = Duration::ZERO;
+            } else if !self.backoff.is_clear() {
+                self.backoff.delay += contact.way_back.queue();
+                if self.is_cheapest {
+                    self.backoff.caution = CAUTIOUS_BACKOFF;
+                }
+            }
+        }
+        if let Some(missed) = missed.filter(|_| !was_away) {
+            // A shadow whose data does not reach this desk at all says nothing of congestion.
+            let is_telling = !spans_silence && (!is_shadow || matches!(body, Body::Data(_)));
+            controller.loss.count(if is_telling { missed } else { 0 });
+            self.loss.count(missed > 0);
+        }
+        if let Body::Parity(parity) = body {
+            lane.hear_parity(parity, bench);
+        }
+        let recovered = Vec::from_iter(std::iter::from_fn(|| lane.take_recovered(bench)));
+        wake_at = wake_at.min(if lane.has_given_up() { now } else { lane.nak_at() });
+        if was_overtaken {
+            lanes.refund();
+        }
+        LaneNews { wake_at, recovered }
+    }
+}
