@@ -1,3 +1,5 @@
+Superseded by [a-deaf-publisher-is-always-named.md](a-deaf-publisher-is-always-named.md): only the boot clock now proves a recording.
+
 # An old recording brings no notice, and a slow clock seldom hides a crash
 
 **The problem.** Under a key, a life that never answers is either a recording or a publisher that crashed first. Only its date can differ, and a clock can be wrong.

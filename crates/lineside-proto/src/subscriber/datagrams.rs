@@ -120,9 +120,6 @@ impl Subscriber {
         self.timers.set(slot, feed.deadline());
         let ends_rest = !self.desk.rest.is_zero()
             && (self.data_packets > MOST_PACKETS_IN_REST || feed.rests_until(now, &self.desk).is_none());
-        if is_unproven && feed.contact.token().is_some() {
-            self.dates.note_answer(feed.life.apparent_age);
-        }
         if let Some(freeze) = feed.contact.freeze.take() {
             self.share_freeze(now, freeze);
         } else if may_be_admitted && feed.contact.token().is_some() {

@@ -49,7 +49,6 @@ impl Subscriber {
             let queue = self.feeds.iter().flatten().filter_map(RemoteEpoch::transit_time).max().unwrap_or_default();
             let feed = self.feeds[slot].insert(RemoteEpoch::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
-            feed.life.apparent_age = self.dates.apparent_age(self.reading.until(), beat);
             feed.life.was_found_late = now - self.reading.until() > SILENT_AFTER;
             feed.forecast_verdict(&self.desk);
             self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));

@@ -16,7 +16,7 @@ use super::live::Ring;
 use super::mapping::{Groups, Standby};
 use super::names::{Departed, Epochs};
 use super::path::WidthMeter;
-use super::presence::{Blackouts, Dates, Hearsay, Hush, Ration, Reading, UnnamedState};
+use super::presence::{Blackouts, Hearsay, Hush, Ration, Reading, UnnamedState};
 use super::remote_epoch::RemoteEpoch;
 use super::streams::{Forgotten, Hold, Inbox, Merger, Promotion, Subscriptions, TooOld};
 use crate::other_formats::OtherFormats;
@@ -37,7 +37,7 @@ pub(super) const MOST_PACKETS_IN_REST: usize = 256;
 pub struct Subscriber {
     pub(super) max_request: usize,
     pub(super) bus_tag: u64,
-    pub(super) dates: Dates,
+    pub(super) is_keyed: bool,
     pub(super) peers: Peers,
     /// Since when a new publisher could have gone unnoticed, for want of both multicast and peers.
     pub(super) blind_since: Option<Instant>,
@@ -88,7 +88,7 @@ impl Subscriber {
         Ok(Self {
             max_request: settings.max_datagram.min(wire::BASE_DATAGRAM),
             bus_tag: settings.bus_tag(),
-            dates: Dates::new(now, &settings),
+            is_keyed: settings.is_keyed,
             peers: Peers::new(Tag(settings.bus_tag())),
             blind_since: None,
             turned_away: None,

@@ -4,43 +4,33 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::feed_table::HALF_FULL;
-use super::freshness::Notice;
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use crate::Instant;
 use crate::tuning::STEP;
 use crate::wire::Boot;
 
-enum Origin {
-    Life,
-    /// Or a deaf publisher whose clock is slow, which sends the same bytes at the same times.
-    LikelyRecording,
-    Recording,
-}
+/// An epoch that its host's boot clock dates this far back may still be alive, behind a long queue.
+const RECORDING_AFTER: Duration = Duration::from_secs(60);
 
 impl Subscriber {
     /// Gives what such a life is owed, once it has gone, and says whether it has.
     pub(super) fn settle_unanswered(&mut self, now: Instant, slot: usize) -> bool {
         let Some(feed) = self.feeds[slot].as_ref().filter(|it| it.liveness.is_silent()) else { return false };
-        match self.origin_of(feed) {
-            Origin::Life if self.awaits_first_answer(feed) => return false,
-            Origin::Life => self.give_up_unanswered(now, slot),
-            Origin::LikelyRecording
-                if feed.may_have_had_unnamed(now, &self.desk) && !self.hearsay.is_told(feed.epoch) =>
-            {
-                let length = feed.liveness.beat_uptime.min(now - self.desk.started_at);
-                self.desk.inbox.notices.push_back(Notice::Blackout(length));
-            }
-            Origin::LikelyRecording | Origin::Recording => {}
+        if self.is_proven_recording(feed) {
+            return true;
         }
-        true
+        let has_gone = !self.awaits_first_answer(feed);
+        if has_gone {
+            self.give_up_unanswered(now, slot);
+        }
+        has_gone
     }
 
-    fn origin_of(&self, feed: &RemoteEpoch) -> Origin {
-        let (came_at, was_followed) = (feed.liveness.beat_came_at, self.forgotten.get(feed.epoch).is_some());
-        if !self.dates.is_recording(feed.life.apparent_age, came_at, was_followed) {
-            return Origin::Life;
-        }
+    /// A publisher that receives nothing sends the same bytes as a recording, and its wall clock may be wrong. So only its
+    /// host's boot clock counts as proof, and only under a key, since otherwise anyone could write any date.
+    fn is_proven_recording(&self, feed: &RemoteEpoch) -> bool {
+        let came_at = feed.liveness.beat_came_at;
         // A life that has answered from the same host has tied that host's boot clock to ours.
         let age_beside = |known: &RemoteEpoch| {
             let (ours, theirs) = feed
@@ -51,12 +41,10 @@ impl Subscriber {
             let present = theirs.born_after.saturating_add(known.contact.uptime_at(came_at));
             Some(present.saturating_sub(ours.born_after.saturating_add(feed.liveness.beat_uptime)))
         };
-        match self.feeds.iter().flatten().filter_map(age_beside).min() {
-            Some(age) if self.dates.is_old(age, came_at, was_followed) => Origin::Recording,
-            None if !feed.has_ended_unasked() && was_followed => Origin::Recording,
-            None if !feed.has_ended_unasked() => Origin::LikelyRecording,
-            _ => Origin::Life,
-        }
+        // If the desk was running at that date and never followed the epoch, the notice is true even of a recording.
+        let was_not_missed = |age| self.forgotten.get(feed.epoch).is_some() || age > came_at - self.desk.started_at;
+        let age = self.feeds.iter().flatten().filter_map(age_beside).min();
+        self.is_keyed && age.is_some_and(|age| age > RECORDING_AFTER && was_not_missed(age))
     }
 
     /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.

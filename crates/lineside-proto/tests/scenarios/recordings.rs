@@ -347,18 +347,11 @@ fn under_a_key_a_deaf_publisher_with_a_slow_clock_is_named_by_a_desk_that_has_kn
     assert!(bus.story(desk).contains(&unnamed(feed)), "it was taken for a recording");
 }
 
-/// The desk gets the same bytes at the same times as from an old recording, which must bring no loss notice.
+/// The desk gets the same bytes at the same times as from an old recording, and a false notice is the lesser harm.
 #[test]
-#[should_panic(expected = "taken for a recording")]
 fn under_a_key_a_deaf_publisher_with_a_slow_clock_on_an_unknown_host_is_named() {
     let (bus, feed, desk) = crash_of_a_deaf_publisher_after_a_sounder_one(true);
     assert!(bus.story(desk).contains(&unnamed(feed)), "it was taken for a recording");
-}
-
-#[test]
-fn under_a_key_a_deaf_publisher_with_a_slow_clock_on_an_unknown_host_brings_a_blackout() {
-    let (bus, _, desk) = crash_of_a_deaf_publisher_after_a_sounder_one(true);
-    assert_eq!(bus.screen(desk).blackouts.len(), 1);
 }
 
 #[test]

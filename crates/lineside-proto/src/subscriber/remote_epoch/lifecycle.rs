@@ -24,8 +24,6 @@ pub(in crate::subscriber) struct Lifecycle {
     pub closed_at: Option<Duration>,
     /// Once it has been unheard for a window, when to look again for streams that need an open notice.
     pub(super) leaves_open_at: Instant,
-    /// How old its first heartbeat was, by its own date.
-    pub apparent_age: Duration,
     /// Its birth by its own wall clock, once a heartbeat has given that.
     pub born_on: Option<Duration>,
     pub boot: Option<crate::wire::Boot>,
@@ -59,7 +57,6 @@ impl Lifecycle {
             elders: Elders::new(now),
             closed_at: None,
             leaves_open_at: now,
-            apparent_age: Duration::ZERO,
             born_on: None,
             boot: None,
             name_taken_at: Instant::default(),
