@@ -999,7 +999,6 @@ fn the_desks_of_one_host_keep_their_copies_when_they_take_most_of_the_budget() {
 }
 
 #[test]
-#[should_panic(expected = "one host has spent the whole budget")]
 fn many_desks_of_one_host_leave_room_in_the_budget_for_another_host() {
     let mut bus = Bus::new();
     bus.settings.unicast_budget = 4 << 20;
@@ -1108,7 +1107,7 @@ fn new_desks_without_multicast_that_lose_a_tenth_of_their_packets_by_chance_keep
     }
 }
 
-/// The first comers keep their copies, and may have nine tenths of the budget.
+/// The first host has all the budget until then.
 #[test]
 fn one_host_leaves_room_for_anothers_desk_that_needs_a_twentieth_of_the_budget() {
     let mut bus = Bus::new();

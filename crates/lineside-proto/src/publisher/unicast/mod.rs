@@ -6,6 +6,7 @@
 mod copies;
 mod prices;
 mod roster;
+mod shares;
 
 pub(super) use self::copies::Copies;
 pub(super) use self::roster::Roster;
