@@ -1,7 +1,7 @@
 //! The datagrams that go out together, arranged so that the kernel can handle many as one.
 //!
 //! Segmentation offload needs consecutive datagrams of equal size for one destination. So those for a destination are
-//! brought together, and nearly full ones are padded to the same length.
+//! brought together, and nearly full ones are padded to the same length. Live multicast is never reordered.
 
 use lineside_proto::{Destination, Group, Purpose, Transmit, wire};
 
@@ -20,8 +20,14 @@ pub(crate) struct Departures {
 struct Queued {
     transmit: Transmit,
     start: usize,
-    /// Where the first datagram for the same destination starts.
+    /// Where the first datagram of its run starts. A run has one destination, and is sent together.
     leader: usize,
+}
+
+/// Live packets and heartbeats say how far the other lanes have got. If one overtook a packet that it counts, every desk
+/// would take that packet for lost.
+fn keeps_its_place(transmit: &Transmit) -> bool {
+    matches!(transmit.to, Destination::Group(_)) && transmit.purpose != Purpose::CatchUp
 }
 
 impl Departures {
@@ -32,7 +38,11 @@ impl Departures {
     pub(crate) fn queue(&mut self, write: impl FnOnce(&mut [u8]) -> Option<Transmit>) -> Option<Purpose> {
         let start = self.queued.len() * self.slot_bytes;
         let transmit = write(&mut self.slots[start..][..self.slot_bytes])?;
-        let leader = self.queued.iter().find(|it| it.transmit.to == transmit.to).map_or(start, |it| it.start);
+        let earlier = match keeps_its_place(&transmit) {
+            true => self.queued.iter().rfind(|it| keeps_its_place(&it.transmit)),
+            false => self.queued.iter().rfind(|it| it.transmit.to == transmit.to),
+        };
+        let leader = earlier.filter(|it| it.transmit.to == transmit.to).map_or(start, |it| it.leader);
         self.queued.push(Queued { transmit, start, leader });
         Some(transmit.purpose)
     }
@@ -90,7 +100,7 @@ mod tests {
     use super::*;
 
     /// Queues parity (or else junk) of these lengths for these groups, and returns what would be sent.
-    fn arranged(datagrams: &[(u16, usize, bool)]) -> Vec<(u16, usize, usize)> {
+    fn arranged(purpose: Purpose, datagrams: &[(u16, usize, bool)]) -> Vec<(u16, usize, usize)> {
         let mut departures = Departures::new(1000);
         for &(group, len, is_parity) in datagrams {
             departures.queue(|slot| {
@@ -105,7 +115,7 @@ mod tests {
                 if is_parity {
                     Body::Parity(Parity { lane, span: 1, row: 1, symbol: Rest(&[]) }).start(Epoch(1), slot).finish();
                 }
-                Some(Transmit { to: Destination::Group(Group(group)), len, purpose: Purpose::Parity })
+                Some(Transmit { to: Destination::Group(Group(group)), len, purpose })
             });
         }
         let describe = |datagram: &Datagram<'_>| {
@@ -120,13 +130,25 @@ mod tests {
     #[test]
     fn a_run_of_nearly_full_datagrams_is_brought_together_and_padded_with_zeros() {
         let queued = [(7, 900, true), (2, 950, true), (7, 980, true), (2, 800, true), (7, 750, true), (7, 99, true)];
-        assert_eq!(arranged(&queued), [(7, 980, 80), (7, 980, 0), (7, 980, 230), (7, 99, 0), (2, 950, 0), (2, 800, 0)]);
+        assert_eq!(
+            arranged(Purpose::CatchUp, &queued),
+            [(7, 980, 80), (7, 980, 0), (7, 980, 230), (7, 99, 0), (2, 950, 0), (2, 800, 0)]
+        );
+    }
+
+    #[test]
+    fn live_multicast_keeps_its_order_and_only_neighbours_form_a_run() {
+        let queued = [(7, 900, true), (2, 950, true), (7, 980, true), (7, 800, true), (7, 750, true), (2, 99, true)];
+        for purpose in [Purpose::Data, Purpose::Parity, Purpose::Repair, Purpose::Probe] {
+            let sent = [(7, 900, 0), (2, 950, 0), (7, 980, 0), (7, 980, 180), (7, 980, 230), (2, 99, 0)];
+            assert_eq!(arranged(purpose, &queued), sent);
+        }
     }
 
     #[test]
     fn what_padding_would_change_is_left_alone() {
         assert_eq!(
-            arranged(&[(1, 900, false), (1, 980, true), (1, 970, true)]),
+            arranged(Purpose::Parity, &[(1, 900, false), (1, 980, true), (1, 970, true)]),
             [(1, 900, 0), (1, 980, 0), (1, 980, 10)]
         );
     }
