@@ -22,8 +22,13 @@ javac --release 17 -Xlint:all -Werror -cp $(BINDINGS)/lineside.jar -d $(BINDINGS
 	bindings/java/examples/*.java bindings/tests/*/*.java
 endef
 
-.PHONY: wheel jar bench-bindings test-python test-java test-languages
-test-others: test-languages
+JAVA_TEST_FLAGS := -Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug
+
+.PHONY: wheel jar bench-bindings test-python test-python-lints test-judge test-java test-languages
+.PHONY: test-build-python test-build-java test-build-languages
+TEST_BUILDS += test-build-python test-build-java test-build-rust test-deb test-build-languages
+FAKE_CLOCK_TESTS += test-python-lints test-judge
+REAL_CLOCK_TESTS += test-python test-java test-languages
 
 # Zig links against an older C library than this machine's, and maturin refuses a wheel that needs a newer one.
 wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist, for glibc 2.28 (RHEL 8) and later
@@ -38,27 +43,37 @@ jar: ## Build the Java library and its documentation into target/dist
 bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; BINDINGS_FLAGS="2 10" doubles it, for 10 s
 	$(AS_ROOT) $(CARGO) bench --quiet --locked -p lineside-interop --bench desks -- $(BINDINGS_FLAGS)
 
-test-python: tools $(PYTHON_BIN)/.ready
+test-build-python: tools $(PYTHON_BIN)/.ready
 	$(call install-wheel,--profile dev)
+
+test-python-lints: test-build-python
 	$(PYTHON_BIN)/ruff check --no-cache bindings bench outside crates lab examples
 	$(PYTHON_BIN)/ruff format --no-cache --check bench outside crates lab examples
 	$(PYTHON_BIN)/mypy --strict --cache-dir $(BINDINGS)/mypy $(PYTHON_SOURCES)
 	cd $(BINDINGS) && python/bin/stubtest --concise lineside._native
+
+test-python: test-build-python
 	$(ALONE) $(PYTHON_BIN)/pytest --quiet -p no:cacheprovider bindings/python/tests
+
+test-judge: $(PYTHON_BIN)/.ready
 	$(PYTHON_BIN)/pytest --quiet -p no:cacheprovider outside
 
-test-java: tools
-	$(call install-jar,-Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug)
+test-build-java: tools
+	$(call install-jar,$(JAVA_TEST_FLAGS) -DskipTests)
+
+test-java: test-build-java
+	$(MAVEN) surefire:test $(JAVA_TEST_FLAGS)
 	@grep -h 'Tests run' bindings/java/target/surefire-reports/*.txt
 
 # C is built against the installed Debian package.
-test-languages: test-python test-java test-deb
+test-build-languages: test-build-python test-build-java test-deb
 	mkdir -p $(BINDINGS)/c
 	for source in $(C_PROGRAMS); do \
 		$(CC) -Wall -Wextra -Werror -o $(BINDINGS)/c/$$(basename $$source .c) $$source $(INSTALLED_C_FLAGS) || exit; \
 	done
-	$(CARGO) build --locked -p lineside --examples
-	$(CARGO_TEST) -p lineside-interop -- --ignored --test-threads 2
+
+test-languages: test-build-languages test-build-rust
+	$(AS_ROOT) $(call nextest,languages) --run-ignored only
 
 $(PYTHON_BIN)/.ready: bindings/python/requirements-dev.txt
 	$(call need,python3-venv)

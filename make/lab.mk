@@ -11,7 +11,7 @@ demo: lab ## A small control centre on a private network, with loss, a pause and
 soak: lab ## Half an hour on real multicast under random faults; memory and descriptors must stay flat
 	$(LAB) soak $(SOAK_FLAGS)
 
-test-rust: lab-tools
+test-build-rust: lab-tools
 
 lab-tools:
 	$(call need,faketime)

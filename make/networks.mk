@@ -1,7 +1,8 @@
 # Other people's switches and routers. They are unpacked into a cache, and run only in namespaces of the lab's own.
 
-.PHONY: test-networks test-switch
-test-others: test-switch
+.PHONY: test-networks test-build-switch test-switch
+TEST_BUILDS += test-build-switch
+REAL_CLOCK_TESTS += test-switch
 
 EQUIPMENT := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/lineside
 SWITCH := $(EQUIPMENT)/open-vswitch
@@ -14,8 +15,9 @@ $(ROUTER):
 	$(call need,cpio kmod)
 	SUDO=$(SUDO) make/build-router $(@D)
 
-# With the programs that the tests have built.
-test-switch: test-rust $(SWITCH)
+test-build-switch: test-build-rust $(SWITCH)
+
+test-switch: test-build-switch
 	$(or $(CARGO_TARGET_DIR),target)/debug/lineside-lab networks --equipment $(EQUIPMENT) --untimed forgotten
 
 test-networks: tools $(SWITCH) $(ROUTER) ## Open vSwitch, and FRR's PIM routers in QEMU, through their faults (10 minutes)

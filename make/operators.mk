@@ -1,8 +1,8 @@
 # The operator's tools that are not Rust. The dissector is tested with the command, in crates/lineside-cli/tests/operators.
 
 .PHONY: test-alerts operator-tools
-test-others: test-alerts
-test-rust: operator-tools
+FAKE_CLOCK_TESTS += test-alerts
+test-build-rust: operator-tools
 
 operator-tools:
 	$(call need,tshark tmux)

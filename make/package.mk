@@ -11,7 +11,7 @@ INSTALLED_C_FLAGS = -Wl,-rpath,$(INSTALLED_LIB) $$(PKG_CONFIG_SYSROOT_DIR=$(INST
 	PKG_CONFIG_LIBDIR=$(INSTALLED_LIB)/pkgconfig pkg-config --cflags --libs lineside)
 
 .PHONY: dist deb doc settings test-deb
-test-others: test-deb doc
+TEST_BUILDS += test-deb doc
 
 dist: deb wheel jar ## The Debian package, the wheel and the jar
 
@@ -26,8 +26,7 @@ doc: ## Build the Rust API's documentation into target/doc; any warning is an er
 settings: ## Regenerate docs/settings.md and the manual page from the code
 	UPDATE_SETTINGS=1 $(CARGO) test --locked -p lineside --test settings
 
-test-deb: tools
+test-deb: test-build-rust
 	$(call need,$(PACKAGING_TOOLS) man-db)
-	$(CARGO) build --locked -p lineside-cli -p lineside-c
 	packaging/build-deb target/debug target/debug/deb
 	$(AS_ROOT) packaging/test-deb target/debug/deb/lineside_$(VERSION)_*.deb $(INSTALL_ROOT)

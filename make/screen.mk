@@ -1,7 +1,7 @@
 # The example in a browser: examples/lineside-screen.
 
 .PHONY: screen screen-tools
-test-rust: screen-tools
+test-build-rust: screen-tools
 
 screen: tools ## A small railway's track diagram, live in your browser; SCREEN_FLAGS="--port 8000" moves it
 	$(CARGO) run --release --locked --package lineside-screen -- $(SCREEN_FLAGS)

@@ -4,7 +4,7 @@ FUZZ_TARGETS := parser envelope decoder publisher subscriber watcher
 FUZZ_SECONDS ?= 3600
 
 .PHONY: fuzz fuzz-build fuzz-corpus test-valgrind
-test-others: test-valgrind
+REAL_CLOCK_TESTS += test-valgrind
 
 fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j6 runs them together
 
@@ -21,7 +21,7 @@ fuzz-build: tools
 	$(CARGO) fuzz build --fuzz-dir lab/lineside-fuzz --features libfuzzer --sanitizer none \
 		--release --debug-assertions --target-dir target/fuzz
 
-test-valgrind: test-c
+test-valgrind: test-build-c
 	$(call need,valgrind)
 	$(ALONE) valgrind --quiet --error-exitcode=1 --exit-on-first-error=yes --leak-check=full --errors-for-leak-kinds=definite,indirect \
 		--show-possibly-lost=no --fair-sched=yes target/debug/api-shared
