@@ -31,6 +31,7 @@ mod over_budget;
 mod overload;
 mod own_link;
 mod partings;
+mod probes;
 mod queue;
 mod recordings;
 mod retiring;
