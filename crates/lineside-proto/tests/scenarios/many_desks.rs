@@ -153,3 +153,35 @@ fn an_old_publisher_that_is_slow_to_answer_causes_no_blackout() {
     bus.run(ms(5000));
     assert_eq!(bus.screen(desk).blackouts, []);
 }
+
+#[test]
+fn one_lost_packet_does_not_make_a_desk_leave_its_lane() {
+    let (mut bus, feeds, desks) = settled_bus(12, 1);
+    let (desk, groups) = (desks[0], bus.net.groups_of(desks[0]).clone());
+    // The tail-loss probes are lost too, so only a heartbeat shows the message.
+    bus.net.lose(|it| matches!(it.body(), Body::Data(_) | Body::Probe(_)));
+    bus.publish(feeds[0], "t.0.0", 1);
+    for _ in 0..100 {
+        bus.run(ms(10));
+        assert!(bus.net.groups_of(desk).is_superset(&groups), "it left a group at {:?}", bus.now());
+    }
+    bus.assert_got_all(desk, feeds[0], "t.0.0");
+}
+
+#[test]
+fn a_quiet_lane_that_the_switch_has_forgotten_is_joined_again_after_two_messages() {
+    let (mut bus, feeds, desks) = settled_bus(12, 1);
+    let desk = desks[0];
+    let lanes =
+        Vec::from_iter(bus.net.groups_of(desk).iter().copied().filter(|&it| it != lineside_proto::Group::CONTROL));
+    lanes.into_iter().for_each(|group| bus.net.forget(desk, group));
+    for _ in 0..2 {
+        bus.publish(feeds[0], "t.0.0", 1);
+        bus.run(ms(1000));
+    }
+    let arrived = bus.net.record(move |it| it.to == desk && matches!(it.body(), Body::Data(_)));
+    bus.publish(feeds[0], "t.0.0", 1);
+    bus.run(ms(10));
+    assert!(!arrived.borrow().is_empty(), "the third message did not come by multicast");
+    bus.assert_got_all(desk, feeds[0], "t.0.0");
+}

@@ -32,7 +32,7 @@ pub struct Listening {
     pub group: Group,
     /// When it was last heard, or else joined.
     pub heard_at: Instant,
-    /// Heartbeats show that a message was put on it after this.
+    /// Heartbeats show that at least two packets were sent on it after this.
     pub used_after: Instant,
 }
 

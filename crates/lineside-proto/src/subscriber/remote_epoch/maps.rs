@@ -54,7 +54,7 @@ impl RemoteEpoch {
         if !self.path.reception.has_had_multicast() {
             return;
         }
-        let used_after = self.streams.routes().used_after(self.live.lanes.groups());
+        let used_after = self.streams.routes().used_twice_after(self.live.lanes.groups());
         let lanes = Vec::from_iter(self.live.lanes.iter().zip(used_after).map(|(lane, uptime)| Listening {
             group: lane.group,
             heard_at: if self.path.reception.lacks_only_lanes() { self.life.found_at } else { lane.heard_at() },
