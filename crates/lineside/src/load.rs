@@ -25,8 +25,12 @@ const STEADY: Tier = Tier { datagrams: 80, read_interval: Duration::from_micros(
 /// A machine is crowded when most wake-ups are this late. An idle core takes a tenth of that.
 const LATE: Duration = Duration::from_micros(500);
 
-/// Each late wake-up lengthens the nap by this, and each prompt one shortens it by as much.
+/// Each late wake-up lengthens the nap by this.
 const NAP_STEP: Duration = Duration::from_micros(500);
+
+/// It takes this many prompt wake-ups to undo one step, so naps settle where few wake-ups are late. With equal steps
+/// they would settle where half are, and the cores would stay full.
+const PROMPT_WAKE_UPS_PER_STEP: u32 = 16;
 
 /// The first few steps count for nothing, since any machine has a run of late ones now and then.
 const FORGIVEN: Duration = NAP_STEP.saturating_mul(8);
@@ -35,6 +39,9 @@ const LONGEST_NAP: Duration = Duration::from_millis(20);
 /// An idle desk naps no longer than its socket would hold a burst of a gigabit a second.
 const BURST_BYTES_PER_SECOND: f64 = 125e6;
 
+/// What Linux charges a socket for a full datagram.
+const DATAGRAM_CHARGE_BYTES: u64 = 2304;
+
 pub(crate) struct Load {
     sample_began: Instant,
     datagrams: usize,
@@ -42,6 +49,10 @@ pub(crate) struct Load {
     next_read: Instant,
     crowding: Duration,
     buffer_lasts: Duration,
+    /// The datagrams read since the socket was last empty.
+    gathered: usize,
+    /// A nap that gathers this many is too long. That is a third of what the socket holds, and at least one batch.
+    most_gathered: usize,
 }
 
 impl Load {
@@ -54,6 +65,8 @@ impl Load {
             next_read: now,
             crowding: Duration::ZERO,
             buffer_lasts,
+            gathered: 0,
+            most_gathered: BATCH.max((buffer_bytes / DATAGRAM_CHARGE_BYTES / 3) as usize),
         }
     }
 
@@ -66,8 +79,8 @@ impl Load {
             (self.sample_began, self.datagrams) = (now, 0);
         }
         self.datagrams += datagrams;
-        if datagrams >= BATCH {
-            // A stock socket holds only three batches.
+        self.gathered = if datagrams < BATCH { 0 } else { self.gathered + datagrams };
+        if self.gathered >= self.most_gathered {
             self.crowding = self.crowding * 7 / 8;
         }
         let for_others = if is_hurried { Duration::ZERO } else { self.crowding.saturating_sub(FORGIVEN) };
@@ -84,14 +97,19 @@ impl Load {
 
     /// The end of a nap that is for the sake of other processes, or else a time long past.
     pub(crate) fn yields_until(&self) -> Instant {
-        if self.crowding > FORGIVEN + LONGEST_NAP / 2 { self.next_read } else { Instant::default() }
+        if self.crowding > FORGIVEN { self.next_read } else { Instant::default() }
     }
 
     /// The thread ran so long after its wait should have ended.
     pub(crate) fn note_wake_up(&mut self, late_by: Duration) {
-        self.crowding = match late_by >= LATE && self.read_interval.is_zero() {
-            true => (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP),
-            false => self.crowding.saturating_sub(NAP_STEP),
+        // A busy desk already reads in batches, so longer naps would save it little.
+        let is_quiet = self.read_interval.is_zero();
+        self.crowding = if is_quiet && late_by >= LATE {
+            (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP)
+        } else if is_quiet && self.crowding > FORGIVEN {
+            self.crowding - NAP_STEP / PROMPT_WAKE_UPS_PER_STEP
+        } else {
+            self.crowding.saturating_sub(NAP_STEP)
         };
     }
 
@@ -135,7 +153,30 @@ mod tests {
         };
         assert_eq!(nap_after(8, LATE * 100), Duration::ZERO);
         assert_eq!(nap_after(100, LATE), LONGEST_NAP);
-        assert_eq!(nap_after(40, LATE / 10), Duration::ZERO);
+        assert_eq!(nap_after(40 * PROMPT_WAKE_UPS_PER_STEP, LATE / 10), Duration::ZERO);
+    }
+
+    #[test]
+    fn naps_last_while_one_wake_up_in_ten_is_late_but_do_not_begin_for_that() {
+        let nap_after = |late_at_first| {
+            let (now, mut load) = (Instant::default(), Load::new(Instant::default(), 0));
+            (0..late_at_first).for_each(|_| load.note_wake_up(LATE));
+            (1..=1000).for_each(|n| load.note_wake_up(if n % 10 == 0 { LATE } else { Duration::ZERO }));
+            load.note_read(now, 1, false);
+            load.nap(now)
+        };
+        assert_eq!([0, 100].map(nap_after), [Duration::ZERO, LONGEST_NAP]);
+    }
+
+    #[test]
+    fn a_full_batch_shortens_the_nap_only_if_the_socket_is_small() {
+        let is_shortened = |buffer_bytes| {
+            let (now, mut load) = (Instant::default(), Load::new(Instant::default(), buffer_bytes));
+            (0..100).for_each(|_| load.note_wake_up(LATE));
+            [BATCH, 1].into_iter().for_each(|datagrams| load.note_read(now, datagrams, false));
+            load.nap(now) < LONGEST_NAP
+        };
+        assert_eq!([2 * 212_992, 8 << 20].map(is_shortened), [true, false]);
     }
 
     #[test]
