@@ -6,19 +6,18 @@
 -- envelope is shown. Topics are named if the capture holds their catalog, which `lineside ls` makes publishers send.
 
 local lineside = Proto("lineside", "Lineside")
-local MAGIC, VERSION, SEALED = 0x4c, 9, 0xe5
+local MAGIC, VERSION, SEALED = 0x4c, 10, 0xe5
 -- How a knock begins in every version.
 local KNOCK = 0x4c0618
 -- Added to the kind of a packet that goes by unicast in place of multicast.
 local COPY = 0x80
--- Added if fields from a later release follow the epoch.
-local EXTENDED = 0x40
+-- Added if a block of sections follows the epoch.
+local HAS_SECTIONS = 0x40
 
 -- Layouts, as in crates/lineside-proto/src/wire. A field is "name type", and is filtered as lineside.name.
--- A type is an encoding or another layout. Before it, ? marks an optional field, ! one that is
--- there only after a 2, * a list that ends the datagram, and # a list that follows its length in bytes.
+-- A type is an encoding or another layout. Before it, ? marks an optional field, and * a list that ends the datagram
+-- or the section. Under `sections` are a layout's optional sections, by number. A flag among those is empty.
 local layouts = {
-    Extension = { "extension bytes" },
     Lane = { "group number", "number number", "listeners number", "sent_at time", "trail ?Trail" },
     Trail = { "slot number", "marks bytes" },
     Data = { "lane Lane", "patience time", "is_private flag", "record *record" },
@@ -30,20 +29,23 @@ local layouts = {
 
     StreamState = { "newest number", "repairable number", "route number", "next_route ?number", "shadow_group number" },
     Heartbeat = {
-        "bus tag", "name text", "uptime time", "unsent_for time", "window time", "state !StateSummary",
-        "leaving_in ?time", "topics number", "message_bytes number", "typical_loss_ppm number", "linger time",
-        "closed_at !time", "is_cheapest flag", "born_on !time", "is_merged flag", "stopped_for !time", "is_hurried flag",
-        "foreigner !Foreigner", "sent_late_by ?time", "boot !Boot", "neighbour_uptime ?time",
-        "askers number", "replayed number", "audience number", "shadow_speed number",
-        "groups number", "ttl number", "pledge !Pledge", "neighbour ?address", "keepers !number",
-        "sighting ?Sighting", "turnover !Turnover", "last_end ?LastEnd",
-        "first_stream number", "stream_state *StreamState",
+        "bus tag", "name text", "uptime time", "unsent_for time", "window time", "topics number", "groups number",
+        "ttl number", "first_stream number", "stream_state *StreamState",
+        sections = {
+            [1] = "closed_at time", [2] = "leaving_in time", [3] = "state StateSummary", [4] = "turnover Turnover",
+            [5] = "pledge Pledge", [6] = "sent_late_by time", [7] = "stopped_for time", [8] = "born_on time",
+            [9] = "boot Boot", [10] = "foreigner Foreigner", [11] = "sighting Sighting", [12] = "last_end LastEnd",
+            [13] = "keepers number", [14] = "neighbour address", [15] = "neighbour_uptime time",
+            [16] = "message_bytes number", [17] = "linger time", [18] = "audience number",
+            [19] = "typical_loss_ppm number", [20] = "askers number", [21] = "replayed number",
+            [22] = "shadow_speed number", [23] = "is_cheapest flag", [24] = "is_merged flag", [25] = "is_hurried flag",
+        },
     },
     Boot = { "boot_id tag", "born_after time" },
     Turnover = { "live_topics number", "forgotten number" },
-    Pledge = { "alive_until time", "missed !tag", "is_member flag", "level ?Level" },
+    Pledge = { "alive_until time", "missed ?tag", "is_member flag", "level ?Level" },
     Level = { "level_since time", "kept_since time", "at time" },
-    Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state !KeptState", "has_answered flag" },
+    Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state ?KeptState", "has_answered flag" },
     Foreigner = { "other_epoch tag", "other_name text", "other_address address", "other_port number", "other_format number" },
     LastEnd = { "ends number", "other_epoch tag", "gone_by time", "other_state ?KeptState" },
     KeptState = { "other_name text", "state_topics number" },
@@ -56,14 +58,21 @@ local layouts = {
     Report = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
-        "gets_only_short flag", "is_rationed flag", "pause time", "desk_name !text",
+        "gets_only_short flag", "is_rationed flag", "pause time",
+        sections = { [1] = "desk_name text" },
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
-    Hello = { "nonce tag", "stamp tag", "token tag", "report Report", "needs Needs", "interests bytes", "group *number" },
-    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number", "waited !time" },
+    Hello = {
+        "nonce tag", "stamp tag", "token tag", "needs Needs", "interests bytes", "group *number",
+        includes = "Report",
+    },
+    Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number", sections = { [1] = "waited time" } },
     Lookup = { "token tag", "first_topic number" },
-    CatalogEntry = { "topic text", "stream number", "is_of_snapshots !flag", "stream_name ?text" },
-    Catalog = { "first_topic number", "forgotten !number", "more flag", "most_topics ?number", "entry *item" },
+    CatalogEntry = { "topic text", "stream number", "topic_kind number", "stream_name ?text" },
+    Catalog = {
+        "first_topic number", "more flag", "entry *item",
+        sections = { [1] = "forgotten number", [2] = "most_topics number" },
+    },
     LaterTopic = { "declared CatalogEntry", "generation number", "base number", "retired_at ?time" },
     Retirement = { "retired_topic number", "last_seq number", "retired_at time" },
     Tombstone = { "first_forgotten number", "forgotten_until number" },
@@ -126,7 +135,7 @@ local declare = {
 
 local kind_names = {}
 for number, kind in pairs(kinds) do kind_names[number] = kind[1] end
-local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, EXTENDED - 1) }
+local fields = { kind = ProtoField.uint8("lineside.kind", "kind", base.DEC, kind_names, HAS_SECTIONS - 1) }
 
 -- Wireshark has one type for each name, whatever layouts use it.
 local declared_by = {}
@@ -138,15 +147,22 @@ local function field(name, type)
     fields[name] = fields[name] or declaration("lineside." .. name, (name:gsub("_", " ")))
 end
 
-for _, layout in pairs(layouts) do
-    for place, line in ipairs(layout) do
-        local name, mark, type = line:match("^(%S+) ([?!*#]?)(%S+)$")
-        layout[place] = { name = name, mark = mark, type = type }
-        field(name, type)
+local function parse_specs(lines)
+    for place, line in pairs(lines) do
+        if type(place) == "number" then
+            local name, mark, type = line:match("^(%S+) ([?*]?)(%S+)$")
+            lines[place] = { name = name, mark = mark, type = type }
+            field(name, type)
+        end
     end
 end
+
+for _, layout in pairs(layouts) do
+    parse_specs(layout)
+    parse_specs(layout.sections or {})
+end
 for name, type in pairs({
-    is_copy = "flag", version = "number",
+    is_copy = "flag", version = "number", unknown_section = "number",
     epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
     label_flags = "number", label_number = "number", identity = "text", lan_address = "text",
@@ -160,10 +176,10 @@ lineside.experts = { malformed }
 local topic_names = {}
 function lineside.init() topic_names = {} end
 
--- Decoding. A reader is { tvb, at, topics, seen }, where seen holds each field's values so far. -------------------------
+-- Decoding. A reader is { tvb, at, limit, topics, seen }, where seen holds each field's values so far. ------------------
 
 local function take(reader, len)
-    if reader.at + len > reader.tvb:len() then error("cut short", 0) end
+    if reader.at + len > reader.limit then error("cut short", 0) end
     reader.at = reader.at + len
     return reader.tvb(len > 0 and reader.at - len or 0, len)
 end
@@ -184,7 +200,7 @@ local function take_count(reader) return select(2, take_number(reader)):tonumber
 -- Each returns the bytes it took, and their value unless Wireshark can tell.
 local encodings = {
     number = take_number,
-    rest = function(reader) return take(reader, reader.tvb:len() - reader.at) end,
+    rest = function(reader) return take(reader, reader.limit - reader.at) end,
     bytes = function(reader) return take(reader, take_count(reader)) end,
     address = function(reader) return take(reader, 4) end,
 }
@@ -272,27 +288,54 @@ local function read_field(reader, tree, spec)
     subtree:set_len(reader.at - start)
 end
 
-function read_layout(reader, tree, layout)
-    for _, spec in ipairs(layout) do
-        if spec.mark == "*" then
-            while reader.at < reader.tvb:len() do
-                -- Zeros may pad a list of records.
-                if spec.type == "record" and reader.tvb(reader.at, 1):uint() == 0 then return encodings.rest(reader) end
-                read_field(reader, tree, spec)
-            end
-        elseif spec.mark == "#" then
-            local len = take_count(reader)
-            local list_end = reader.at + len
-            while reader.at < list_end do read_field(reader, tree, spec) end
-        elseif spec.mark == "!" then
-            if reader.at < reader.tvb:len() and reader.tvb(reader.at, 1):uint() == 2 then
-                take(reader, 1)
-                read_field(reader, tree, spec)
-            end
-        elseif spec.mark == "" or take_count(reader) == 1 then
+local function read_spec(reader, tree, spec)
+    if spec.mark == "*" then
+        while reader.at < reader.limit do
+            -- Zeros may pad a list of records.
+            if spec.type == "record" and reader.tvb(reader.at, 1):uint() == 0 then return encodings.rest(reader) end
             read_field(reader, tree, spec)
         end
+    elseif spec.mark == "" or take_count(reader) == 1 then
+        read_field(reader, tree, spec)
     end
+end
+
+-- Reads a length, lets `read` take up to so many bytes, and skips any that it leaves.
+local function within_length(reader, read)
+    local len, outer_limit = take_count(reader), reader.limit
+    if reader.at + len > outer_limit then error("cut short", 0) end
+    reader.limit = reader.at + len
+    read()
+    reader.at, reader.limit = reader.limit, outer_limit
+end
+
+local function section_of(layout, number)
+    return layout and ((layout.sections or {})[number] or section_of(layouts[layout.includes], number))
+end
+
+local function read_section(reader, tree, layout)
+    local range, number = take_number(reader)
+    local spec = section_of(layout, number:tonumber())
+    within_length(reader, function()
+        if not spec then
+            add(reader, tree, "unknown_section", range, number)
+        elseif spec.type == "flag" then
+            add(reader, tree, spec.name, range, true)
+        else
+            read_spec(reader, tree, spec)
+        end
+    end)
+end
+
+-- A packet's kind says whether it has a block of sections. A nested layout that can have sections always has a block.
+function read_layout(reader, tree, layout, has_block)
+    if has_block or (has_block == nil and layout.sections) then
+        within_length(reader, function()
+            while reader.at < reader.limit do read_section(reader, tree, layout) end
+        end)
+    end
+    if layout.includes then read_layout(reader, tree, layouts[layout.includes], false) end
+    for _, spec in ipairs(layout) do read_spec(reader, tree, spec) end
 end
 
 local function summary(kind, seen)
@@ -308,16 +351,15 @@ local function summary(kind, seen)
 end
 
 local function dissect_plain(tvb, tree)
-    local kind, epoch = kinds[tvb(2, 1):uint() % EXTENDED], tvb(3, 8):le_uint64():tohex()
+    local kind, epoch = kinds[tvb(2, 1):uint() % HAS_SECTIONS], tvb(3, 8):le_uint64():tohex()
     topic_names[epoch] = topic_names[epoch] or {}
-    local reader = { tvb = tvb, at = 3, topics = topic_names[epoch], seen = {} }
+    local reader = { tvb = tvb, at = 3, limit = tvb:len(), topics = topic_names[epoch], seen = {} }
     add(reader, tree, "version", tvb(1, 1), UInt64(tvb(1, 1):uint()))
     add(reader, tree, "kind", tvb(2, 1))
     add(reader, tree, "is_copy", tvb(2, 1), tvb(2, 1):uint() >= COPY)
     add(reader, tree, "epoch", encodings.tag(reader))
     local is_sound, problem = pcall(function()
-        if tvb(2, 1):uint() % COPY >= EXTENDED then read_layout(reader, tree, layouts.Extension) end
-        read_layout(reader, tree, layouts[kind[2] or kind[1]])
+        read_layout(reader, tree, layouts[kind[2] or kind[1]], tvb(2, 1):uint() % COPY >= HAS_SECTIONS)
     end)
     if not is_sound or reader.at < tvb:len() then
         -- A capture that keeps only the start of each packet is no fault of the packet's.
@@ -347,7 +389,7 @@ local function dissect_sealed(tvb, tree)
 end
 
 local function choose(tvb, pinfo)
-    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % EXTENDED] then
+    if tvb:len() >= 11 and tvb(0, 2):uint() == MAGIC * 256 + VERSION and kinds[tvb(2, 1):uint() % HAS_SECTIONS] then
         return dissect_plain
     end
     if tvb:len() >= 11 and tvb(0, 3):uint() == KNOCK then return dissect_plain end

@@ -10,25 +10,25 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use lineside_proto::observer::Observer;
-use lineside_proto::wire::{Body, Heartbeat, Packet, Pledge, Rare, Reader, Tag, Writer};
+use lineside_proto::wire::{Body, Heartbeat, Packet, Pledge, Reader, Tag, Writer};
 use lineside_proto::{Destination, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
 use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 
 /// `n` is a number, `t` a tag, `b` bytes, `a` an address, `r` a record, `i` an item of a catalog and `.` the rest.
-/// `?(..)` is optional, `!(..)` rare, `*(..)` a list to the end, and `[..]` a list inside bytes.
+/// `?(..)` is optional, `*(..)` a list to the end, `[(..)` a list inside bytes, and `s` a section of any number.
+///
+/// This gives the fixed part of each kind.
 fn layout(kind: u8) -> &'static str {
-    match kind & 0x7f {
+    match kind & KIND {
         1 | 2 => "nnnn?(nb)nn*(r)",
         3 => "nnnn?(nb)",
         4 => "nnnn?(nb)nn.",
         5 => "tnnnnnnn*(n)",
-        16 | 25 | 31 => {
-            "tbnnn!(n?(n))?(n)nnnn!(n)n!(n)n!(n)n!(tbann)?(n)?(n)nnnnnn!(n!(t)n?(nnn))?(a)!(n)?(tann!(bn)n)!(nn)?(ntn?(bn))n*(nnn?(n)n)"
-        }
-        17 => "tttnnnnn?(n)nnnnnnn!(b)nnb*(n)",
+        16 | 25 | 31 => "tbnnnnnnn*(nnn?(n)n)",
+        17 => "nnnnn?(n)nnnnnnntttnnb*(n)",
         18 => "tttnn",
         19 => "tn",
-        20 => "n!(n)n?(n)*(i)",
+        20 => "nn*(i)",
         21 => "ttn*(nnn)",
         22 => "tn*(nn)",
         23 => "nnnn*(nn)",
@@ -42,13 +42,34 @@ fn layout(kind: u8) -> &'static str {
         40 => "t*(nn)",
         41 => "*(nnnnnnn)",
         48 => "tt",
-        49 => "tnnnnnnnnnnnnnnn*(annnnnnn?(n)nnnnnnn!(b)nnn)",
+        49 => "tnnnnnnnnnnnnnnn*(ann[(s)nnnnn?(n)nnnnnnnnnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
     }
 }
 
+/// The bits of a packet's third byte that give its kind, and the one that says that it has sections.
+const KIND: u8 = 0x3f;
+const HAS_SECTIONS: u8 = 0x40;
+
+/// The contents of a section. One that is not listed here is forged as plain bytes.
+fn section_layout(kind: u8, number: u64) -> &'static str {
+    match (kind & KIND, number) {
+        (16 | 25 | 31, 3) => "n?(n)",
+        (16 | 25 | 31, 4) => "nn",
+        (16 | 25 | 31, 5) => "n?(t)n?(nnn)",
+        (16 | 25 | 31, 9) => "tn",
+        (16 | 25 | 31, 10) => "tbann",
+        (16 | 25 | 31, 11) => "tann?(bn)n",
+        (16 | 25 | 31, 12) => "ntn?(bn)",
+        (16 | 25 | 31, 14) => "a",
+        (16 | 25 | 31, 1..=22) | (18, 1) | (20, 1 | 2) => "n",
+        (17 | 49, 1) => "b",
+        _ => ".",
+    }
+}
+
 /// The items that begin with a zero and a number, and then a plain entry.
-const ITEMS: [&str; 5] = ["bn!(n)?(b)nn?(n)", "nnn", "nn", "nnn", "bn!(n)?(b)"];
+const ITEMS: [&str; 5] = ["bnn?(b)nn?(n)", "nnn", "nn", "nnn", "bnn?(b)"];
 
 #[derive(Clone, Debug)]
 enum Part {
@@ -56,17 +77,18 @@ enum Part {
     Fixed(Vec<u8>),
     Bytes(Vec<u8>),
     Rest(Vec<u8>),
+    Section(u64, Vec<Part>),
     /// A sign from the layout, the layout of each item, and the items.
     Items(u8, &'static str, Vec<Vec<Part>>),
 }
 
 /// With no reader, it makes the parts up.
-fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mut Rng) -> Vec<Part> {
+fn take_apart(packet: u8, layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mut Rng) -> Vec<Part> {
     let (mut parts, mut at) = (Vec::new(), 0);
     while let Some(&sign) = layout.as_bytes().get(at) {
         at += 1;
         let mut inner = "";
-        if b"?!*[".contains(&sign) {
+        if b"?*[".contains(&sign) {
             let mut depth = 0;
             let is_end = |c| (depth += i32::from(c == '(') - i32::from(c == ')'), depth == 0).1;
             let len = layout[at..].chars().position(is_end).unwrap();
@@ -79,7 +101,14 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
                 None => dice.u8(..8).min(4),
             };
             parts.extend((kind < 4).then(|| Part::Fixed(vec![0, kind])));
-            parts.extend(take_apart(ITEMS[usize::from(kind)], from.as_deref_mut(), dice));
+            parts.extend(take_apart(packet, ITEMS[usize::from(kind)], from.as_deref_mut(), dice));
+            continue;
+        }
+        if sign == b's' {
+            let number = from.as_deref_mut().map_or_else(|| dice.u64(1..40), |reader| reader.get().unwrap());
+            let mut contents = from.as_deref_mut().map(|reader| Reader(reader.get().unwrap()));
+            let contents = take_apart(packet, section_layout(packet, number), contents.as_mut(), dice);
+            parts.push(Part::Section(number, contents));
             continue;
         }
         let Some(reader) = from.as_deref_mut() else {
@@ -88,6 +117,7 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
                 b't' => parts.push(Part::Fixed(vec![0; 8])),
                 b'a' => parts.push(Part::Fixed(vec![192, 0, 2, dice.u8(..)])),
                 b'b' => parts.push(Part::Bytes(format!("s.{}", dice.u8(..9)).into())),
+                b'.' => parts.push(Part::Rest(vec![dice.u8(..); dice.usize(..3)])),
                 b'r' => parts.extend([Part::Number(1), Part::Number(2 * dice.u64(..9))].into_iter().chain([
                     Part::Number(hostile(dice.u64(..300), dice)),
                     Part::Items(b'c', "nn", Vec::new()),
@@ -103,10 +133,10 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
             b'b' => parts.push(Part::Bytes(reader.get::<&[u8]>().unwrap().into())),
             b'.' => parts.push(Part::Rest(std::mem::take(&mut reader.0).into())),
             // A topic's next message is not named.
-            b'r' if reader.0[0] & 1 == 0 => parts.extend(take_apart("nb", Some(reader), dice)),
+            b'r' if reader.0[0] & 1 == 0 => parts.extend(take_apart(packet, "nb", Some(reader), dice)),
             b'r' => {
                 let [step, topic, seq]: [u64; 3] = std::array::from_fn(|_| reader.get().unwrap());
-                let cut = Vec::from_iter((topic & 1 == 1).then(|| take_apart("nn", Some(reader), dice)));
+                let cut = Vec::from_iter((topic & 1 == 1).then(|| take_apart(packet, "nn", Some(reader), dice)));
                 parts.extend([step, topic & !1, seq].map(Part::Number));
                 parts.extend([Part::Items(b'c', "nn", cut), Part::Bytes(reader.get::<&[u8]>().unwrap().into())]);
             }
@@ -115,10 +145,9 @@ fn take_apart(layout: &'static str, mut from: Option<&mut Reader<'_>>, dice: &mu
                 let (reader, mut items) = (if sign == b'[' { &mut nested } else { reader }, Vec::new());
                 while match sign {
                     b'?' => items.is_empty() && reader.get().unwrap(),
-                    b'!' => items.is_empty() && reader.0.first() == Some(&2) && reader.take(1).is_ok(),
                     _ => !reader.0.is_empty(),
                 } {
-                    items.push(take_apart(inner, Some(reader), dice));
+                    items.push(take_apart(packet, inner, Some(reader), dice));
                 }
                 parts.push(Part::Items(sign, inner, items));
             }
@@ -143,12 +172,16 @@ fn put_together(parts: &[Part], out: &mut Vec<u8>) {
             },
             Part::Fixed(bytes) | Part::Rest(bytes) => out.extend(bytes),
             Part::Bytes(bytes) => (number(out, bytes.len() as u64), out.extend(bytes)).1,
+            Part::Section(section, contents) => {
+                let mut inside = Vec::new();
+                put_together(contents, &mut inside);
+                put_together(&[Part::Number(*section), Part::Bytes(inside)], out);
+            }
             Part::Items(sign, _, items) => {
                 let mut inside = Vec::new();
                 items.iter().for_each(|item| put_together(item, &mut inside));
                 match sign {
                     b'?' => number(out, items.len() as u64),
-                    b'!' if !items.is_empty() => out.push(2),
                     b'[' => number(out, inside.len() as u64),
                     _ => {}
                 }
@@ -173,12 +206,14 @@ fn hostile(old: u64, dice: &mut Rng) -> u64 {
     }
 }
 
-fn spoil(parts: &mut [Part], dice: &mut Rng) {
+fn spoil(packet: u8, parts: &mut [Part], dice: &mut Rng) {
     let last = parts.len() - 1;
-    let chosen = if dice.u8(..3) == 0 { last } else { dice.usize(..=last) };
+    // A packet's first part is its block of sections, and its last is often a list.
+    let chosen = [last, 0, dice.usize(..=last)][dice.usize(..3)];
     match &mut parts[chosen] {
         Part::Number(value) => *value = hostile(*value, dice),
         Part::Fixed(_) => {}
+        Part::Section(_, contents) => spoil(packet, contents, dice),
         Part::Bytes(bytes) | Part::Rest(bytes) => match dice.u8(..4) {
             0 => bytes.truncate(dice.usize(..=bytes.len())),
             1 => bytes.resize(dice.usize(..1400), b'x'),
@@ -188,13 +223,13 @@ fn spoil(parts: &mut [Part], dice: &mut Rng) {
         Part::Items(sign, inner, items) => {
             let (is_list, at) = (b"*[".contains(sign), dice.usize(..items.len().max(1)));
             match dice.u8(..10) {
-                _ if items.is_empty() => items.push(take_apart(inner, None, dice)),
+                _ if items.is_empty() => items.push(take_apart(packet, inner, None, dice)),
                 0 => _ = items.remove(at),
-                1 if is_list => items.insert(at, take_apart(inner, None, dice)),
+                1 if is_list => items.insert(at, take_apart(packet, inner, None, dice)),
                 2 if is_list => items.extend(vec![items[at].clone(); 1 << dice.u8(..7)]),
                 3 => dice.shuffle(items),
-                4 => items.iter_mut().for_each(|item| spoil(item, &mut dice.clone())),
-                _ => spoil(&mut items[at], dice),
+                4 => items.iter_mut().for_each(|item| spoil(packet, item, &mut dice.clone())),
+                _ => spoil(packet, &mut items[at], dice),
             }
         }
     }
@@ -202,14 +237,21 @@ fn spoil(parts: &mut [Part], dice: &mut Rng) {
 
 /// A datagram that parses, and is not too long.
 fn forge(genuine: &[u8], dice: &mut Rng) -> Option<Vec<u8>> {
-    let parts = take_apart(layout(genuine[2]), Some(&mut Reader(&genuine[11..])), dice);
-    let mut again = genuine[..11].to_vec();
-    put_together(&parts, &mut again);
-    assert!(again == genuine, "the layout of kind {} is out of date", genuine[2] & 0x7f);
+    let (kind, mut reader) = (genuine[2], Reader(&genuine[11..]));
+    let mut parts = take_apart(kind, "[(s)", (kind & HAS_SECTIONS != 0).then_some(&mut reader), dice);
+    parts.extend(take_apart(kind, layout(kind), Some(&mut reader), dice));
+    let datagram = |parts: &[Part]| {
+        let has_sections = matches!(&parts[0], Part::Items(.., sections) if !sections.is_empty());
+        let mut bytes = genuine[..11].to_vec();
+        bytes[2] = if has_sections { kind | HAS_SECTIONS } else { kind & !HAS_SECTIONS };
+        put_together(&parts[usize::from(!has_sections)..], &mut bytes);
+        bytes
+    };
+    assert!(datagram(&parts) == genuine, "the layout of kind {} is out of date", kind & KIND);
     (0..10).find_map(|_| {
-        let (mut parts, mut bytes) = (parts.clone(), genuine[..11].to_vec());
-        (0..1 << dice.u8(..4)).for_each(|_| spoil(&mut parts, dice));
-        put_together(&parts, &mut bytes);
+        let mut parts = parts.clone();
+        (0..1 << dice.u8(..4)).for_each(|_| spoil(kind, &mut parts, dice));
+        let bytes = datagram(&parts);
         (bytes.len() <= 1472 && Packet::parse(&bytes).is_ok()).then_some(bytes)
     })
 }
@@ -325,7 +367,7 @@ impl Bus {
     }
 
     fn lie(&mut self, from: usize, to: usize, genuine: &[u8]) -> bool {
-        let kind = genuine[2] & 0x7f;
+        let kind = genuine[2] & KIND;
         let forgery = (self.forged_kinds >> kind & 1 == 1).then(|| forge(genuine, &mut self.dice)).flatten();
         forgery
             .map(|bytes| (*self.forged.entry(kind).or_default() += 1, self.nodes[to].socket.push((from, bytes))))
@@ -340,7 +382,7 @@ impl Bus {
             };
             let passes = !(self.nodes[to].is_cut || self.nodes[from].is_cut || to == SMALL_MTU && bytes.len() > 1200);
             if hears && passes && from != to && self.dice.f64() >= self.loss {
-                let of_kind = self.tape.entry(bytes[2] & 0x7f).or_default();
+                let of_kind = self.tape.entry(bytes[2] & KIND).or_default();
                 of_kind.truncate(15);
                 of_kind.push_front((from, to, bytes.clone()));
                 if !(self.dice.f64() < self.forgery && self.lie(from, to, &bytes)) {
@@ -465,9 +507,9 @@ fn the_layout_fits_a_member_that_misses_a_fellow() {
     let mut bus = Bus::new(0, false);
     (0..200).for_each(|_| bus.step());
     let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&bus.tape[&16][0].2) else { panic!() };
-    let pledge = Pledge { alive_until: beat.uptime, missed: Rare(Some(Tag(u64::MAX))), is_member: true, level: None };
+    let pledge = Pledge { alive_until: beat.uptime, missed: Some(Tag(u64::MAX)), is_member: true, level: None };
     let mut buffer = [0; 1472];
-    let len = Body::Heartbeat(Heartbeat { pledge: Rare(Some(pledge)), ..beat }).start(epoch, &mut buffer).finish();
+    let len = Body::Heartbeat(Heartbeat { pledge: Some(pledge), ..beat }).start(epoch, &mut buffer).finish();
     assert!(forge(&buffer[..len], &mut Rng::with_seed(0)).is_some());
 }
 

@@ -28,7 +28,7 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let desks = |is_so: &dyn Fn(&ListenerState) -> bool| {
         let states = live().flat_map(|it| &it.worst_listeners).filter(|it| it.unexplained_quiet() < REPORTS_LAST);
         some_of(
-            states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name.0, it.address)),
+            states.filter(|it| is_so(it)).map(|it| desk_label(it.report.name, it.address)),
             live().any(leaves_desks_out),
         )
     };

@@ -76,7 +76,7 @@ impl Desk {
         };
         Self {
             address,
-            name: states().find_map(|it| it.report.name.0).map(|name| name.to_string()),
+            name: states().find_map(|it| it.report.name).map(|name| name.to_string()),
             state,
             behind_s: behind_by.map(|lag| lag.as_secs_f64()),
             backlog_messages: backlog,

@@ -149,7 +149,7 @@ fn the_dissector_reads_the_rarer_packets() {
     let socket = host.run(|| std::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
     let packet = |kind, fields: &[&[u8]]| [&[b'L', VERSION, kind][..], &[7; 8], &fields.concat()].concat();
     let lane = [5, 30, 2, 100, 0];
-    let later_topic = [0, 0, 1, b'a', 2, 0, 1, 30, 1, 9];
+    let later_topic = [0, 0, 1, b'a', 2, 0, 0, 1, 30, 1, 9];
     let packets = [
         (packet(2, &[&lane, &[0, 0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
         (packet(3, &[&lane]), "Probe group=5 number=30"),
@@ -160,7 +160,17 @@ fn the_dissector_reads_the_rarer_packets() {
         (packet(26, &[&[8; 8]]), "SizeProbe"),
         (packet(27, &[&[1], &[0; 9]]), "Filler"),
         (
-            packet(20, &[&[4, 2, 10, 0, 0], &[0, 3, 5, 9, 7], &[0, 2, 1, 6], &later_topic, &[0, 1, 10, 31, 9]]),
+            packet(
+                0x40 | 20,
+                &[
+                    &[7, 1, 1, 10, 99, 2, 0xde, 0xad],
+                    &[4, 0],
+                    &[0, 3, 5, 9, 7],
+                    &[0, 2, 1, 6],
+                    &later_topic,
+                    &[0, 1, 10, 31, 9],
+                ],
+            ),
             "Catalog",
         ),
         (packet(23, &[&[10, 20, 0, 2], &[0, 30, 4, 7]]), "Digest"),
@@ -168,15 +178,20 @@ fn the_dissector_reads_the_rarer_packets() {
     assert!(packets.iter().all(|(bytes, _)| Packet::parse(bytes).is_ok()));
     let dissected = eventually("they are captured", || {
         packets.iter().for_each(|(bytes, _)| _ = socket.send_to(bytes, "127.0.0.1:40000").unwrap());
-        let fields = ["_ws.col.Info", "lineside.malformed", "lineside.is_of_outage", "lineside.newest"];
+        #[rustfmt::skip]
+        let fields = [
+            "_ws.col.Info", "lineside.malformed", "lineside.is_of_outage", "lineside.newest", "lineside.forgotten",
+            "lineside.unknown_section",
+        ];
         (file.metadata().ok()?.len() > 2000).then(|| dissect(&file, fields))
     });
     let read = |summary| dissected.iter().find(|it| it[0] == summary).unwrap_or_else(|| panic!("{dissected:?}"));
-    let [_, _, _, nak, .., digest] = packets.map(|(_, summary)| read(summary));
+    let [_, _, _, nak, .., catalog, digest] = packets.map(|(_, summary)| read(summary));
     assert!(dissected.iter().all(|it| it[1].is_empty()), "{dissected:?}");
     // Wireshark 4.2 changed how it prints a flag.
     assert!(["1", "True"].contains(&&*nak[2]), "{nak:?}");
     assert_eq!(digest[3], "30,7");
+    assert_eq!(catalog[4..], ["10", "99"]);
 }
 
 #[test]
@@ -186,7 +201,7 @@ fn the_dissector_knows_every_kind_of_packet_that_the_library_does() {
         !matches!(Packet::parse(&datagram), Err(Malformed::UnknownKind(_)))
     };
     let source = std::fs::read_to_string(DISSECTOR.split_once(':').unwrap().1).unwrap();
-    // The top bit marks a copy, and the next one later fields.
+    // The top bit marks a copy, and the next one a block of sections.
     let in_dissector = (0..=255).filter(|kind| source.contains(&format!("[{}] = {{ \"", kind & 0x3f)));
     assert_eq!(Vec::from_iter(in_dissector), Vec::from_iter((0..=255).filter(is_known)));
 }

@@ -9,7 +9,7 @@ use super::{mapping, presence};
 use crate::lans::Lans;
 use crate::settings::{EARLY_TOPICS, HEARTBEAT_INTERVAL, MANY_PUBLISHERS, NEWCOMER, SHORT_LIST};
 use crate::time::ms;
-use crate::wire::{self, Body, Heartbeat, Knock, Packet, Rare, Tag, Welcome};
+use crate::wire::{self, Body, Heartbeat, Knock, Layout, Packet, Tag, Welcome};
 use crate::{Epoch, Instant, Membership};
 
 /// A neighbour that disagrees about `groups` is counted until this long after its last heartbeat.
@@ -27,7 +27,7 @@ impl Publisher {
     /// The same, from a driver that knows how long it has waited in its socket. That may err long by a millisecond at most.
     pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
         self.counters.packets_received += 1;
-        match Packet::parse(bytes) {
+        match Packet::parse_counting(bytes, &mut self.counters.unknown_sections) {
             _ if self.is_deaf => {}
             Err(reason) => {
                 self.counters.count_malformed(reason);
@@ -80,13 +80,14 @@ impl Publisher {
 
     /// It must be no longer than a knock, so where two long names would not fit, a foreigner is called by its epoch.
     pub(super) fn greeting(&self, now: Instant) -> Reply {
-        let (beat, mut buffer) = (self.heartbeat(now), [0; wire::BASE_DATAGRAM]);
-        let mut len = Body::Greeting(beat.clone()).start(self.epoch, &mut buffer).finish();
-        if let Some(foreigner) = beat.foreigner.0.filter(|_| len > Knock::PADDING.len()) {
-            let name = &Epoch(foreigner.epoch.0).to_string();
-            let shorter = Heartbeat { foreigner: Rare(Some(wire::Foreigner { name, ..foreigner })), ..beat };
-            len = Body::Greeting(shorter).start(self.epoch, &mut buffer).finish();
+        let (mut beat, mut buffer) = (self.heartbeat(now), [0; wire::BASE_DATAGRAM]);
+        let short_name;
+        let is_too_long = beat.encoded_len() > Knock::PADDING.len();
+        if let Some(foreigner) = beat.foreigner.as_mut().filter(|_| is_too_long) {
+            short_name = Epoch(foreigner.epoch.0).to_string();
+            foreigner.name = &short_name;
         }
+        let len = Body::Greeting(beat.within(Knock::LEAST_BYTES)).start(self.epoch, &mut buffer).finish();
         Reply::Written(buffer[..len].to_vec())
     }
 

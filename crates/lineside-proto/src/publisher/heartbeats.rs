@@ -10,7 +10,7 @@ use super::window;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS};
-use crate::wire::{self, Body, Heartbeat, List, Pledge, Rare, StreamState, Tag};
+use crate::wire::{self, Body, Heartbeat, List, Pledge, StreamState, Tag};
 use crate::{Group, Instant, Purpose, StreamId, Transmit};
 
 /// By default a publisher lingers until it has listed each stream's end so many times.
@@ -199,9 +199,9 @@ impl Publisher {
             unsent_for: now - self.born_at - self.sent_until(now),
             window: self.settings.window,
             leaving_in: if let Life::Lingering { until } = self.life { Some(until - now) } else { None },
-            closed_at: Rare(self.closed_at.map(|at| at - self.born_at)),
+            closed_at: self.closed_at.map(|at| at - self.born_at),
             topics: self.catalog.topic_count(),
-            state: Rare(self.snapshots.summary()),
+            state: self.snapshots.summary(),
             message_bytes: self.mean_message_bytes(),
             typical_loss_ppm: self.audience.typical_loss_ppm(),
             linger: self.lanes.longest_linger(),
@@ -212,25 +212,22 @@ impl Publisher {
             is_cheapest: self.lanes.is_cheapest(),
             is_merged: self.map.is_merged,
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
-            foreigner: Rare(self.other_formats.first()),
-            born_on: Rare(
-                (self.settings.is_keyed || self.is_dated(now)).then(|| self.settings.wall_time(self.born_at)),
-            ),
-            stopped_for: Rare(None),
+            foreigner: self.other_formats.first(),
+            born_on: (self.settings.is_keyed || self.is_dated(now)).then(|| self.settings.wall_time(self.born_at)),
+            stopped_for: None,
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
-            pledge: Rare(
-                self.watchdog
-                    .as_ref()
-                    .map(|it| Pledge { missed: Rare(self.witness.fellows.first_missed()), ..it.pledge() }),
-            ),
+            pledge: self
+                .watchdog
+                .as_ref()
+                .map(|it| Pledge { missed: self.witness.fellows.first_missed(), ..it.pledge() }),
             neighbour: None,
-            boot: Rare(None),
+            boot: None,
             neighbour_uptime: None,
-            keepers: Rare(Some(self.witness.keepers).filter(|&it| it > 0)),
+            keepers: Some(self.witness.keepers).filter(|&it| it > 0),
             sighting: None,
-            turnover: Rare(self.catalog.turnover(self.snapshots.count())),
+            turnover: self.catalog.turnover(self.snapshots.count()),
             last_end: None,
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
@@ -240,11 +237,12 @@ impl Publisher {
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
-        let stopped_for = Rare(self.heartbeat_timer.stopped_for(now));
+        let stopped_for = self.heartbeat_timer.stopped_for(now);
         let boot =
             self.settings.boot(self.born_at).filter(|_| self.is_dated(now) && self.other_formats.first().is_none());
-        let boot = Rare(boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after }));
+        let boot = boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after });
         let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, boot, ..self.heartbeat(now) };
+        let heartbeat = heartbeat.within(buffer.len() - StreamState::MAX_BYTES);
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));
         let listed = streams.take_while(|&stream| {

@@ -38,7 +38,7 @@ impl Subscriber {
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
         self.desk.swamp.note_datagram(bytes.len());
         self.desk.width.note_datagram(self.desk.came_at, bytes.len());
-        let Packet { epoch, body } = match Packet::parse(bytes) {
+        let Packet { epoch, body } = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
                 if !self.desk.groups.hears_beacons || self.slots.contains_key(&epoch) {
                     return;
@@ -72,7 +72,7 @@ impl Subscriber {
         }
         // A watch can be complete before the first heartbeat, so an unproven greeting counts too.
         if let (Some(_), Body::Heartbeat(beat) | Body::Greeting(beat)) = (slot, &body)
-            && let Some(foreigner) = beat.foreigner.0
+            && let Some(foreigner) = beat.foreigner
         {
             let news = self.other_formats.hear_of(now, foreigner, |epoch| self.slots.contains_key(&epoch));
             news.cloned().into_iter().for_each(|it| self.tell_of_other_format(it));
@@ -113,8 +113,7 @@ impl Subscriber {
             let sent_at = self.desk.came_at.min(now - feed.contact.uptime_at(now).saturating_sub(beat.uptime));
             // While a publisher was stopped, its silence was no sign of a cut.
             let unheard = beat.uptime.saturating_sub(feed.liveness.beat_uptime);
-            self.hush
-                .hear(feed.voice(sent_at - unheard.saturating_sub(beat.stopped_for.0.unwrap_or_default())), sent_at);
+            self.hush.hear(feed.voice(sent_at - unheard.saturating_sub(beat.stopped_for.unwrap_or_default())), sent_at);
         }
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());

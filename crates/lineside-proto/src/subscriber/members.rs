@@ -18,7 +18,7 @@ pub(super) fn hear(
     monitor: &Monitor,
     desk: &mut Desk,
 ) {
-    let Some(pledge) = beat.pledge.0 else { return };
+    let Some(pledge) = beat.pledge else { return };
     if pledge.is_member && feed.life.standing == Standing::Pending {
         desk.merger.join(now, (slot, feed.source()), beat.uptime, pledge);
     }

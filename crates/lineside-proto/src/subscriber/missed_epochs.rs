@@ -44,7 +44,7 @@ impl Subscriber {
     /// Takes in what a heartbeat says of other lives. It counts only if its sender has answered and it is not an old one.
     pub(super) fn hear_of_others(&mut self, now: Instant, slot: usize, beat: &Heartbeat<'_>, is_copy: bool) {
         if let Some(feed) = self.feeds[slot].as_mut().filter(|_| !(is_copy && self.peers.are_given())) {
-            feed.discovery.keepers = beat.keepers.0.unwrap_or(0);
+            feed.discovery.keepers = beat.keepers.unwrap_or(0);
         }
         let Some(feed) = self.feeds[slot].as_ref().filter(|feed| feed.contact.token().is_some()) else { return };
         // One that has a publisher only through its `peers` may have no way to that publisher's neighbours.

@@ -6,8 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::codec::layout;
-use super::{Field, List, Malformed, Rare, Reader, Writer};
+use super::codec::as_number;
+use super::{Field, List, Malformed, Reader, Writer, layout};
 use crate::{StreamId, TopicKind};
 
 layout! {
@@ -15,14 +15,16 @@ layout! {
     pub struct Catalog<'a> {
         /// The number of the first.
         pub first_topic: u32,
-        /// As in [`Turnover`], unless that is 0.
-        pub forgotten: Rare<u32>,
         /// Whether another page follows unasked.
         pub more: bool,
-        /// Present if no topic will ever have this number or a higher one.
-        pub most_topics: Option<u32>,
         /// The items.
         pub entries: List<'a, CatalogItem<'a>>,
+    }
+    sections {
+        /// As in [`Turnover`], unless that is 0.
+        1 => pub forgotten: Option<u32>,
+        /// Present if no topic will ever have this number or a higher one.
+        2 => pub most_topics: Option<u32>,
     }
 }
 
@@ -106,16 +108,13 @@ layout! {
     }
 }
 
-/// Nothing for a plain topic, and otherwise a flag that says whether it is of snapshots.
-impl Field<'_> for TopicKind {
-    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let Rare(is_of_snapshots) = reader.get()?;
-        Ok(is_of_snapshots.map_or(Self::Plain, |it| if it { Self::Snapshots } else { Self::State }))
-    }
-
-    fn write(&self, writer: &mut Writer<'_>) {
-        writer.put(&Rare((*self != Self::Plain).then_some(*self == Self::Snapshots)));
-    }
+as_number! {
+    TopicKind: |n| [TopicKind::Plain, TopicKind::State, TopicKind::Snapshots].get(usize::try_from(n).ok()?).copied(),
+        |kind| match kind {
+            TopicKind::Plain => 0,
+            TopicKind::State => 1,
+            TopicKind::Snapshots => 2,
+        };
 }
 
 layout! {

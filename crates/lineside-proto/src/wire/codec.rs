@@ -59,6 +59,14 @@ impl<'a> Writer<'a> {
         Self { buffer, len: 0, previous: Head::default() }
     }
 
+    /// How many bytes something would write.
+    #[inline(always)]
+    pub(crate) fn measure(write: impl FnOnce(&mut Writer<'_>)) -> usize {
+        let mut writer = Writer::new(&mut []);
+        write(&mut writer);
+        writer.len
+    }
+
     /// Appends a field for which there is known to be room.
     #[inline]
     pub fn put<'f>(&mut self, field: &impl Field<'f>) {
@@ -129,15 +137,16 @@ impl Field<'_> for u64 {
 /// Implements `Field` for a type that travels as a number.
 macro_rules! as_number {
     ($($type:ty: $from_number:expr, $to_number:expr;)*) => {$(
-        impl Field<'_> for $type {
+        impl $crate::wire::Field<'_> for $type {
             #[inline(always)]
-            fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+            fn read(reader: &mut $crate::wire::Reader<'_>) -> Result<Self, $crate::wire::Malformed> {
                 let convert: fn(u64) -> Option<Self> = $from_number;
-                convert(reader.get()?).ok_or(Malformed::Invalid(concat!(stringify!($type), " out of range")))
+                let out_of_range = $crate::wire::Malformed::Invalid(concat!(stringify!($type), " out of range"));
+                convert(reader.get()?).ok_or(out_of_range)
             }
 
             #[inline]
-            fn write(&self, writer: &mut Writer<'_>) {
+            fn write(&self, writer: &mut $crate::wire::Writer<'_>) {
                 let convert: fn(Self) -> u64 = $to_number;
                 writer.put(&convert(*self));
             }
@@ -224,31 +233,6 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
     }
 }
 
-/// A field that takes no room when it is absent: 2 and the value, or nothing. Only a flag may follow it, which is never 2.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Rare<T>(pub Option<T>);
-
-impl<T> Default for Rare<T> {
-    fn default() -> Self {
-        Self(None)
-    }
-}
-
-impl<'a, T: Field<'a>> Field<'a> for Rare<T> {
-    fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let Some(rest) = reader.0.strip_prefix(&[2]) else { return Ok(Self(None)) };
-        reader.0 = rest;
-        reader.get().map(Some).map(Self)
-    }
-
-    fn write(&self, writer: &mut Writer<'_>) {
-        if let Some(value) = &self.0 {
-            writer.put_bytes(&[2]);
-            writer.put(value);
-        }
-    }
-}
-
 impl Field<'_> for Position {
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(Self { seq: reader.get()?, piece: reader.get()? })
@@ -322,29 +306,3 @@ impl<'a, T: Field<'a>> Field<'a> for List<'a, T> {
         writer.put_bytes(self.rest.0);
     }
 }
-
-/// Declares a struct whose encoding is that of its fields, in order.
-macro_rules! layout {
-    ($(#[$doc:meta])* pub struct $name:ident $(<$life:lifetime>)? {
-        $($(#[$field_doc:meta])* pub $field:ident: $type:ty,)*
-    }) => {
-        $(#[$doc])*
-        #[derive(Debug, Clone, PartialEq, Eq)]
-        pub struct $name $(<$life>)? {
-            $($(#[$field_doc])* pub $field: $type,)*
-        }
-
-        impl<'a> $crate::wire::Field<'a> for $name $(<$life>)? {
-            #[inline]
-            fn read(reader: &mut $crate::wire::Reader<'a>) -> Result<Self, $crate::wire::Malformed> {
-                Ok(Self { $($field: reader.get()?,)* })
-            }
-
-            #[inline]
-            fn write(&self, writer: &mut $crate::wire::Writer<'_>) {
-                $(writer.put(&self.$field);)*
-            }
-        }
-    };
-}
-pub(crate) use layout;

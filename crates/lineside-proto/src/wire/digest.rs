@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use super::List;
-use super::codec::layout;
+use super::{List, layout};
 use crate::StreamId;
 
 layout! {

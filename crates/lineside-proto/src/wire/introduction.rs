@@ -1,6 +1,6 @@
 //! The beginning of a heartbeat, and a knock. These are the same in every wire format, so that each can tell who speaks another.
 
-use super::malformed::{EXTENDED, MAGIC};
+use super::malformed::{HAS_SECTIONS, MAGIC};
 use super::{Knock, Reader, Tag, unicast};
 use crate::{Epoch, topic};
 
@@ -30,12 +30,12 @@ impl<'a> Introduction<'a> {
         let &[MAGIC, format, kind, ref rest @ ..] = bytes else { return None };
         let mut reader = Reader(rest);
         let Tag(epoch) = reader.get().ok()?;
-        if kind & EXTENDED != 0 {
+        if kind & HAS_SECTIONS != 0 {
             reader.get::<&[u8]>().ok()?;
         }
         let (bus, name) = (reader.get().ok()?, reader.get().ok()?);
         let is_one =
-            matches!(kind & !(unicast::COPY | EXTENDED), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
+            matches!(kind & !(unicast::COPY | HAS_SECTIONS), HEARTBEAT | GREETING) && topic::check_name(name).is_ok();
         is_one.then_some(Self { format, epoch: Epoch(epoch), bus, name })
     }
 }

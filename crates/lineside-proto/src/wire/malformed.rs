@@ -3,12 +3,15 @@
 /// The first byte of every datagram, in every version.
 pub(super) const MAGIC: u8 = b'L';
 
-/// Set in the kind of a packet whose epoch is followed by a length, and so many bytes of fields from a later release.
-/// This one skips them, as it ignores whole packets of kinds that it does not know.
-pub(super) const EXTENDED: u8 = 0x40;
+/// Every packet begins with that, its format, its kind and an epoch.
+pub(super) const HEADER_BYTES: usize = 11;
 
-/// The version of the protocol. Processes of different versions count each other's datagrams and ignore them.
-pub const VERSION: u8 = 9;
+/// Set in the kind of a packet whose epoch is followed by a length, and by a block of sections of that many bytes.
+pub(super) const HAS_SECTIONS: u8 = 0x40;
+
+/// The wire format. Processes of different formats count each other's datagrams and ignore them, so a release adds
+/// sections and kinds of packet instead of changing this.
+pub const VERSION: u8 = 10;
 
 /// Why a datagram could not be parsed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

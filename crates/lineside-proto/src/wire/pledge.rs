@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::codec::{Rare, Tag, layout};
+use super::{Tag, layout};
 
 layout! {
     /// The application has promised to publish, or to say that it is alive, within a stated time.
@@ -11,7 +11,7 @@ layout! {
         /// The uptime from which its topics are stale, unless a later heartbeat says otherwise.
         pub alive_until: Duration,
         /// The [tag](crate::member::tag) of the fellow member that it has missed for longest: one that went without closing.
-        pub missed: Rare<Tag>,
+        pub missed: Option<Tag>,
         /// It is a member of the feed whose name comes before the last `/` of its own, and numbers all that it publishes.
         pub is_member: bool,
         /// Present once a member has said that it is level with its source.

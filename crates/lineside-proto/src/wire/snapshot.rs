@@ -3,8 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::codec::layout;
-use super::{List, Tag};
+use super::{List, Tag, layout};
 use crate::StreamId;
 
 layout! {

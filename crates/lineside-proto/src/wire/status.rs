@@ -3,8 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::codec::layout;
-use super::{Field, List, Malformed, Needs, Reader, Report, Tag, Writer};
+use super::{Field, List, Malformed, Needs, Reader, Report, Tag, Writer, layout};
 
 layout! {
     /// Asks for a status.

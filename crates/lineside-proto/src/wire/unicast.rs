@@ -1,7 +1,8 @@
 //! Packets for subscribers that multicast does not reach, and by which an operator tests a path.
 
-use super::codec::{as_number, layout};
-use super::{Field, Malformed, Reader, Rest, Tag, Writer};
+use super::codec::as_number;
+use super::malformed::HEADER_BYTES;
+use super::{Rest, Tag, layout};
 use crate::settings::{Settings, TUNNEL_DATAGRAM};
 
 /// Sealed, this fits an MTU of 1,280, which every tunnel offers for the sake of IPv6 (RFC 8899, section 5.1.2). Only
@@ -80,6 +81,9 @@ layout! {
 impl Knock<'static> {
     /// The least that is answered.
     pub const PADDING: [u8; 200] = [0; 200];
+
+    /// The length of a whole datagram with that padding, after its header and `bus`.
+    pub(crate) const LEAST_BYTES: usize = HEADER_BYTES + size_of::<Tag>() + Self::PADDING.len();
 
     /// One that is long enough to be answered.
     pub fn new(bus: Tag) -> Self {

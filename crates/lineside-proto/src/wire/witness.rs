@@ -3,8 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::codec::layout;
-use super::{List, Rare, Tag};
+use super::{List, Tag, layout};
 
 layout! {
     /// Another life, which a heartbeat's sender has just heard.
@@ -17,7 +16,7 @@ layout! {
         /// How long it is since the sender last heard it.
         pub unheard_for: Duration,
         /// Present if it has answered, and has topics of state.
-        pub state: Rare<KeptState<'a>>,
+        pub state: Option<KeptState<'a>>,
         /// Whether it has answered the sender's nonce. Otherwise it could be a recording.
         pub has_answered: bool,
     }

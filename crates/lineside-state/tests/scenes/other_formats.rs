@@ -153,10 +153,12 @@ fn a_lossy_desk_without_multicast_has_no_complete_watch_until_the_format_that_it
 #[test]
 fn a_greeting_that_tells_of_another_format_is_no_longer_than_the_knock_whatever_the_names() {
     let (bus, buffer) = (Bus::new(1), &mut [0; 1472]);
+    let wall_clock = (bus.now(), std::time::Duration::from_secs(1_800_000_000));
+    let settings = lineside_proto::Settings { wall_clock, ..bus.settings.clone() };
     let [mut old, mut new] = [("o", 7), ("n", 8)]
-        .map(|(name, seed)| Publisher::new(bus.settings.clone(), &name.repeat(64), [seed; 32], bus.now()).unwrap());
+        .map(|(name, seed)| Publisher::new(settings.clone(), &name.repeat(64), [seed; 32], bus.now()).unwrap());
     let now = bus.now() + std::time::Duration::from_secs(86_400);
-    // Its uptime and its close make its greeting longer.
+    // Its date, its uptime and its close make its greeting longer.
     new.poll_transmit(now, buffer);
     new.close();
     while new.poll_transmit(now, buffer).is_some() {}
@@ -170,5 +172,5 @@ fn a_greeting_that_tells_of_another_format_is_no_longer_than_the_knock_whatever_
     let len = sent.find(|it| it.to == Destination::Peer(address(99))).unwrap().len;
     let Body::Greeting(greeting) = Packet::parse(&buffer[..len]).unwrap().body else { panic!("no greeting") };
     assert!(len <= knock);
-    assert_eq!(greeting.foreigner.0.unwrap().name, old.epoch().to_string());
+    assert_eq!(greeting.foreigner.unwrap().name, old.epoch().to_string());
 }

@@ -9,9 +9,7 @@ use compact_str::CompactString;
 
 use super::retirements::Retirements;
 use crate::settings::MAX_CATALOG_ITEMS;
-use crate::wire::{
-    self, Body, CatalogEntry, CatalogItem, Gap, Generation, List, Rare, Retirement, TopicHistory, Turnover,
-};
+use crate::wire::{self, Body, CatalogEntry, CatalogItem, Gap, Generation, List, Retirement, TopicHistory, Turnover};
 use crate::{Epoch, Error, Instant, MAX_TOPICS, StreamId, TopicId, TopicKind, TopicMap, topic};
 
 #[derive(Debug)]
@@ -193,7 +191,7 @@ impl Catalog {
 
     /// Writes as many items as fit, moving `next` past them. Returns the packet's length.
     pub fn write_page(&self, epoch: Epoch, next: &mut u32, more: bool, buffer: &mut [u8]) -> usize {
-        let forgotten = Rare(Some(self.forgotten()).filter(|&items| items > 0));
+        let forgotten = Some(self.forgotten()).filter(|&items| items > 0);
         let page = wire::Catalog {
             first_topic: *next,
             forgotten,

@@ -198,7 +198,7 @@ impl Replies {
                 buffer.len()
             }
             Reply::FirstWelcome(welcome) if now - since > LONGEST_WAIT => {
-                let waited = Welcome::least_wait(welcome.waited.0.unwrap_or_default() + (now - since));
+                let waited = Welcome::least_wait(welcome.waited.unwrap_or_default() + (now - since));
                 let welcome = Welcome { uptime: welcome.uptime + (now - since), waited, ..welcome };
                 Body::Welcome(welcome).start(epoch, buffer).finish()
             }

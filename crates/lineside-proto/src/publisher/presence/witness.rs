@@ -20,7 +20,7 @@ use crate::lans::Lans;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::wire::{
-    Body, End, Ends, Heartbeat, Hello, KeptState, LastEnd, List, Rare, Recall, Sighting, Tag, Welcome, Writer,
+    Body, End, Ends, Heartbeat, Hello, KeptState, LastEnd, List, Recall, Sighting, Tag, Welcome, Writer,
 };
 use crate::{Epoch, Instant, Purpose, Transmit, topic};
 
@@ -148,9 +148,9 @@ impl Witness {
             return;
         }
         let Some(life) = self.lives.get_mut(&epoch) else { return };
-        life.closing = life.closing.or(beat.closed_at.0.zip(beat.leaving_in.map(|left| beat.uptime + left)));
+        life.closing = life.closing.or(beat.closed_at.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.state_topics = life.state_topics.max(beat.state_topics());
-        life.is_member |= beat.pledge.0.is_some_and(|it| it.is_member);
+        life.is_member |= beat.pledge.is_some_and(|it| it.is_member);
         if beat.uptime >= life.uptime {
             life.keeps_state = beat.state_topics() > 0;
         }
@@ -161,7 +161,7 @@ impl Witness {
             }
         }
         // One that has been held up has yet to answer what waited meanwhile.
-        let is_lost = |at| now - at >= ASK_EVERY / 4 + beat.stopped_for.0.unwrap_or_default().min(UNNAMED_FOR) * 4;
+        let is_lost = |at| now - at >= ASK_EVERY / 4 + beat.stopped_for.unwrap_or_default().min(UNNAMED_FOR) * 4;
         let may_ask = life.proof.is_none() && !life.is_hello_due && life.asked_at.is_none_or(is_lost);
         if may_ask && life.unanswered < MOST_UNANSWERED && self.first_hellos.try_spend(now) {
             self.hellos_due.push_back(life.ask(now, epoch));
@@ -245,7 +245,7 @@ impl Witness {
 
     pub fn sighting(&self, now: Instant, epoch: Epoch) -> Option<Sighting<'_>> {
         let life = self.lives.get(&epoch)?;
-        let state = Rare(life.proof.and(kept_state(&life.name, life.state_topics)));
+        let state = life.proof.and(kept_state(&life.name, life.state_topics));
         Some(Sighting {
             epoch: Tag(epoch.0),
             // By lot, since turns could fall in step with a subscriber's knocks.

@@ -3,7 +3,7 @@
 //! A new publisher cannot wait for every welcome to arrive before it names its topics, for it may not live that long.
 //! An epoch's names never change, so even a recorded page is true of it. Only their use has to wait for the proof.
 
-use crate::wire::{Catalog, List, Rare};
+use crate::wire::{Catalog, List};
 
 /// Anyone can make up an epoch, so each gets only this much. Names beyond it are sent again, or asked for.
 const MAX_BYTES: usize = 8 << 10;
@@ -19,7 +19,7 @@ pub struct EarlyNames {
 
 impl EarlyNames {
     pub fn keep(&mut self, page: &Catalog<'_>) {
-        (self.most_topics, self.forgotten) = (page.most_topics, self.forgotten.max(page.forgotten.0));
+        (self.most_topics, self.forgotten) = (page.most_topics, self.forgotten.max(page.forgotten));
         let entries = page.entries.as_bytes();
         let bytes: usize = self.pages.iter().map(|(_, kept)| kept.len()).sum();
         if self.pages.len() < MAX_PAGES && bytes + entries.len() <= MAX_BYTES {
@@ -31,7 +31,7 @@ impl EarlyNames {
     pub fn pages(&self) -> impl Iterator<Item = Catalog<'_>> {
         self.pages.iter().map(|(first_topic, entries)| Catalog {
             first_topic: *first_topic,
-            forgotten: Rare(self.forgotten),
+            forgotten: self.forgotten,
             more: false,
             most_topics: self.most_topics,
             entries: List::new(entries),

@@ -97,9 +97,9 @@ impl Hearsay {
             rumour: None,
         };
         let sought = self.sought.entry(epoch).or_insert(new);
-        let state_topics = life.state.0.map_or(0, |it| it.topics);
+        let state_topics = life.state.map_or(0, |it| it.topics);
         if life.has_answered && sought.rumour.as_ref().is_none_or(|it| it.state_topics < state_topics) {
-            sought.rumour = Some(Rumour::new(sought.missed_at, epoch, life.state.0, life.address));
+            sought.rumour = Some(Rumour::new(sought.missed_at, epoch, life.state, life.address));
         }
         sought.is_in_doubt |= !is_known || now - sought.missed_at > UNHEARD_AFTER;
         sought.doubted_until = sought.doubted_until.max(now + doubt);

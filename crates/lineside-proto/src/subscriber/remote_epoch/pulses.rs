@@ -36,7 +36,7 @@ impl RemoteEpoch {
         if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
             self.discovery.locator.early.note_heartbeat();
         }
-        (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on.0), self.life.boot.or(beat.boot.0));
+        (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on), self.life.boot.or(beat.boot));
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
         self.contact.allow_for_wait(now, desk.came_at, beat.uptime);
@@ -65,7 +65,7 @@ impl RemoteEpoch {
         }
         // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
         if !self.is_over() && self.discovery.state.is_none_or(|state| state.complete_topics.is_none()) {
-            self.discovery.state = beat.state.0.or(self.discovery.state);
+            self.discovery.state = beat.state.or(self.discovery.state);
         }
         // Also of one that was taken for dead, which may be let back in before its next heartbeat.
         let has_more_topics = self.count_topics(beat);
@@ -75,7 +75,7 @@ impl RemoteEpoch {
             }
             return;
         }
-        self.life.closed_at = self.life.closed_at.or(beat.closed_at.0);
+        self.life.closed_at = self.life.closed_at.or(beat.closed_at);
         self.streams.lateness.hear(beat);
         if !self.is_over() {
             self.live.lanes.linger = beat.linger.min(ms(100));
@@ -84,7 +84,7 @@ impl RemoteEpoch {
             self.live.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
                 self.recovery.catch_up.hear_heartbeat(now, beat);
-                self.contact.pulse.hear_beat(beat.stopped_for.0);
+                self.contact.pulse.hear_beat(beat.stopped_for);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(
                     beat.is_cheapest,
@@ -93,7 +93,7 @@ impl RemoteEpoch {
                 );
                 // A full line still passes somebody's fetches. One that passes nobody's is cut, and no ration cures that.
                 self.recovery.is_deaf = beat.askers == 0 && self.recovery.catch_up.is_unanswered(now);
-                if beat.stopped_for.0.is_some() || self.recovery.is_deaf {
+                if beat.stopped_for.is_some() || self.recovery.is_deaf {
                     self.contact.way_back.note_stop();
                 }
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
@@ -154,7 +154,7 @@ impl RemoteEpoch {
                 desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
                 self.await_elders(now, desk);
             }
-            let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.0.unwrap_or_default();
+            let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.unwrap_or_default();
             self.survey.clock.learn(now, read_after.min(now), welcome.uptime);
             if self.survey.clock.is_loose() {
                 self.contact.measure_again(now);

@@ -9,7 +9,7 @@ use crate::subscriber::live::Workbench;
 use crate::subscriber::presence::{Standing, Urgency};
 use crate::time::ms;
 use crate::tuning::STEP;
-use crate::wire::{Body, Rare, Recall, Report, SizeProbe, Verdict};
+use crate::wire::{Body, Recall, Report, SizeProbe, Verdict};
 use crate::{Instant, Purpose, Transmit, peers};
 
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
@@ -261,7 +261,7 @@ impl RemoteEpoch {
             gets_only_short: self.path.size_check.has_failed(),
             is_rationed: self.contact.way_back.is_full(),
             pause: self.contact.plan_pause(self.is_calm(desk), self.must_keep_reporting(desk)),
-            name: Rare(desk.name),
+            name: desk.name,
         };
         // A lost hello is only chance while NAKs get through.
         let loss = if self.live.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };

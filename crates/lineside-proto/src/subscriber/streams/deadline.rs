@@ -23,7 +23,7 @@ impl Deadline {
     pub fn hear(&mut self, beat: &Heartbeat<'_>, pledge: Pledge, behind_after: Duration) {
         if beat.uptime >= self.heard {
             // One that closed in good time has no more to do.
-            let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.0.is_none_or(|at| until <= at));
+            let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.is_none_or(|at| until <= at));
             let kept_since = pledge.level.map(|it| it.kept_since);
             *self = Self { heard: beat.uptime, alive_until, kept_since, behind_after };
         }

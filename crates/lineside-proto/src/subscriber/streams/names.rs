@@ -29,7 +29,7 @@ impl Streams {
     ) -> bool {
         self.directory.most_topics = page.most_topics;
         // Tombstones are in no order, so the topics whose retirements are known go first.
-        self.turnover.forgotten = self.turnover.forgotten.max(page.forgotten.0.unwrap_or_default());
+        self.turnover.forgotten = self.turnover.forgotten.max(page.forgotten.unwrap_or_default());
         self.forget_due(clocks, sink);
         let known = self.directory.topic_count();
         for (count, item) in page.items_after(known) {
@@ -82,7 +82,7 @@ impl Streams {
         if !self.has_room(*topic_room) {
             self.nameless.clear(sink.hold);
         }
-        let Some(turnover) = beat.turnover.0 else { return beat.clone() };
+        let Some(turnover) = beat.turnover else { return beat.clone() };
         (self.turnover.has_begun, self.turnover.forgotten) = (true, self.turnover.forgotten.max(turnover.forgotten));
         if !is_over {
             self.forget_due(clocks, &mut sink);

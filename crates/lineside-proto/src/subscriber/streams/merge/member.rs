@@ -140,7 +140,7 @@ impl Member {
 
     /// A fellow that it has heard, and that has gone without closing.
     pub fn missed(&self) -> Option<Tag> {
-        self.pledge.0.missed.0
+        self.pledge.0.missed
     }
 
     /// A time at which it had no wanted topic that is not known here.
