@@ -66,12 +66,12 @@ fn key_and_value(text: &str) -> Result<(String, String), &'static str> {
     Ok((key.to_owned(), value.to_owned()))
 }
 
-/// Fails if there are any such names.
-pub fn ensure_peers_are_found(unfound: &[String]) -> anyhow::Result<()> {
+/// Fails if there are any `peers` from which no publisher has answered.
+pub fn ensure_peers_answered(unanswered: &[String]) -> anyhow::Result<()> {
     anyhow::ensure!(
-        unfound.is_empty(),
-        "cannot find {} of `peers`, so any publishers there are left out",
-        unfound.join(", ")
+        unanswered.is_empty(),
+        "no publisher has answered from {} of `peers`, so any that are there are left out",
+        unanswered.join(", ")
     );
     Ok(())
 }

@@ -6,11 +6,11 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use lineside::{Deafness, Event, Subscriber, Watcher};
+use lineside::{Deafness, Event, SocketCounters, Subscriber, Watcher};
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::InterfaceFlags;
 
-use crate::bus_options::ensure_peers_are_found;
+use crate::bus_options::ensure_peers_answered;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -83,13 +83,21 @@ impl Vigil {
     }
 }
 
-/// Whether publishers may have been missed: under another key, or at a name in `peers` that was never found. If so, it says so.
+/// How many datagrams came under another key, or with a key on one side only.
+pub fn under_other_keys(sockets: &SocketCounters) -> u64 {
+    sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key
+}
+
+/// Fails if publishers may have been missed: under another key, or at one of the `peers` that never answered.
+pub fn ensure_none_left_out(subscriber: &Subscriber) -> anyhow::Result<()> {
+    let hears_other_keys = under_other_keys(&subscriber.socket_counters()) > 0;
+    anyhow::ensure!(!hears_other_keys, "publishers under ANOTHER KEY were left out; try `lineside doctor`");
+    ensure_peers_answered(&subscriber.left_out_peers())
+}
+
+/// Whether that is so. If it is, it says so.
 pub fn report_left_out(subscriber: &Subscriber) -> bool {
-    if subscriber.socket_counters().dropped_unknown_key > 0 {
-        crate::say(format_args!("# publishers under ANOTHER KEY were left out; try `lineside doctor`"));
-        return true;
-    }
-    ensure_peers_are_found(&subscriber.left_out_peers()).inspect_err(|it| crate::say(format_args!("# {it}"))).is_err()
+    ensure_none_left_out(subscriber).inspect_err(|it| crate::say(format_args!("# {it}"))).is_err()
 }
 
 fn is_connected(address: Ipv4Addr) -> bool {

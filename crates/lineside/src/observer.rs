@@ -55,8 +55,9 @@ impl Observer {
         let start = clock::now();
         let mut now = start;
         while now - start < time {
-            if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
-                self.protocol.set_peers(&addresses);
+            let own = *self.link.transport.local_address().ip();
+            if let Some(peers) = self.resolver.as_ref().and_then(|it| it.take_news(own)) {
+                self.protocol.list_peers(peers);
             }
             let patience = (time - (now - start))
                 .min(self.protocol.next_deadline().min(self.link.lans.next_deadline()) - now)
@@ -68,6 +69,7 @@ impl Observer {
             self.link
                 .receive(|now, _, from, bytes| self.protocol.handle_datagram(now, from, bytes))
                 .doing("receive")?;
+            self.protocol.note_addresses(&self.link.lans);
             now = clock::now();
             while !self.link.is_full() && self.link.queue(|slot| self.protocol.poll_transmit(now, slot)).is_some() {}
             self.link.send();
@@ -105,10 +107,12 @@ impl Observer {
         self.protocol.filtered_hosts(clock::now())
     }
 
-    /// Watches on, for up to 3 s, while a silent host among its `peers` has been named only once, or a beacon is new.
+    /// Watches on, for up to 3 s, while a host among its `peers` has not answered, or a beacon is new.
     pub fn resolve_doubts(&mut self) -> Result<()> {
         for _ in 0..30 {
-            if self.protocol.doubts_a_peer(clock::now()) || self.protocol.doubts_a_beacon(clock::now()) {
+            let awaits_a_peer = self.protocol.unanswered_peers().next().is_some();
+            if awaits_a_peer || self.protocol.doubts_a_peer(clock::now()) || self.protocol.doubts_a_beacon(clock::now())
+            {
                 self.watch(Duration::from_millis(100))?;
             }
         }
@@ -130,12 +134,10 @@ impl Observer {
         self.resolver.iter().flat_map(Resolver::unfound).collect()
     }
 
-    /// The same, unless multicast makes up for them.
+    /// The `peers` from which no publisher has answered, whether or not they have an address.
     #[doc(hidden)]
     pub fn left_out_peers(&self) -> Vec<String> {
-        let heard = self.publishers().map(|it| (*it.address.ip(), it.has_multicast));
-        let own = *self.link.transport.local_address().ip();
-        self.resolver.as_ref().map(|it| it.left_out(heard, own)).unwrap_or_default()
+        self.protocol.unanswered_peers().map(str::to_owned).collect()
     }
 
     /// The publishers of another wire format that are being heard. Nothing more can be learnt of them.

@@ -1,6 +1,5 @@
 //! The hosts that a subscriber asks for publishers, and their addresses, which may change while it runs.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, ToSocketAddrs};
 use std::str::FromStr;
@@ -8,6 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use lineside_proto::ListedPeer;
 use serde::{Serialize, Serializer};
 
 use crate::error::Doing;
@@ -30,6 +30,21 @@ pub struct Peer {
 impl Peer {
     fn address(&self) -> Option<Ipv4Addr> {
         self.host.parse().ok()
+    }
+
+    /// Each host among its addresses must answer for itself.
+    fn listed(&self, addresses: &[SocketAddrV4], own: Ipv4Addr) -> Vec<ListedPeer> {
+        // Debian gives a host's own name a loopback address, where its publishers do not listen.
+        let is_own = |it: &SocketAddrV4| !is_far(it.ip()) && self.address().is_none() && !own.is_unspecified();
+        let addresses = addresses.iter().map(|it| if is_own(it) { SocketAddrV4::new(own, it.port()) } else { *it });
+        match ListedPeer::by_host(&Vec::from_iter(addresses)) {
+            hosts if hosts.len() > 1 => {
+                hosts.into_iter().map(|it| ListedPeer { name: format!("{self}@{}", it.name), ..it }).collect()
+            }
+            mut hosts => {
+                vec![ListedPeer { name: self.to_string(), addresses: hosts.pop().map_or(vec![], |it| it.addresses) }]
+            }
+        }
     }
 
     /// All the IPv4 addresses of the host. This waits for the name service.
@@ -79,9 +94,10 @@ pub(crate) struct Resolver {
 }
 
 struct Found {
-    /// Of each peer that has been tried.
-    addresses: Vec<Option<Vec<SocketAddrV4>>>,
-    is_news: bool,
+    /// Of each peer, in ascending order.
+    addresses: Vec<Vec<SocketAddrV4>>,
+    /// This host's address when the news was last taken. It is `None` if they have changed since.
+    told_at: Option<Ipv4Addr>,
 }
 
 impl Resolver {
@@ -91,7 +107,7 @@ impl Resolver {
     }
 
     fn looking_up(config: &Config, look_up: LookUp) -> Result<Option<Self>> {
-        let found = Arc::new(Mutex::new(Found { addresses: vec![None; config.peers.len()], is_news: false }));
+        let found = Arc::new(Mutex::new(Found { addresses: vec![Vec::new(); config.peers.len()], told_at: None }));
         let entries = config.peers.iter().enumerate().map(|(index, peer)| {
             let ports = peer.ports.unwrap_or(config.publisher_ports());
             Entry { index, peer: peer.clone(), ports, look_up, is_failing: false }
@@ -116,34 +132,18 @@ impl Resolver {
         Ok((!config.peers.is_empty()).then_some(Self { peers: config.peers.clone(), found, _running: running }))
     }
 
-    /// Whether each peer has been looked up once. Ask before taking the news, which then has all that was found.
-    pub(crate) fn has_tried_all(&self) -> bool {
-        self.found.lock().addresses.iter().all(Option::is_some)
-    }
-
     /// The names that have never had an address.
     pub(crate) fn unfound(&self) -> Vec<String> {
         let found = self.found.lock();
-        let unfound = self.peers.iter().zip(&found.addresses).filter(|it| it.1.as_ref().is_none_or(Vec::is_empty));
+        let unfound = self.peers.iter().zip(&found.addresses).filter(|it| it.1.is_empty());
         unfound.map(|it| it.0.host.clone()).collect()
     }
 
-    /// The same, unless multicast makes up for them. `heard` has each publisher's host, and whether its multicast arrives.
-    ///
-    /// That takes multicast from another peer, since `peers` may list only the hosts beyond its reach, and from one
-    /// unlisted host for each of the names. A host's own multicast shows nothing.
-    pub(crate) fn left_out(&self, heard: impl Iterator<Item = (Ipv4Addr, bool)>, own: Ipv4Addr) -> Vec<String> {
-        let heard = BTreeSet::from_iter(heard.filter(|it| it.0 != own));
-        let listed = BTreeSet::from_iter(self.found.lock().addresses.iter().flatten().flatten().map(|it| *it.ip()));
-        let (unfound, unlisted) = (self.unfound(), heard.iter().filter(|it| !listed.contains(&it.0)).count());
-        let is_made_up_for = heard.iter().all(|it| it.1) && (unfound.len()..heard.len()).contains(&unlisted);
-        if is_made_up_for { Vec::new() } else { unfound }
-    }
-
-    /// Every address at which a publisher may be, if that has changed.
-    pub(crate) fn take_news(&self) -> Option<Vec<SocketAddrV4>> {
-        let Found { addresses, is_news } = &mut *self.found.lock();
-        std::mem::take(is_news).then(|| addresses.iter().flatten().flatten().copied().collect())
+    /// Every host at which a publisher may be, and every name that has no address, if that has changed.
+    pub(crate) fn take_news(&self, own: Ipv4Addr) -> Option<Vec<ListedPeer>> {
+        let Found { addresses, told_at } = &mut *self.found.lock();
+        let listed = self.peers.iter().zip(addresses).flat_map(|(peer, addresses)| peer.listed(addresses, own));
+        (told_at.replace(own) != Some(own)).then(|| listed.collect())
     }
 }
 
@@ -193,12 +193,14 @@ impl Entry {
         if let (false, Err(error)) = (std::mem::replace(&mut self.is_failing, hosts.is_err()), &hosts) {
             crate::log::warn(format!("cannot find the peer `{}`: {error}; will keep trying", self.peer.host));
         }
-        let Found { addresses, is_news } = &mut *found.lock();
-        let known = addresses[self.index].get_or_insert_default();
+        let Found { addresses, told_at } = &mut *found.lock();
+        let known = &mut addresses[self.index];
         if let Ok(mut hosts) = hosts {
             hosts.sort_unstable();
             let at_each_port = |&host| self.ports.iter().map(move |port| SocketAddrV4::new(host, port));
-            *is_news |= std::mem::replace(known, hosts.iter().flat_map(at_each_port).collect()) != *known;
+            if std::mem::replace(known, hosts.iter().flat_map(at_each_port).collect()) != *known {
+                *told_at = None;
+            }
         }
     }
 }
@@ -232,26 +234,25 @@ mod tests {
         let resolver = Resolver::looking_up(&config, look_up).unwrap().unwrap();
         let has_both = |_| {
             std::thread::sleep(Duration::from_millis(10));
-            resolver.take_news().is_some_and(|all| BTreeSet::from_iter(all.iter().map(|it| it.ip())).len() == 2)
+            let news = resolver.take_news(Ipv4Addr::LOCALHOST);
+            news.is_some_and(|all| all.iter().map(|it| it.addresses.is_empty()).eq([true, false, false]))
         };
-        assert!((0..6000).any(has_both) && !resolver.has_tried_all());
+        assert!((0..6000).any(has_both));
     }
 
     #[test]
-    fn a_name_that_is_not_found_is_left_out_unless_multicast_makes_up_for_it() {
-        let look_up: LookUp = |peer| Ok(Vec::from_iter(peer.address()));
-        let config = Config { peers: peers("north 192.0.2.1 192.0.2.2"), ..Config::default() };
-        let resolver = Resolver::looking_up(&config, look_up).unwrap().unwrap();
-        let [own, listed, unlisted] = [1, 2, 3].map(|it| Ipv4Addr::new(192, 0, 2, it));
-        assert!(resolver.left_out([(listed, true), (unlisted, true)].into_iter(), own).is_empty());
-        for heard in [
-            [(listed, false), (unlisted, true)],
-            [(listed, true), (unlisted, false)],
-            [(listed, true), (listed, true)],
-            [(own, true), (unlisted, true)],
-        ] {
-            assert_eq!(resolver.left_out(heard.into_iter(), own), ["north"], "{heard:?}");
-        }
+    fn each_address_of_a_name_is_a_peer_of_its_own_and_loopback_means_this_host() {
+        let [own, other] = [1, 2].map(|it| Ipv4Addr::new(192, 0, 2, it));
+        let listed = |peer: &str, hosts: &[Ipv4Addr]| {
+            let addresses = Vec::from_iter(hosts.iter().map(|&it| SocketAddrV4::new(it, 9)));
+            Vec::from_iter(
+                peers(peer)[0].listed(&addresses, own).iter().map(|it| format!("{} {:?}", it.name, it.addresses)),
+            )
+        };
+        assert_eq!(listed("feed", &[]), ["feed []"]);
+        assert_eq!(listed("feed:9", &[Ipv4Addr::new(127, 0, 1, 1)]), ["feed:9 [192.0.2.1:9]"]);
+        assert_eq!(listed("127.0.0.1", &[Ipv4Addr::LOCALHOST]), ["127.0.0.1 [127.0.0.1:9]"]);
+        assert_eq!(listed("feed", &[own, other]), ["feed@192.0.2.1 [192.0.2.1:9]", "feed@192.0.2.2 [192.0.2.2:9]"]);
     }
 
     #[test]

@@ -9,15 +9,15 @@ use anyhow::{Result, bail, ensure};
 use lineside::{Config, Entry, Status, Update, Watcher};
 use serde::Serialize;
 
-use crate::bus_options::ensure_peers_are_found;
 use crate::state_output::{Value, harmless, write_entry};
+use crate::vigil::ensure_none_left_out;
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints only a state that is complete and fresh. The exit code is 1 if there is none in time, if \
 no publisher keeps such a topic, if KEY has no value, or if publishers disagree about a value, which only --json then \
-prints. Only --expect can tell it of a publisher that is dead. Without that, it also fails if a name in --peers \
-is not found, and multicast does not make up for it.
+prints. Only --expect can tell it of a publisher that is dead. Without that, it also fails if no publisher \
+answers from one of --peers, or one is heard under another key.
 
 Examples:
   lineside get signal.north N17
@@ -64,7 +64,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
             Some(_) => {}
             None => {
                 if expected.is_empty() {
-                    ensure_peers_are_found(&watcher.hearing().0.left_out_peers())?;
+                    ensure_none_left_out(watcher.hearing().0)?;
                 }
                 let entries = Vec::from_iter(watcher.entries(&arguments.pattern).filter(is_wanted));
                 // Two feeds of one source differ for a moment at each change.
@@ -95,7 +95,11 @@ fn first_dispute(entries: &[Entry<'_>]) -> Option<String> {
 
 fn shortfall(status: &Status, is_kept: bool, unreadable: &HashSet<String>) -> Option<String> {
     Some(if !status.waiting_for.is_empty() {
-        let why = |name| if unreadable.contains(name) { " (which speaks another wire format)" } else { "" };
+        let why = |name: &String| match name.starts_with(Status::PEER_PREFIX) {
+            true => " (from which no publisher has answered; take it out of `peers`, or use --expect)",
+            false if unreadable.contains(name) => " (which speaks another wire format)",
+            false => "",
+        };
         let names = Vec::from_iter(status.waiting_for.iter().map(|name| format!("{name}{}", why(name))));
         format!("the state is not complete without {}", names.join(", "))
     } else if !is_kept {

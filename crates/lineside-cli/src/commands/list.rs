@@ -8,7 +8,7 @@ use lineside::Config;
 use lineside_proto::topic;
 use serde::Serialize;
 
-use crate::bus_options::ensure_peers_are_found;
+use crate::bus_options::ensure_peers_answered;
 use crate::survey::{Surveyor, tables};
 use crate::table::show;
 
@@ -59,7 +59,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
     );
     ensure!(!surveyor.hears_another_key(), "publishers under another key are left out; try `lineside doctor`");
-    ensure_peers_are_found(&surveyor.left_out_peers())?;
+    ensure_peers_answered(&surveyor.left_out_peers())?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -19,7 +19,7 @@ use crate::vigil::{CUT_OFF, Vigil, report_left_out};
     after_help = "Keys go to standard output and notices to standard error; with --json, both go to standard output, \
 in order. After a loss or a restart it prints the differences, deleted keys included. Without --latest, it waits \
 up to 2 s after Ctrl-C or --timeout for what was changed before, and the exit code is 3 if it missed any changes, or \
-may have, as when a publisher crashes or a name in --peers is never found.
+may have, as when a publisher crashes or one of --peers never answers.
 
 Examples:
   lineside watch 'signal.>' --expect north-box,south-box

@@ -8,7 +8,6 @@ use lineside::Config;
 use lineside::observer::{Observer, Sighting};
 
 use super::{Check, Finding, arp, firewall, paths, some_of};
-use crate::bus_options::ensure_peers_are_found;
 
 /// Long enough to miss a publisher that the others name.
 const GLANCE: Duration = Duration::from_millis(1200);
@@ -46,7 +45,9 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
             continue;
         }
         findings.extend(heavy_loss(&observer));
-        if let Err(error) = ensure_peers_are_found(&observer.unfound_peers()) {
+        let unfound = observer.unfound_peers().join(", ");
+        if !unfound.is_empty() {
+            let error = format!("cannot find {unfound} of `peers`, so any publishers there are left out");
             findings.push(Check("bus").failure(error, "mend the name or the name service, or take it out of `peers`"));
         }
         if observer.publishers().next().is_none() && config.peers.is_empty() && findings.is_empty() {

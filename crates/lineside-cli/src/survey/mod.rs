@@ -67,8 +67,7 @@ impl Surveyor {
     }
 
     fn under_other_keys(&self) -> u64 {
-        let sockets = self.observer.socket_counters();
-        sockets.dropped_key_missing + sockets.dropped_not_sealed + sockets.dropped_unknown_key
+        crate::vigil::under_other_keys(&self.observer.socket_counters())
     }
 
     pub fn resolve_doubts(&mut self) -> Result<()> {

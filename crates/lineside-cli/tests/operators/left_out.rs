@@ -15,11 +15,26 @@ fn signal_box(host: &Namespace, number: usize, options: &str) -> Process {
 
 #[test]
 fn readers_give_3_beside_a_publisher_under_another_key() {
+    assert_readers_give_3_beside_a_stranger([true, true], "dropped_unknown_key");
+}
+
+#[test]
+fn readers_with_a_key_give_3_beside_a_publisher_with_none() {
+    assert_readers_give_3_beside_a_stranger([true, false], "dropped_not_sealed");
+}
+
+#[test]
+fn readers_with_no_key_give_3_beside_a_publisher_with_one() {
+    assert_readers_give_3_beside_a_stranger([false, true], "dropped_key_missing");
+}
+
+/// `have_keys` says whether the readers and their own publisher have a key, and whether the stranger has.
+fn assert_readers_give_3_beside_a_stranger(have_keys: [bool; 2], dropped: &str) {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let [new, old, tape] = ["new", "old", "tape"].map(|it| directory.path().join(it).display().to_string());
-    let [new, old] = [new, old].map(|key| {
+    let [new, old] = [(new, have_keys[0]), (old, have_keys[1])].map(|(key, has_key)| {
         assert_eq!(run(&host, &format!("keygen {key}")).0, 0);
-        format!("--interface lo --set key_file={key}")
+        format!("--interface lo {}", if has_key { format!("--set key_file={key}") } else { String::new() })
     });
     let _boxes = [signal_box(&host, 0, &new), signal_box(&host, 1, &old)];
     let codes = ["sub", "watch", &format!("record {tape}")].map(|command| {
@@ -27,12 +42,14 @@ fn readers_give_3_beside_a_publisher_under_another_key() {
         eventually("it has heard both", || {
             let readings = parse_lines(&run(&host, &format!("stat --json {}", reader.id())).1);
             let has = |name| readings.iter().all(|it| it["counters"][name] != 0);
-            (!readings.is_empty() && has("publishers") && has("dropped_unknown_key")).then_some(())
+            (!readings.is_empty() && has("publishers") && has(dropped)).then_some(())
         });
         reader.terminate().unwrap();
         finish(reader).0
     });
     assert_eq!((codes, run(&host, &format!("replay {tape} --speed max")).0), ([3; 3], 3));
+    assert_eq!(run(&host, &format!("get signal.> --timeout 60s --expect box-0 {new}")).0, 0);
+    eventually("get fails", || (run(&host, &format!("get signal.> --timeout 60s {new}")).0 == 1).then_some(()));
 }
 
 #[test]
@@ -48,7 +65,6 @@ fn a_count_that_is_not_reached_after_a_cut_gives_3() {
 
 /// A pause stands for the queue of a full link.
 #[test]
-#[should_panic(expected = "gave 0 for half of the state")]
 fn get_with_peers_waits_for_a_host_that_answers_late() {
     let network = Network::with_hosts(3).unwrap();
     (0..3).for_each(|it| network.drop_matching(Link::Host(it), Direction::Down, "ip daddr 224.0.0.0/4").unwrap());
@@ -59,7 +75,17 @@ fn get_with_peers_waits_for_a_host_that_answers_late() {
     (0..300).take_while(|_| get.try_wait().unwrap().is_none()).for_each(|_| sleep(Duration::from_millis(100)));
     late.resume().unwrap();
     let (code, out) = finish(get);
-    assert!(code != 0 || out.lines().count() == 2, "gave 0 for half of the state");
+    assert_eq!((code, out.lines().count()), (0, 2), "it did not wait for the whole state");
+}
+
+#[test]
+fn get_needs_only_one_address_of_a_peer_on_two_lans() {
+    let (network, both) = (Network::with_hosts(2).unwrap(), "--interface eth0,eth1");
+    let spare = network.second_lan().unwrap();
+    let _box = signal_box(network.host(0), 0, both);
+    spare.cut(Link::Host(1)).unwrap();
+    let peers = format!("{},{}", network.host(0).address(), spare.host(0).address());
+    assert_eq!(run(network.host(1), &format!("get signal.> --timeout 60s --peers {peers} {both}")).0, 0);
 }
 
 #[test]

@@ -157,11 +157,13 @@ fn doctor_and_ls_with_peers_fail_if_one_publisher_of_two_cannot_be_reached() {
     let _publishers = [0, 1].map(|host| start(network.host(host), &format!("pub news --name box{host}")));
     let ask = |command| run(network.host(3), &format!("{command} --peers 10.201.0.1,10.201.0.2,10.201.0.3"));
     eventually("both answer", || (ask("ls").1.matches("box").count() == 2).then_some(()));
-    eventually("all is well", || (ask("doctor").0 == 0 && ask("ls").0 == 0).then_some(()));
+    let list_two = || run(network.host(3), "ls --peers 10.201.0.1,10.201.0.2");
+    eventually("all is well", || (ask("doctor").0 == 0 && list_two().0 == 0).then_some(()));
+    assert_eq!(ask("ls").0, 1, "a spare looks like a host that is slow to answer");
     network.drop_matching(Link::Host(1), Direction::Down, "ip saddr 10.201.0.4").unwrap();
     let (_, said) = eventually("doctor fails", || Some(ask("doctor")).filter(|it| it.0 == 1));
     assert!(said.contains("10.201.0.2") && !said.contains("10.201.0.3"), "{said}");
-    eventually("ls knows that it lacks one", || Some(ask("ls")).filter(|it| it.0 == 1 && it.1.contains("box0")));
+    eventually("ls knows that it lacks one", || Some(list_two()).filter(|it| it.0 == 1 && it.1.contains("box0")));
 }
 
 /// So it is when the publishers speak another version.

@@ -217,5 +217,5 @@ fn no_command_takes_the_rest_for_the_whole_bus_while_a_peers_name_is_not_found()
     let _signal_box = start(&host, "put signal.south S1=clear --name south --interface lo");
     let code = |command| run(&host, &format!("{command} --interface lo --peers 127.0.0.1,north.invalid")).0;
     assert_eq!(code("get signal.> --expect south --timeout 60s"), 0);
-    assert_eq!(["get signal.> --timeout 60s", "ls", "doctor"].map(code), [1; 3]);
+    assert_eq!(["get signal.> --timeout 10s", "ls", "doctor"].map(code), [1; 3]);
 }

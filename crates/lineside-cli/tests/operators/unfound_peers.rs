@@ -14,7 +14,7 @@ fn codes(has_multicast: bool) -> Vec<i32> {
     }
     let _boxes = [0, 1].map(|it| start(network.host(it), &format!("put signal.{it} S1=clear --name box-{it}")));
     let (desk, tape) = (network.host(2), directory.path().join("tape").display().to_string());
-    // The empty label fails the look-up at once. One that is still under way would leave the commands behind instead.
+    // The empty label fails the look-up at once.
     let with_peers = |command: &str| format!("{command} --peers {},north..invalid", network.host(0).address());
     let readers = ["sub", "watch", &format!("record {tape}")].map(|command| {
         let mut reader = start(desk, &with_peers(&format!("{command} signal.> --timeout 2min")));
@@ -27,7 +27,7 @@ fn codes(has_multicast: bool) -> Vec<i32> {
         reader.terminate().unwrap();
         finish(reader).0
     });
-    let others = [&format!("replay {tape} --speed max"), "get signal.> --timeout 60s", "ls --wait 4s"];
+    let others = [&format!("replay {tape} --speed max"), "get signal.> --timeout 10s", "ls --wait 4s"];
     [readers, others.map(|command| run(desk, &with_peers(command)).0)].concat()
 }
 
@@ -37,6 +37,6 @@ fn without_multicast_no_command_gives_0() {
 }
 
 #[test]
-fn multicast_from_both_hosts_makes_up_for_the_name() {
-    assert_eq!(codes(true), [0; 6]);
+fn multicast_from_an_unlisted_host_does_not_make_up_for_the_name() {
+    assert_eq!(codes(true), [3, 3, 3, 3, 1, 1]);
 }

@@ -14,7 +14,7 @@ use super::remote_epoch::RemoteEpoch;
 use crate::lans::Lans;
 use crate::time::ms;
 use crate::wire::Service;
-use crate::{Instant, Membership};
+use crate::{Instant, ListedPeer, Membership};
 
 /// Three heartbeats, and time to join their group.
 const DISCOVERY: Duration = ms(160);
@@ -25,20 +25,17 @@ const LONGEST_BETWEEN_WELCOMES: Duration = ms(2000);
 impl Subscriber {
     /// Looks for publishers at these addresses too, by unicast, in place of any given before.
     pub fn set_peers(&mut self, addresses: &[SocketAddrV4]) {
-        self.peers.set(addresses);
+        self.list_peers(ListedPeer::by_host(addresses));
     }
 
-    /// The host of each publisher that has answered, and whether its multicast arrives.
-    pub fn hosts(&self) -> impl Iterator<Item = (Ipv4Addr, bool)> {
-        self.feeds.iter().flatten().filter(|it| it.contact.token().is_some()).map(|feed| {
-            let reception = &feed.path.reception;
-            (*feed.contact.address.ip(), reception.has_had_multicast() && !reception.lacks_multicast())
-        })
+    /// The same, for peers that have names, and some of which may have no address yet.
+    pub fn list_peers(&mut self, peers: Vec<ListedPeer>) {
+        self.peers.set(peers);
     }
 
-    /// Says whether the addresses of some peers are still being looked up for the first time.
-    pub fn await_peers(&mut self, are_awaited: bool) {
-        self.peers.are_awaited = are_awaited;
+    /// The listed peers from which no publisher has answered. Any publishers there are unknown.
+    pub fn unanswered_peers(&self) -> impl Iterator<Item = &str> {
+        self.peers.unanswered()
     }
 
     /// The ports of which a publisher takes the first that is free. Without multicast, new ones are looked for there.
@@ -58,7 +55,7 @@ impl Subscriber {
 
     /// Whether a publisher may simply not have been heard yet.
     pub fn is_discovering(&self) -> bool {
-        self.listened < DISCOVERY || self.peers.are_untried()
+        self.listened < DISCOVERY || self.peers.is_knocking()
     }
 
     /// Whether it hears no publisher, and has had traffic under another key since it last did.
@@ -77,6 +74,7 @@ impl Subscriber {
         if !lans.has_peers() {
             return;
         }
+        self.peers.note_other_lan(lans);
         for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
             let heard = lans.heard_from_besides(feed.contact.address, feed.contact.aliases());
             if heard.is_some_and(|it| feed.contact.note_aliases(it)) {

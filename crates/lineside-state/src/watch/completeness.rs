@@ -127,7 +127,9 @@ impl Watches {
         let unnamed = unnamed.filter(|name| member::feed_of(name).is_none_or(|feed| !self.roster.has_member_of(feed)));
         let unreadable = self.unreadable.iter().map(String::as_str).filter(|_| watch.expected.is_empty());
         let unplaced = watch.unplaced.iter().map(String::as_str).filter(|_| watch.covers.is_none());
-        let lagging = BTreeSet::from_iter(lagging.chain(unreadable).chain(unplaced));
+        let needs_peers = watch.expected.is_empty() && watch.covers.is_none();
+        let peers = self.unanswered_peers.iter().map(String::as_str).filter(|_| needs_peers);
+        let lagging = BTreeSet::from_iter(lagging.chain(unreadable).chain(unplaced).chain(peers));
         let all = BTreeSet::from_iter(all.chain(unnamed).chain(lagging.iter().copied())).into_iter().map(str::to_owned);
         let is_doubted = |name: &String| {
             watch.expected.contains(name) && self.roster.doubts(name) && streams.iter().all(|it| it.publisher != name)

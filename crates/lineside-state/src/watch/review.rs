@@ -10,7 +10,7 @@ use super::arbiter::STEADY_AFTER;
 use super::freshness::is_live;
 use super::roster::{PATIENCE, is_replaced, is_running, listed_at, stand_ins};
 use super::stream::Stream;
-use super::update::{Lapse, Pace};
+use super::update::{Lapse, Pace, Status};
 use super::view::{Standing, View};
 use super::{MOST_UNNAMED, Watches};
 
@@ -39,6 +39,9 @@ impl Watches {
         let unreadable = BTreeSet::from_iter(subscriber.other_formats().map(|it| it.name.clone()));
         self.has_news |= was_locked_out != self.is_locked_out || unreadable != self.unreadable;
         self.unreadable = unreadable;
+        let peers = subscriber.unanswered_peers().map(|name| format!("{}{name}", Status::PEER_PREFIX));
+        let peers = BTreeSet::from_iter(peers.filter(|it| !self.forgotten_peers.contains(it)));
+        self.has_news |= std::mem::replace(&mut self.unanswered_peers, peers) != self.unanswered_peers;
         for life in subscriber.take_unnamed_state().filter(|it| !roster.has_forgotten(it.epoch)) {
             self.has_news = true;
             for watch in self.watches.values_mut().filter(|it| it.unnamed.len() < MOST_UNNAMED) {

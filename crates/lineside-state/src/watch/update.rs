@@ -118,8 +118,14 @@ pub struct Status {
     pub lag: Duration,
     /// Those whose streams are all in step, and who are heard and have not closed.
     pub publishers: Vec<String>,
-    /// Those that are expected or have a stream here, and are not among the others.
+    /// Those that are expected or have a stream here, and are not among the others. A watch that expects nobody also
+    /// waits for each of the `peers` from which no publisher has answered, such as `peer:feed1`.
     pub waiting_for: Vec<String>,
+}
+
+impl Status {
+    /// In `waiting_for`, this comes before the name of one of the `peers` from which no publisher has answered.
+    pub const PEER_PREFIX: &str = "peer:";
 }
 
 /// One publisher's value for a key.

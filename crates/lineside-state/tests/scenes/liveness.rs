@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_proto::{Destination, Instant, Subscriber};
-use lineside_state::{Pace, WatchId, Watches};
+use lineside_proto::{Destination, Instant, ListedPeer, Subscriber};
+use lineside_state::{Pace, Status, WatchId, Watches};
 
 use crate::bus::{Bus, Desk};
 
@@ -347,12 +347,13 @@ fn a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks(
     let ports = [100, 101, 102].map(|port| SocketAddrV4::new([192, 0, 2, 1].into(), port));
     let mut watches = Watches::new(Pace::Every);
     let (watch, mut knocks) = (watches.watch(start, &mut subscriber, "a.>", &[]).unwrap(), Vec::new());
-    subscriber.await_peers(true);
+    subscriber.list_peers(vec![ListedPeer { name: "box".into(), addresses: Vec::new() }]);
     let complete_at = (0..2000).find(|&millis| {
         let now = start + Duration::from_millis(millis);
         if millis == 400 {
-            subscriber.set_peers(&ports);
-            subscriber.await_peers(false);
+            subscriber.list_peers(vec![ListedPeer { name: "box".into(), addresses: ports.to_vec() }]);
+            // As an answer from its first port would, this leaves only the other ports to wait for.
+            watches.forget("peer:box");
         }
         subscriber.note_drained(now);
         knocks.extend(std::iter::from_fn(|| subscriber.poll_transmit(now, &mut [0; 1472])).map(|it| it.to));
@@ -364,15 +365,15 @@ fn a_watch_is_not_complete_until_every_port_of_its_peers_has_had_several_knocks(
     assert!(complete_at.is_some() && counts.iter().all(|&count| count >= 5), "{counts:?} by {complete_at:?}");
 }
 
-/// When a watch of so many silent hosts is complete, and when each of their ports had its knocks.
-fn knock_at_silent_hosts(hosts: u8) -> (u64, BTreeMap<SocketAddrV4, Vec<u64>>) {
+/// The status of a watch of so many silent hosts after so long, and when each of their ports had its knocks.
+fn knock_at_silent_hosts(hosts: u8, millis: u64) -> (Status, BTreeMap<SocketAddrV4, Vec<u64>>) {
     let start = Instant::default();
     let mut subscriber = Subscriber::new(Default::default(), [1; 32], start).unwrap();
     let ports = |host| (100..116).map(move |port| SocketAddrV4::new([192, 0, 2, host].into(), port));
     subscriber.set_peers(&Vec::from_iter((1..=hosts).flat_map(ports)));
     let (mut watches, mut knocks) = (Watches::new(Pace::Every), BTreeMap::<_, Vec<_>>::new());
     let watch = watches.watch(start, &mut subscriber, "a.>", &[]).unwrap();
-    let complete_at = (0..3000).find(|&millis| {
+    let statuses = (0..millis).map(|millis| {
         let now = start + Duration::from_millis(millis);
         subscriber.note_drained(now);
         while let Some(knock) = subscriber.poll_transmit(now, &mut [0; 1472]) {
@@ -381,22 +382,21 @@ fn knock_at_silent_hosts(hosts: u8) -> (u64, BTreeMap<SocketAddrV4, Vec<u64>>) {
         }
         subscriber.consume_events(usize::MAX);
         watches.tend(now, &mut subscriber);
-        watches.status(now, &subscriber, watch).unwrap().is_complete
+        watches.status(now, &subscriber, watch).unwrap()
     });
-    (complete_at.expect("it is never complete"), knocks)
+    (statuses.inspect(|it| assert!(!it.is_complete)).last().unwrap(), knocks)
 }
 
-/// Every knock waits for the answer to ARP, and the kernel asks again only after a second.
+/// A slow host and an empty one look alike, so no timeout can settle it.
 #[test]
-fn a_watch_is_not_complete_until_a_silent_peer_has_had_a_second_request_for_its_address() {
-    let (complete_at, knocks) = knock_at_silent_hosts(2);
-    assert!(knocks.values().all(|times| complete_at > times[0] + 1100), "complete at {complete_at} ms");
+fn a_watch_is_never_complete_while_a_peer_has_not_answered_and_names_that_peer() {
+    assert_eq!(knock_at_silent_hosts(2, 30_000).0.waiting_for, ["peer:192.0.2.1", "peer:192.0.2.2"]);
 }
 
 /// Knocks at hosts that are down stay in the socket's buffer, of which a stock one has room for some 160 more when it is renewed.
 #[test]
 fn peers_that_are_down_do_not_crowd_out_the_first_knocks_at_others() {
-    let (_, knocks) = knock_at_silent_hosts(40);
+    let (_, knocks) = knock_at_silent_hosts(40, 1500);
     let mut bursts = BTreeMap::<u64, usize>::new();
     knocks.values().flatten().for_each(|&at| *bursts.entry(at).or_default() += 1);
     let fitting = knocks.values().map(|times| times.iter().filter(|at| bursts[at] <= 160).count());

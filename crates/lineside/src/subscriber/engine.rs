@@ -194,7 +194,7 @@ impl Engine {
     }
 
     pub(super) fn left_out_peers(&self) -> Vec<String> {
-        self.resolver.iter().flat_map(|it| it.left_out(self.protocol.hosts(), self.host())).collect()
+        self.protocol.unanswered_peers().map(str::to_owned).collect()
     }
 
     pub(super) fn host(&self) -> std::net::Ipv4Addr {
@@ -203,9 +203,8 @@ impl Engine {
 
     /// The sockets were last looked at no earlier than `looked_at`. Returns the time.
     pub(super) fn take_turn(&mut self, began_at: Instant, looked_at: Instant) -> Result<Instant> {
-        self.protocol.await_peers(self.resolver.as_ref().is_some_and(|it| !it.has_tried_all()));
-        if let Some(addresses) = self.resolver.as_ref().and_then(Resolver::take_news) {
-            self.protocol.set_peers(&addresses);
+        if let Some(peers) = self.resolver.as_ref().and_then(|it| it.take_news(self.host())) {
+            self.protocol.list_peers(peers);
         }
         if let Some(allowance) = &mut self.allowance {
             allowance.note_held(self.protocol.held_bytes());
