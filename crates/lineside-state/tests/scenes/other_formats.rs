@@ -158,7 +158,8 @@ fn a_greeting_that_tells_of_another_format_is_no_longer_than_the_knock_whatever_
     let [mut old, mut new] = [("o", 7), ("n", 8)]
         .map(|(name, seed)| Publisher::new(settings.clone(), &name.repeat(64), [seed; 32], bus.now()).unwrap());
     let now = bus.now() + std::time::Duration::from_secs(86_400);
-    // Its date, its uptime and its close make its greeting longer.
+    // Its date, its uptime, its state and its close make its greeting longer.
+    new.mark_complete();
     new.poll_transmit(now, buffer);
     new.close();
     while new.poll_transmit(now, buffer).is_some() {}
