@@ -1,0 +1,249 @@
+//! A member's side: checks the application's numbers, and keeps the facts that records and pledges state.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::table::Table;
+use crate::{Kind, Lease, Located, MAX_SPANS, Pledge, Position, Span, TopicKey};
+
+/// The history has at most this many entries for a window, which is one a millisecond for a window of 10 s.
+const MARKS_PER_WINDOW: u32 = 10_000;
+
+/// A call that would make a member state something false. The call has changed nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum LedgerError {
+    /// Runs begin at 1.
+    #[error("a member's run must be 1 or more")]
+    ZeroRun,
+    /// The number stands for the start or the end of a run.
+    #[error("number {0} is out of range: numbers go from 1 to {max}", max = Position::END - 1)]
+    OutOfRange(u64),
+    /// The member has already read this far.
+    #[error(
+        "number {number} is not above {through}, which this member has already reached: \
+         numbers must rise across all of a feed's topics, and begin again only in a new run"
+    )]
+    NotRising {
+        /// The number that was given.
+        number: u64,
+        /// The last that the member has read.
+        through: u64,
+    },
+    /// A member with keyed state has missed part of its source.
+    #[error(
+        "a member with keyed state cannot jump over numbers {first} to {last}, since its keys would be wrong: \
+         call skip_to if they were unused, or else open the member again and load its state"
+    )]
+    JumpWithState {
+        /// The first number that was missed.
+        first: u64,
+        /// The last.
+        last: u64,
+    },
+    /// The run has been finished, or the member has closed.
+    #[error("this member has finished its run or closed, and can publish nothing more")]
+    Ended,
+}
+
+/// Links each of a topic's records to the one before, through any retirements.
+#[derive(Debug, Clone)]
+struct Chain {
+    /// The topic has had no event above this number.
+    last: u64,
+    /// The window has every record of the topic above this number.
+    floor: u64,
+}
+
+/// How a member stood at some uptime.
+#[derive(Debug, Clone, Copy)]
+struct Mark {
+    uptime: Duration,
+    through: u64,
+    lease_until: Duration,
+}
+
+/// What one epoch of a member knows of its source. It needs no disk and no other member.
+///
+/// It has an entry for each name in the publisher's catalog, so the catalog's limit bounds it.
+#[derive(Debug, Clone)]
+pub struct Ledger {
+    run: u64,
+    window: Duration,
+    pledge: Pledge,
+    chains: Table<Chain>,
+    has_state: bool,
+    /// One for each [`Ledger::note_time`] of the last window, and one before it.
+    history: VecDeque<Mark>,
+}
+
+impl Ledger {
+    /// Opens a member in this run. It has no position until its first number, and vouches for nothing until then.
+    pub fn new(run: u64, window: Duration) -> Result<Self, LedgerError> {
+        if run == 0 {
+            return Err(LedgerError::ZeroRun);
+        }
+        let (pledge, chains, history) = (Pledge::default(), Table::new(), VecDeque::new());
+        Ok(Self { run, window, pledge, chains, has_state: false, history })
+    }
+
+    /// The run that it was opened in.
+    pub fn run(&self) -> u64 {
+        self.run
+    }
+
+    /// Adds a name, unless it is still there from before a retirement.
+    pub fn declare(&mut self, name: &str, kind: Kind) -> TopicKey {
+        self.has_state |= kind == Kind::State;
+        // The name may have had events before, in a topic that has been forgotten.
+        let chain = Chain { last: self.pledge.forgotten, floor: self.pledge.forgotten };
+        self.chains.find(name, kind).unwrap_or_else(|| self.chains.insert_with(name, kind, |_| chain))
+    }
+
+    /// Takes a message, change or retirement, and returns its record's `after`. If the number does not follow the
+    /// last, the member has missed those between.
+    ///
+    /// # Panics
+    /// If the topic has been forgotten.
+    #[inline]
+    pub fn publish(&mut self, topic: TopicKey, number: u64) -> Result<u64, LedgerError> {
+        self.check(number)?;
+        match self.pledge.through() {
+            _ if number == 0 => return Err(LedgerError::OutOfRange(number)),
+            Some(through) if through == number => return Err(LedgerError::NotRising { number, through }),
+            _ => self.resume_after(number - 1)?,
+        }
+        let span = self.pledge.spans.last_mut().expect("resume_after leaves a span");
+        span.through = number;
+        Ok(std::mem::replace(&mut self.chains[topic].last, number).max(span.after))
+    }
+
+    /// The source has no events between the last number and this one, inclusive. As a member's first call, this says
+    /// only where the member begins.
+    pub fn skip_to(&mut self, number: u64) -> Result<(), LedgerError> {
+        self.check(number)?;
+        self.extend_to(number);
+        Ok(())
+    }
+
+    /// The member reads on from the event after this number, and knows nothing of any that it has passed over.
+    #[inline]
+    pub fn resume_after(&mut self, number: u64) -> Result<(), LedgerError> {
+        self.check(number)?;
+        let spans = &mut self.pledge.spans;
+        match spans.last() {
+            Some(last) if last.through == number => return Ok(()),
+            Some(last) if self.has_state => {
+                return Err(LedgerError::JumpWithState { first: last.through + 1, last: number });
+            }
+            Some(last) if last.after == last.through => _ = spans.pop(),
+            _ if spans.len() == MAX_SPANS => _ = spans.remove(0),
+            _ => {}
+        }
+        spans.push(Span { after: number, through: number });
+        Ok(())
+    }
+
+    /// The run has no more events.
+    pub fn finish(&mut self) -> Result<(), LedgerError> {
+        self.check_open()?;
+        self.extend_to(Position::END);
+        Ok(())
+    }
+
+    /// This member is leaving. That says nothing about the run.
+    pub fn close(&mut self) {
+        self.pledge.is_closed = true;
+    }
+
+    /// Every topic that has keys has been declared and loaded.
+    pub fn complete_state(&mut self) {
+        (self.has_state, self.pledge.has_whole_state) = (true, true);
+    }
+
+    /// The member is level with its source, and the application will say so again within this time.
+    pub fn alive(&mut self, uptime: Duration, within: Duration) {
+        if !self.pledge.spans.is_empty() {
+            self.pledge.lease = Some(Lease { level_at: uptime, until: uptime.saturating_add(within) });
+        }
+    }
+
+    /// The member has lost its source, and vouches for nothing until the next [`Ledger::alive`].
+    pub fn source_gone(&mut self) {
+        self.pledge.lease = None;
+    }
+
+    /// This record has left the window.
+    #[inline]
+    pub fn expire(&mut self, topic: TopicKey, number: u64) {
+        self.pledge.expired = self.pledge.expired.max(number);
+        if let Some(chain) = self.chains.get_mut(topic) {
+            chain.floor = chain.floor.max(number);
+        }
+    }
+
+    /// The last topic of this name has left the catalog.
+    pub fn forget(&mut self, name: &str, kind: Kind) {
+        if let Some(chain) = self.chains.remove(name, kind) {
+            self.pledge.forgotten = self.pledge.forgotten.max(chain.last);
+        }
+    }
+
+    /// The window has every record of the topic above this number. A subscriber needs it to place a stream.
+    ///
+    /// # Panics
+    /// If the topic has been forgotten.
+    pub fn floor(&self, topic: TopicKey) -> u64 {
+        self.chains[topic].floor
+    }
+
+    /// The pledge for a heartbeat. The heartbeat's list of streams must count every record published so far.
+    pub fn pledge(&self, uptime: Duration) -> Pledge {
+        Pledge { uptime, ..self.pledge.clone() }
+    }
+
+    /// Remembers how far the member has read by now. Call it after each batch of calls, and at each heartbeat.
+    pub fn note_time(&mut self, uptime: Duration) {
+        let Some(through) = self.pledge.through() else { return };
+        if self.history.back().is_some_and(|last| uptime <= last.uptime + self.window / MARKS_PER_WINDOW) {
+            return;
+        }
+        let lease_until = self.pledge.lease.map_or(Duration::ZERO, |lease| lease.until);
+        self.history.push_back(Mark { uptime, through, lease_until });
+        while self.history.get(1).is_some_and(|next| next.uptime + self.window <= uptime) {
+            self.history.pop_front();
+        }
+    }
+
+    /// How far the member had read at this uptime, erring early. There is no answer for a time before it had a
+    /// position, or more than a window ago.
+    pub fn locate(&self, uptime: Duration) -> Option<Located> {
+        let later = self.history.partition_point(|mark| mark.uptime <= uptime);
+        let mark = self.history[later.checked_sub(1)?];
+        // The mark may be from long before, if the process was paused.
+        Some(Located { position: Position::new(self.run, mark.through), was_level: uptime < mark.lease_until })
+    }
+
+    #[inline]
+    fn check_open(&self) -> Result<(), LedgerError> {
+        let has_ended = self.pledge.is_closed || self.pledge.through() == Some(Position::END);
+        if has_ended { Err(LedgerError::Ended) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn check(&self, number: u64) -> Result<(), LedgerError> {
+        self.check_open()?;
+        match self.pledge.through() {
+            _ if number == Position::END => Err(LedgerError::OutOfRange(number)),
+            Some(through) if number < through => Err(LedgerError::NotRising { number, through }),
+            _ => Ok(()),
+        }
+    }
+
+    fn extend_to(&mut self, number: u64) {
+        match self.pledge.spans.last_mut() {
+            Some(last) => last.through = number,
+            None => self.pledge.spans.push(Span { after: number, through: number }),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A cursor, and the rules by which members' ranges and the passing of time move it.
+
+use std::time::Duration;
+
+use super::member::{Member, Progress};
+use crate::{Cause, Event, Position, Sink, Subject};
+
+/// All that is owed up to a cursor has been delivered or named in a notice. Every rule keeps that so.
+#[derive(Debug, Clone, Copy, Hash)]
+pub(super) struct Cursor {
+    pub at: Position,
+    /// Every event above this position, up to the cursor, has been delivered.
+    pub unbroken_from: Position,
+}
+
+/// Gives one open notice for each spell in which a cursor is a window or more behind.
+#[derive(Debug, Clone, Copy, Hash)]
+pub(super) struct StallAlarm {
+    pub wanted_since: Duration,
+    pub has_fired: bool,
+}
+
+/// The positions against which one review judges every cursor.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Deadlines {
+    pub now: Duration,
+    pub window: Duration,
+    /// The highest position that had been announced a window ago.
+    pub window_old: Position,
+    /// The same for `Config::patience`.
+    pub patience_old: Position,
+    /// Cursors from here on are shown to be within a window of the present.
+    pub within_window: Option<Position>,
+}
+
+/// Positions above a cursor that nothing accounts for yet.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Gap {
+    /// Where a member or a held record takes up again.
+    pub through: Position,
+    /// Whether a member that was heard within a window may yet fill it.
+    pub may_fill: bool,
+    pub cause: Cause,
+}
+
+impl Cursor {
+    pub fn new(at: Position) -> Self {
+        Self { at, unbroken_from: at }
+    }
+
+    /// The furthest that one member's range takes this cursor. `progress` says how far a member has been read.
+    #[inline]
+    pub fn range_end(&self, members: &[Member], progress: impl Fn(&Member) -> Option<Progress>) -> Option<Position> {
+        members.iter().filter_map(|member| member.range_end(progress(member)?, self.at)).max()
+    }
+
+    /// The gap at this cursor, if anything is known to lie beyond it. `held_after` is that of the first held record.
+    pub fn gap(
+        &self,
+        members: &[Member],
+        progress: impl Fn(&Member) -> Option<Progress>,
+        held_after: Option<Position>,
+        deadlines: &Deadlines,
+    ) -> Option<Gap> {
+        let is_heard = |member: &&Member| member.sent_at.is_some_and(|at| deadlines.now < at + deadlines.window);
+        let offers = members.iter().filter(is_heard).filter_map(|member| member.offer(progress(member)?, self.at));
+        let through = offers.clone().chain(held_after).filter(|&offer| offer > self.at).min()?;
+        let was_read = members.iter().any(|member| member.span_after(self.at).is_some());
+        let cause = if was_read { Cause::Expired } else { Cause::NoMember };
+        Some(Gap { through, may_fill: offers.clone().any(|offer| offer == self.at), cause })
+    }
+
+    /// Passes over a gap, or the part of it in this cursor's run, with a notice for exactly the positions passed.
+    pub fn give_up(&mut self, subject: Subject, gap: Gap, sink: &mut impl Sink) {
+        let through = gap.through.min(Position::end_of(self.at.run));
+        sink.push(Event::Loss { subject, after: self.at, through, cause: gap.cause });
+        *self = Self::new(through);
+    }
+}
+
+impl Gap {
+    pub fn is_overdue(&self, deadlines: &Deadlines) -> bool {
+        self.through <= if self.may_fill { deadlines.window_old } else { deadlines.patience_old }
+    }
+}
+
+impl StallAlarm {
+    pub fn new(wanted_since: Duration) -> Self {
+        Self { wanted_since, has_fired: false }
+    }
+
+    #[inline]
+    pub fn check(&mut self, subject: Subject, at: Position, deadlines: &Deadlines, sink: &mut impl Sink) {
+        if deadlines.within_window.is_some_and(|due| at >= due) {
+            self.has_fired = false;
+        } else if !self.has_fired && deadlines.now >= self.wanted_since + deadlines.window {
+            self.has_fired = true;
+            sink.push(Event::OpenLoss { subject, after: at, cause: Cause::Stalled });
+        }
+    }
+}

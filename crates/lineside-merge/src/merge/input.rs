@@ -1,0 +1,250 @@
+//! The calls by which the transport tells a merge what members have said.
+//!
+//! The transport reads each member's stream of a topic in order. It reports only what it has read itself, and the merge
+//! works out which ranges of positions follow from that.
+
+use std::time::Duration;
+
+use super::member::{Catalog, Member, Progress};
+use super::state::{Alignment, align};
+use super::topic::{Topic, Track, held_cost};
+use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
+use crate::{Basis, Event, Kind, MemberId, Pledge, Position, Record, Sink, TopicKey};
+
+impl Merge {
+    /// Adds a member's epoch, unless it is known. The merge ignores a member until it has joined.
+    pub fn join(&mut self, id: MemberId, run: u64, rights: Rights) -> Result<(), LimitReached> {
+        if self.member(id).is_none() {
+            if self.members.len() >= self.config.max_members {
+                return Err(LimitReached::Members);
+            }
+            self.members.push(Member::new(id, run, rights));
+        }
+        Ok(())
+    }
+
+    /// The transport has dropped a member. What it has said stays true, so its held records are kept.
+    pub fn leave(&mut self, id: MemberId, sink: &mut impl Sink) {
+        for topic in self.topics.iter_mut().filter(|it| it.is_wanted) {
+            topic.advance(&self.members, &mut self.delivery, sink);
+            topic.tracks.retain(|track| track.member != id);
+        }
+        self.members.retain(|member| member.id != id);
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.forget_answer(id));
+    }
+
+    /// The names that a member may publish have changed. None of its records is delivered until it is given again, and
+    /// its catalog [must be declared again](Self::needs_catalog).
+    pub fn set_rights(&mut self, id: MemberId, rights: Rights) {
+        let Some(member) = self.member_mut(id) else { return };
+        (member.rights, member.catalog) = (rights, Catalog::Stale);
+        if rights == Rights::Partial {
+            self.freshness.withdraw(id);
+        }
+        for topic in self.topics.iter_mut() {
+            topic.withdraw(id, &mut self.delivery);
+            if matches!(topic.alignment, Some(Alignment::Joining { member, .. }) if member == id) {
+                topic.alignment = Some(Alignment::OutOfStep);
+            }
+        }
+    }
+
+    /// Takes the pledge of a heartbeat that was sent no earlier than `sent_at`. One that is malformed or not the
+    /// member's latest is ignored.
+    pub fn hear(&mut self, now: Duration, id: MemberId, sent_at: Duration, pledge: &Pledge, sink: &mut impl Sink) {
+        let Some(member) = self.members.iter_mut().find(|member| member.id == id) else { return };
+        if !pledge.is_well_formed() || (member.sent_at.is_some() && pledge.uptime <= member.pledge.uptime) {
+            return;
+        }
+        member.pledge.clone_from(pledge);
+        (member.sent_at, member.forgotten) = (Some(sent_at), member.forgotten.max(pledge.forgotten));
+        let Some(through) = pledge.through().filter(|_| member.speaks_for_feed()) else { return };
+        let position = member.position(through);
+        if let Some(lease) = pledge.lease.filter(|lease| pledge.uptime < lease.until) {
+            let age = pledge.uptime.saturating_sub(lease.level_at).saturating_add(self.config.max_skew);
+            let is_disputed = position < self.freshness.announced(sent_at, age);
+            if !is_disputed {
+                self.freshness.vouch(id, position, sent_at, sent_at.saturating_add(lease.until - pledge.uptime));
+            } else if !member.is_disputed {
+                sink.push(Event::Disagreement { member: id, topic: None, position });
+            }
+            member.is_disputed = is_disputed;
+        }
+        self.freshness.announce(now, position);
+    }
+
+    /// Whether the caller must [begin again](Self::restart_catalog) to declare this member's names. That is so after a
+    /// subscription has started, after a change of rights, and after the table of topics was full.
+    pub fn needs_catalog(&self, id: MemberId) -> bool {
+        self.member(id).is_some_and(|member| member.catalog == Catalog::Stale)
+    }
+
+    /// The caller is about to declare every name that it has read in this member's catalog.
+    pub fn restart_catalog(&mut self, id: MemberId) {
+        if let Some(member) = self.member_mut(id) {
+            member.catalog = Catalog::Reading;
+        }
+    }
+
+    /// The member's catalog has this name, and the member may publish it. Returns the topic's key if it is wanted.
+    pub fn declare(
+        &mut self,
+        id: MemberId,
+        name: &str,
+        kind: Kind,
+        sink: &mut impl Sink,
+    ) -> Result<Option<TopicKey>, LimitReached> {
+        let Some(index) = self.members.iter().position(|member| member.id == id) else { return Ok(None) };
+        let key = match self.topics.find(name, kind) {
+            Some(key) => Some(key).filter(|&key| self.topics[key].is_wanted),
+            None => self.open(name, kind, sink).inspect_err(|_| self.members[index].catalog = Catalog::Stale)?,
+        };
+        if let Some(topic) = key.map(|key| &mut self.topics[key]).filter(|topic| topic.track(id).is_none()) {
+            topic.tracks.push(Track { member: id, progress: None });
+        }
+        Ok(key)
+    }
+
+    /// The member's catalog no longer has this topic. `forgotten` is from the page of the catalog that showed this.
+    pub fn forget(&mut self, id: MemberId, key: TopicKey, forgotten: u64, sink: &mut impl Sink) {
+        if let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) {
+            topic.advance(&self.members, &mut self.delivery, sink);
+            topic.tracks.retain(|track| track.member != id);
+        }
+        if let Some(member) = self.member_mut(id) {
+            member.forgotten = member.forgotten.max(forgotten);
+        }
+    }
+
+    /// The whole catalog has been read and declared, at least as far as the heartbeat with this pledge counted it.
+    /// `forgotten` is the highest on any of its pages, since a page may be later than the pledge.
+    pub fn note_catalog(&mut self, id: MemberId, pledge: &Pledge, forgotten: u64) {
+        let Some((member, through)) = self.member_mut(id).zip(pledge.through()) else { return };
+        member.forgotten = member.forgotten.max(forgotten).max(pledge.forgotten);
+        match member.catalog {
+            Catalog::Stale => {}
+            Catalog::Read { through: known, .. } if through < known => {}
+            _ => member.catalog = Catalog::Read { through, has_whole_state: pledge.has_whole_state },
+        }
+    }
+
+    /// If the member's stream of this topic has yet to be [placed](Self::place), the number above which it is needed.
+    /// A rewind or a change of any member's rights can make that so again.
+    pub fn needs_placing(&self, id: MemberId, key: TopicKey) -> Option<u64> {
+        let (member, topic) = (self.member(id)?, self.topics.get(key)?);
+        let at = topic.cursor.at.clamp(Position::start_of(member.run), Position::end_of(member.run));
+        topic.track(id)?.progress.is_none().then_some(at.number)
+    }
+
+    /// The member has said where its stream's first record above `above` is, and given its
+    /// [floor](crate::Ledger::floor). If this returns true, the stream must go on from that record. Otherwise the answer
+    /// is not needed, or is to a question that a rewind has outdated.
+    #[must_use]
+    pub fn place(&mut self, id: MemberId, key: TopicKey, above: u64, floor: u64) -> bool {
+        let is_needed = self.needs_placing(id, key).is_some_and(|needed| above <= needed);
+        if is_needed && let Some(track) = self.topics[key].track_mut(id) {
+            track.progress = Some(Progress { base: above.max(floor), through: 0 });
+        }
+        is_needed
+    }
+
+    /// The member's stream has passed over records that it cannot get, of which none is above `at_most`. That is the
+    /// `expired` of the heartbeat that showed them to be gone.
+    pub fn note_loss(&mut self, id: MemberId, key: TopicKey, at_most: u64, sink: &mut impl Sink) {
+        let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) else { return };
+        topic.advance(&self.members, &mut self.delivery, sink);
+        if let Some(progress) = topic.track_mut(id).and_then(|track| track.progress.as_mut()) {
+            progress.base = progress.base.max(at_most);
+        }
+    }
+
+    /// The member's stream has been read as far as a heartbeat listed it. `through` is from that heartbeat's pledge.
+    #[inline]
+    pub fn note_read(&mut self, id: MemberId, key: TopicKey, through: u64) {
+        let track = self.topics.get_mut(key).and_then(|topic| topic.track_mut(id));
+        if let Some(progress) = track.and_then(|track| track.progress.as_mut()) {
+            progress.through = progress.through.max(through);
+        }
+    }
+
+    /// Takes the next record of a member's stream.
+    #[inline]
+    pub fn record(
+        &mut self,
+        now: Duration,
+        id: MemberId,
+        key: TopicKey,
+        record: &Record<'_>,
+        sink: &mut impl Sink,
+    ) -> Result<(), NotTaken> {
+        if record.after >= record.number || record.number == Position::END {
+            return Err(NotTaken::Malformed);
+        }
+        let member = self.members.iter().find(|member| member.id == id).ok_or(NotTaken::NotFollowed)?;
+        let topic = self.topics.get_mut(key).ok_or(NotTaken::NotFollowed)?;
+        if let Some(progress) = &mut topic.track_mut(id).ok_or(NotTaken::NotFollowed)?.progress {
+            // Whether or not it is taken, the record shows that the stream lacks nothing between these two numbers.
+            progress.base = progress.base.min(record.after);
+            progress.through = progress.through.max(record.number - 1);
+        }
+        let position = member.position(record.number);
+        if topic.would_hold(position, record.after, &self.delivery) {
+            if member.speaks_for_feed() {
+                self.freshness.announce(now, position);
+            }
+            topic.advance(&self.members, &mut self.delivery, sink);
+            let has_room = self.delivery.held_bytes + held_cost(record.payload) <= self.config.max_held_bytes;
+            if !has_room && topic.would_hold(position, record.after, &self.delivery) {
+                return Err(NotTaken::Full);
+            }
+        }
+        topic.take((id, member.run), record, &mut self.delivery, sink);
+        Ok(())
+    }
+
+    /// Whether this state topic needs a snapshot, and this member has read far enough to give one.
+    pub fn wants_snapshot(&self, id: MemberId, key: TopicKey) -> bool {
+        let Some(member) = self.member(id).filter(|member| member.pledge.has_whole_state) else { return false };
+        member.pledge.through().is_some_and(|through| self.can_use_snapshot(member, key, through))
+    }
+
+    /// A whole snapshot has come, which the member wrote while it read from `since` to `through`. Says whether it can be
+    /// used. If so, the caller keeps it until the topic's next [`Event::InStep`] or [`Event::OutOfStep`].
+    pub fn offer_snapshot(&mut self, id: MemberId, key: TopicKey, since: u64, through: u64) -> bool {
+        let Some(member) = self.member(id).filter(|it| self.can_use_snapshot(it, key, since)) else { return false };
+        let (since, through) = (member.position(since), member.position(through.max(since)));
+        self.topics[key].alignment = Some(Alignment::Joining { member: id, since, through });
+        true
+    }
+
+    fn can_use_snapshot(&self, member: &Member, key: TopicKey, since: u64) -> bool {
+        self.topics.get(key).is_some_and(|topic| {
+            topic.alignment == Some(Alignment::OutOfStep)
+                && topic.track(member.id).is_some()
+                && member.run == self.delivery.run
+                && member.position(since) >= topic.cursor.unbroken_from
+        })
+    }
+
+    /// Gives a name a cursor, if a subscription that has started matches it. It begins at the lowest of theirs.
+    fn open(&mut self, name: &str, kind: Kind, sink: &mut impl Sink) -> Result<Option<TopicKey>, LimitReached> {
+        let started = matching(&self.subscriptions, &self.config, name).filter_map(|it| Some((it, it.unnamed()?)));
+        let Some((subscription, unnamed)) = started.clone().min_by_key(|it| it.1.cursor.at) else { return Ok(None) };
+        if self.topics.len() >= self.config.max_topics {
+            return Err(LimitReached::Topics);
+        }
+        let at = unnamed.cursor.at;
+        let key = self.topics.insert_with(name, kind, |key| Topic::new(key, name, kind, at, subscription.alarm));
+        let topic = &mut self.topics[key];
+        for (subscription, unnamed) in started {
+            topic.owed_from = topic.owed_from.min(unnamed.start);
+            topic.alarm.wanted_since = topic.alarm.wanted_since.min(subscription.alarm.wanted_since);
+        }
+        topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
+        sink.push(Event::Opened { topic: key, name, kind });
+        if kind == Kind::State && unnamed.is_empty {
+            align(topic, Basis::Empty, at, sink);
+        }
+        Ok(Some(key))
+    }
+}

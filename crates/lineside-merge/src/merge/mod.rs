@@ -1,0 +1,273 @@
+//! A subscriber's side: makes one ordered feed of what its members say.
+//!
+//! Each wanted topic has a cursor, and each subscription has one for the matching names that no member has declared.
+//! A cursor moves in three ways only: by delivering the next record, through a range in which a member shows that
+//! nothing is missing, or with a notice for exactly the positions passed. Clocks decide only where a subscription
+//! starts, when a gap is given up and what counts as current.
+
+mod cursor;
+mod digests;
+mod freshness;
+mod input;
+mod member;
+mod review;
+mod state;
+mod subscription;
+mod topic;
+
+use std::time::Duration;
+
+use self::cursor::{Cursor, StallAlarm};
+use self::digests::Digests;
+use self::freshness::Freshness;
+use self::member::{Catalog, Member};
+use self::subscription::{Locating, Phase, Subscription, Unnamed};
+use self::topic::{Delivery, Topic};
+use crate::table::Table;
+use crate::{Cause, Event, Located, MemberId, Position, Sink, Subject, SubscriptionId, TopicKey};
+
+/// The times and limits of one merge.
+#[derive(Debug, Clone, Copy, Hash)]
+pub struct Config {
+    /// Whether a pattern matches a name.
+    pub matches: fn(pattern: &str, name: &str) -> bool,
+    /// The feed's window. A gap that a member may yet fill is waited for this long.
+    pub window: Duration,
+    /// How long to wait for a member that has not been heard yet, at a gap or at a subscription's start.
+    pub patience: Duration,
+    /// A topic that lags by this much is not current.
+    pub behind_after: Duration,
+    /// How far behind its source a member may be when it says that it is level.
+    pub max_skew: Duration,
+    /// The most that records may take while they wait for their turn. Beyond it they are [not taken](NotTaken::Full).
+    pub max_held_bytes: usize,
+    /// The most topics that may have cursors. Beyond it, the subscriptions' unnamed topics fall behind.
+    pub max_topics: usize,
+    /// The most members' epochs that may be known at once.
+    pub max_members: usize,
+    /// About how many of the latest events are remembered, at 24 bytes each, to compare later copies with.
+    pub compared_events: usize,
+}
+
+/// What a member may publish.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Rights {
+    /// Everything that the feed may.
+    WholeFeed,
+    /// Less. It counts only for the topics that are declared for it, and never for starts, runs or freshness.
+    Partial,
+}
+
+/// A table of the merge is full.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum LimitReached {
+    /// See [`Config::max_members`].
+    #[error("the feed has too many members")]
+    Members,
+    /// See [`Config::max_topics`].
+    #[error("the feed has too many subscribed topics")]
+    Topics,
+}
+
+/// Why a record was not taken. The member's stream must not count it as read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum NotTaken {
+    /// It must wait for its turn, and there is no room. Offer it again after a review.
+    #[error("the reorder buffer is full")]
+    Full,
+    /// The topic is not declared for this member, or is no longer wanted.
+    #[error("the topic is not followed from this member")]
+    NotFollowed,
+    /// No ledger gives such numbers.
+    #[error("the record's numbers are out of range")]
+    Malformed,
+}
+
+/// Merges one feed at one subscriber.
+///
+/// A record costs no search of the topics, and no allocation unless it must wait for its turn. A [review](Self::review)
+/// visits each wanted topic.
+#[derive(Debug, Clone, Hash)]
+pub struct Merge {
+    config: Config,
+    members: Vec<Member>,
+    subscriptions: Vec<Subscription>,
+    topics: Table<Topic>,
+    delivery: Delivery,
+    is_run_closed: bool,
+    /// The highest position told on any topic that has been dropped. No rewind goes below it, or it might repeat one.
+    dropped_through: Position,
+    freshness: Freshness,
+}
+
+impl Merge {
+    /// A merge with no members and no subscriptions.
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            members: Vec::new(),
+            subscriptions: Vec::new(),
+            topics: Table::new(),
+            delivery: Delivery { run: 0, held_bytes: 0, digests: Digests::new(config.compared_events) },
+            is_run_closed: false,
+            dropped_through: Position::ORIGIN,
+            freshness: Freshness::new(config.behind_after),
+        }
+    }
+
+    /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind.
+    pub fn subscribe(
+        &mut self,
+        now: Duration,
+        id: SubscriptionId,
+        pattern: &str,
+        since: Duration,
+        max_age: Option<Duration>,
+    ) {
+        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(since)));
+        self.subscriptions.push(Subscription { id, pattern: pattern.into(), max_age, alarm, phase });
+    }
+
+    /// The subscriptions for which this member should be asked how far it had read, each with the time to ask about.
+    pub fn questions(&self, member: MemberId) -> impl Iterator<Item = (SubscriptionId, Duration)> {
+        let may_answer = self.member(member).is_some_and(Member::speaks_for_feed);
+        self.subscriptions.iter().filter_map(move |subscription| match &subscription.phase {
+            Phase::Locating(it) if may_answer && !it.answered.contains(&member) => Some((subscription.id, it.since)),
+            _ => None,
+        })
+    }
+
+    /// Takes a member's answer, from [`Ledger::locate`](crate::Ledger::locate). The next review acts on it.
+    pub fn answer(&mut self, now: Duration, member: MemberId, id: SubscriptionId, answer: Option<Located>) {
+        if self.member(member).is_some_and(Member::speaks_for_feed)
+            && let Some(subscription) = self.subscriptions.iter_mut().find(|it| it.id == id)
+            && let Phase::Locating(locating) = &mut subscription.phase
+        {
+            locating.hear(now, member, answer);
+        }
+    }
+
+    /// Ends a subscription. Topics that no other matches stop at once, with an open notice for each that is not current.
+    pub fn unsubscribe(&mut self, now: Duration, id: SubscriptionId, sink: &mut impl Sink) {
+        let Some(index) = self.subscriptions.iter().position(|it| it.id == id) else { return };
+        let ended = self.subscriptions.remove(index);
+        let due = self.due(now).or(self.has_closed(now).then_some(Position::end_of(self.delivery.run)));
+        let notice = |(subject, after)| {
+            due.is_none_or(|due| after < due).then_some(Event::OpenLoss { subject, after, cause: Cause::Unsubscribed })
+        };
+        for topic in self.topics.iter_mut().filter(|it| it.is_wanted) {
+            if !(self.config.matches)(&ended.pattern, &topic.name) {
+                continue;
+            }
+            if matching(&self.subscriptions, &self.config, &topic.name).next().is_some() {
+                topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
+            } else {
+                let handed = sink.unread_after(topic.key).unwrap_or(topic.cursor.at);
+                sink.withdraw(topic.key);
+                topic.stop(handed, &mut self.delivery);
+                // A subscription that never started gets one notice for its whole pattern.
+                if let Some(event) = ended.unnamed().and(notice((Subject::Topic(topic.key), handed))) {
+                    sink.push(event);
+                }
+            }
+        }
+        if let Some(event) = notice(ended.told()) {
+            sink.push(event);
+        }
+    }
+
+    /// A reader is current if it has been handed everything up to this position. If there is none, nobody is current.
+    pub fn due(&self, now: Duration) -> Option<Position> {
+        self.freshness.due(now, self.config.behind_after)
+    }
+
+    /// The lag of a reader that has been handed everything up to this position. It is under `behind_after` from
+    /// [`Merge::due`] on, and absent if no member has vouched for the position within a window.
+    pub fn lag(&self, now: Duration, handed: Position) -> Option<Duration> {
+        self.freshness.lag(now, handed)
+    }
+
+    /// Whether the last run that is known has been closed. Such a feed owes nothing, and gets no open notices.
+    pub fn has_closed(&self, now: Duration) -> bool {
+        self.is_run_closed && self.freshness.announced(now, Duration::ZERO).run <= self.delivery.run
+    }
+
+    /// How far the application has been handed a wanted topic.
+    pub fn handed(&self, topic: TopicKey, sink: &impl Sink) -> Option<Position> {
+        let told = self.topics.get(topic).filter(|it| it.is_wanted)?.cursor.at;
+        Some(sink.unread_after(topic).unwrap_or(told))
+    }
+
+    /// The cursor of the [unnamed](Subject::Unnamed) topics of a subscription that has started.
+    pub fn unnamed_position(&self, id: SubscriptionId) -> Option<Position> {
+        Some(self.subscriptions.iter().find(|it| it.id == id)?.unnamed()?.cursor.at)
+    }
+
+    /// Whether none of a subscription's unnamed topics has any keys, so that a watch lacks no topic.
+    pub fn is_unnamed_empty(&self, id: SubscriptionId) -> bool {
+        self.subscriptions.iter().any(|it| it.id == id && it.unnamed().is_some_and(|unnamed| unnamed.is_empty))
+    }
+
+    /// What the records that wait for their turn count for against [`Config::max_held_bytes`].
+    pub fn held_bytes(&self) -> usize {
+        self.delivery.held_bytes
+    }
+
+    #[inline]
+    fn member(&self, id: MemberId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    fn member_mut(&mut self, id: MemberId) -> Option<&mut Member> {
+        self.members.iter_mut().find(|member| member.id == id)
+    }
+
+    /// Starts a subscription at `asked`, or as near to it as order allows.
+    fn start(&mut self, index: usize, asked: Position, sink: &mut impl Sink) {
+        let (id, delivery) = (self.subscriptions[index].id, &mut self.delivery);
+        let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).min();
+        let Some(run) = (asked != Position::ORIGIN).then_some(asked.run).or(lowest_run) else { return };
+        let wished = asked.max(Position::start_of(run));
+        if delivery.run == 0 {
+            // A run that ended before the first subscription is not announced.
+            (delivery.run, self.is_run_closed) = (run, asked == Position::end_of(run));
+            if !self.is_run_closed {
+                sink.push(Event::NewRun(run));
+            }
+        }
+        let run_floor = Position::new(delivery.run, if self.is_run_closed { Position::END } else { 0 });
+        let start = wished.max(run_floor).max(self.dropped_through);
+        let subject = Subject::Pattern(id);
+        if asked < wished && run > 1 {
+            sink.push(Event::Loss { subject, after: asked, through: wished, cause: Cause::Unobserved });
+        }
+        if wished < start {
+            sink.push(Event::Loss { subject, after: wished, through: start, cause: Cause::Overtaken });
+        }
+        let unnamed = Unnamed { start, cursor: Cursor::new(start), is_empty: false };
+        self.subscriptions[index].phase = Phase::Started(unnamed);
+        let subscription = &self.subscriptions[index];
+        for topic in self.topics.iter_mut().filter(|it| (self.config.matches)(&subscription.pattern, &it.name)) {
+            let since = subscription.alarm.wanted_since;
+            topic.alarm.wanted_since = if topic.is_wanted { since.min(topic.alarm.wanted_since) } else { since };
+            topic.begin_at(start, delivery, sink);
+            topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
+        }
+        self.members.iter_mut().for_each(|member| member.catalog = Catalog::Stale);
+        sink.push(Event::Started { subscription: id, after: asked });
+    }
+}
+
+fn matching<'a>(
+    subscriptions: &'a [Subscription],
+    config: &'a Config,
+    name: &'a str,
+) -> impl Iterator<Item = &'a Subscription> + Clone {
+    subscriptions.iter().filter(move |subscription| (config.matches)(&subscription.pattern, name))
+}
+
+/// The most patient subscription decides. Changes to state are never too old.
+fn max_age_of(subscriptions: &[Subscription], config: &Config, topic: &Topic) -> Option<Duration> {
+    let mut limits = matching(subscriptions, config, &topic.name).map(|subscription| subscription.max_age);
+    limits.try_fold(Duration::ZERO, |longest, limit| Some(longest.max(limit?))).filter(|_| topic.alignment.is_none())
+}

@@ -1,0 +1,141 @@
+//! The periodic review: starts subscriptions, moves cursors, changes runs and drops topics that have ended.
+
+use std::time::Duration;
+
+use super::cursor::{Cursor, Deadlines};
+use super::state::{has_ended, try_align};
+use super::subscription::Phase;
+use super::topic::Topic;
+use super::{Merge, matching};
+use crate::{Cause, Event, Position, Sink, Subject};
+
+impl Merge {
+    /// Acts on all that has been reported since the last review. Call it at least once for each round of heartbeats.
+    pub fn review(&mut self, now: Duration, sink: &mut impl Sink) {
+        for index in 0..self.subscriptions.len() {
+            if let Phase::Locating(locating) = &self.subscriptions[index].phase
+                && let Some(asked) = locating.decide(now, self.config.patience)
+            {
+                self.start(index, asked, sink);
+            }
+        }
+        let window = self.config.window;
+        self.freshness.trim(now, window);
+        let deadlines = Deadlines {
+            now,
+            window,
+            window_old: self.freshness.announced(now, window),
+            patience_old: self.freshness.announced(now, self.config.patience),
+            within_window: self.freshness.due(now, window),
+        };
+        self.advance(&deadlines, sink);
+        while self.change_run(&deadlines, sink) {
+            self.advance(&deadlines, sink);
+        }
+        self.check_stalls_and_drop(&deadlines, sink);
+    }
+
+    fn advance(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
+        let (members, run) = (&self.members, self.delivery.run);
+        for topic in self.topics.iter_mut().filter(|it| it.is_wanted && it.cursor.at.run == run) {
+            topic.advance(members, &mut self.delivery, sink);
+            while topic.cursor.at < Position::end_of(run)
+                && topic.give_up_overdue(members, (deadlines, &self.freshness), sink)
+            {
+                topic.advance(members, &mut self.delivery, sink);
+            }
+            try_align(topic, members, sink);
+        }
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.advance(run, members, deadlines, sink));
+    }
+
+    /// The lowest of all cursors. There is none until a subscription has started, since only a subscription's own cursor
+    /// speaks for the topics that no member lists.
+    fn lowest_cursor(&self) -> Option<Position> {
+        let unnamed = self.subscriptions.iter().filter_map(|it| Some(it.unnamed()?.cursor.at)).min()?;
+        Some(self.topics.iter().filter(|it| it.is_wanted).fold(unnamed, |lowest, it| lowest.min(it.cursor.at)))
+    }
+
+    /// Closes the run once every cursor has reached its end, and then enters the next. Says whether it entered one.
+    fn change_run(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) -> bool {
+        let (ended, end) = (self.delivery.run, Position::end_of(self.delivery.run));
+        if self.subscriptions.iter().filter_map(|it| it.unnamed()).any(|it| it.cursor.at < end) {
+            return false;
+        }
+        let Some(lowest) = self.lowest_cursor().filter(|&lowest| lowest >= end) else { return false };
+        if !std::mem::replace(&mut self.is_run_closed, true) {
+            sink.push(Event::Closed(ended));
+        }
+        // If every subscription began in a later run, nothing is owed of those between.
+        let is_owed_next = lowest == end;
+        let Some(run) = (if is_owed_next { self.next_known_run(deadlines) } else { Some(lowest.run) }) else {
+            return false;
+        };
+        let start = Position::start_of(run);
+        if is_owed_next && run > ended + 1 {
+            // A member of a run in between may not have been heard yet.
+            if start > deadlines.patience_old {
+                return false;
+            }
+            sink.push(Event::Loss { subject: Subject::Feed, after: end, through: start, cause: Cause::NoMember });
+        }
+        (self.delivery.run, self.is_run_closed) = (run, false);
+        sink.push(Event::NewRun(run));
+        self.topics.iter_mut().filter(|it| it.is_wanted).for_each(|it| it.enter_run(&mut self.delivery, sink));
+        for unnamed in self.subscriptions.iter_mut().filter_map(|it| it.unnamed_mut()) {
+            if unnamed.cursor.at < start {
+                (unnamed.cursor, unnamed.is_empty) = (Cursor::new(start), false);
+            }
+        }
+        true
+    }
+
+    fn next_known_run(&self, deadlines: &Deadlines) -> Option<u64> {
+        let of_members = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run);
+        // A held record may be all that is left of a run. Members with all rights must have reached that run.
+        let announced = self.freshness.announced(deadlines.now, Duration::ZERO).run;
+        let of_held = self.topics.iter().filter_map(Topic::first_held).map(|it| it.run).filter(|&it| it <= announced);
+        let of_topics = self.topics.iter().filter(|it| it.is_wanted).map(|it| it.cursor.at.run);
+        let of_unnamed = self.subscriptions.iter().filter_map(|it| Some(it.unnamed()?.cursor.at.run));
+        of_members.chain(of_held).chain(of_topics).chain(of_unnamed).filter(|&run| run > self.delivery.run).min()
+    }
+
+    fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
+        let has_closed = self.has_closed(deadlines.now);
+        for subscription in self.subscriptions.iter_mut().filter(|it| !has_closed || it.unnamed().is_none()) {
+            let (subject, at) = subscription.told();
+            subscription.alarm.check(subject, at, deadlines, sink);
+        }
+        let mut unlisted = Vec::new();
+        for topic in self.topics.iter_mut() {
+            if topic.is_wanted && !has_closed {
+                topic.alarm.check(Subject::Topic(topic.key), topic.cursor.at, deadlines, sink);
+            }
+            if topic.tracks.is_empty()
+                && topic.last_told <= deadlines.window_old
+                && (!topic.is_wanted || has_ended(topic, &self.members))
+            {
+                unlisted.push(topic.key);
+            }
+        }
+        for key in unlisted {
+            let topic = &self.topics[key];
+            if !topic.is_wanted || (self.can_stand_in_for(topic) && sink.unread_after(key).is_none()) {
+                let (name, kind) = (topic.name.clone(), topic.kind());
+                self.dropped_through = self.dropped_through.max(topic.last_told);
+                self.topics.remove(&name, kind);
+                sink.push(Event::Dropped(key));
+            }
+        }
+    }
+
+    /// Whether a new cursor for this name, taken from any of its subscriptions, would repeat nothing and skip nothing.
+    /// An open notice that a subscription has given for its unnamed topics did not include this one.
+    fn can_stand_in_for(&self, topic: &Topic) -> bool {
+        let quiet = topic.last_told.max(topic.cursor.unbroken_from)..=topic.cursor.at;
+        let mut subscriptions = matching(&self.subscriptions, &self.config, &topic.name);
+        topic.first_held().is_none()
+            && subscriptions
+                .all(|it| !it.alarm.has_fired && it.unnamed().is_some_and(|it| quiet.contains(&it.cursor.at)))
+    }
+}

@@ -1,0 +1,111 @@
+//! One subscription: where it begins, and the cursor that stands for the matching names which have none of their own.
+
+use std::time::Duration;
+
+use compact_str::CompactString;
+use smallvec::SmallVec;
+
+use super::cursor::{Cursor, Deadlines, StallAlarm};
+use super::member::Member;
+use super::state::empty_at;
+use crate::{Located, MemberId, Position, Sink, Subject, SubscriptionId};
+
+#[derive(Debug, Clone, Hash)]
+pub(super) struct Subscription {
+    pub id: SubscriptionId,
+    pub pattern: CompactString,
+    pub max_age: Option<Duration>,
+    pub alarm: StallAlarm,
+    pub phase: Phase,
+}
+
+#[derive(Debug, Clone, Hash)]
+pub(super) enum Phase {
+    Locating(Locating),
+    Started(Unnamed),
+}
+
+/// Members are being asked how far they had read at `since`.
+#[derive(Debug, Clone, Hash)]
+pub(super) struct Locating {
+    pub since: Duration,
+    pub answered: SmallVec<[MemberId; 2]>,
+    first_answer_at: Option<Duration>,
+    /// Every answer is a position that the source had reached by `since`, so the highest is the closest.
+    highest: Option<Position>,
+    has_level_answer: bool,
+}
+
+/// The matching names that have no cursor of their own.
+#[derive(Debug, Clone, Copy, Hash)]
+pub(super) struct Unnamed {
+    pub start: Position,
+    pub cursor: Cursor,
+    /// None of them has any keys at the cursor, so a state topic that begins here needs no snapshot.
+    pub is_empty: bool,
+}
+
+impl Locating {
+    pub fn new(since: Duration) -> Self {
+        Self { since, answered: SmallVec::new(), first_answer_at: None, highest: None, has_level_answer: false }
+    }
+
+    pub fn hear(&mut self, now: Duration, member: MemberId, answer: Option<Located>) {
+        if !self.answered.contains(&member) {
+            self.answered.push(member);
+        }
+        self.first_answer_at.get_or_insert(now);
+        self.highest = self.highest.max(answer.map(|it| it.position));
+        self.has_level_answer |= answer.is_some_and(|it| it.was_level);
+    }
+
+    /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
+    pub fn decide(&self, now: Duration, patience: Duration) -> Option<Position> {
+        let is_decided = self.has_level_answer || now >= self.first_answer_at? + patience;
+        is_decided.then(|| self.highest.unwrap_or(Position::ORIGIN))
+    }
+}
+
+impl Subscription {
+    pub fn unnamed(&self) -> Option<&Unnamed> {
+        if let Phase::Started(unnamed) = &self.phase { Some(unnamed) } else { None }
+    }
+
+    pub fn unnamed_mut(&mut self) -> Option<&mut Unnamed> {
+        if let Phase::Started(unnamed) = &mut self.phase { Some(unnamed) } else { None }
+    }
+
+    /// The member has left. Its answer still counts.
+    pub fn forget_answer(&mut self, member: MemberId) {
+        if let Phase::Locating(locating) = &mut self.phase {
+            locating.answered.retain(|it| *it != member);
+        }
+    }
+
+    /// The subject of an open notice, and how far it has been told.
+    pub fn told(&self) -> (Subject, Position) {
+        match self.unnamed() {
+            Some(unnamed) => (Subject::Unnamed(self.id), unnamed.cursor.at),
+            None => (Subject::Pattern(self.id), Position::ORIGIN),
+        }
+    }
+
+    /// Moves the cursor through members' ranges in this run, and over gaps that have lasted too long.
+    pub fn advance(&mut self, run: u64, members: &[Member], deadlines: &Deadlines, sink: &mut impl Sink) {
+        let subject = Subject::Unnamed(self.id);
+        let Some(Unnamed { cursor, is_empty, .. }) = self.unnamed_mut() else { return };
+        while cursor.at.run == run && cursor.at < Position::end_of(run) {
+            if let Some(end) = cursor.range_end(members, Member::unlisted) {
+                cursor.at = end;
+            } else if let Some(gap) = cursor.gap(members, Member::unlisted, None, deadlines)
+                && gap.is_overdue(deadlines)
+            {
+                cursor.give_up(subject, gap, sink);
+                *is_empty = false;
+            } else {
+                break;
+            }
+        }
+        *is_empty |= cursor.at.run == run && members.iter().any(|member| empty_at(cursor, member).is_some());
+    }
+}
