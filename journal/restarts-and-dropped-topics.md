@@ -1,5 +1,7 @@
 # Restarts, and topics that are dropped
 
+In part superseded by [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md).
+
 **The problem.** With publishers crashing in loops while desks swapped topics, some desks were neither given nor told of messages
 that they were owed. That was two faults: a restart could make a desk half a second late, and a late desk that dropped a topic
 forgot what it lacked. Figures are simulated unless they say "fake clock".

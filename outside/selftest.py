@@ -6,6 +6,8 @@ import struct
 from judge import *
 from members import DISAGREEMENT, MEMBER_BACK, MEMBER_DIFFERS, MEMBER_LOST, NO_MEMBER, SPARE_BACK, SPARE_LOST
 
+UNSUBSCRIBED = 13
+
 
 def doctor(world, d, scratch):
     """Spoils a good record, that of desk 0 in a selftest, in one way at a time. Returns the number tried, and the ways that went unnoticed."""
@@ -131,6 +133,15 @@ def doctor(world, d, scratch):
             ("behind-false", notice(i, BEHIND)),
             ("conflict-untold", without(CONFLICT)),
             ("ends-late", put(i, edit(good[sub], kind=UNSUB, t=r[T] - 1, x=r[T] - 1), r)),
+            ("unasked", put(i, edit(r, kind=LOSS, x=2**64 - 1, flag=UNSUBSCRIBED), r)),
+            (
+                "drop-false",
+                [
+                    *good[:i],
+                    edit(good[sub], kind=UNSUB, t=r[T] - 1, x=r[T] - 1),
+                    edit(r, kind=LOSS, x=2**64 - 1, flag=UNSUBSCRIBED),
+                ],
+            ),
             (
                 "starts-early",
                 [e for e in good[:i] if e[KIND] not in (SUB, MESSAGE)]

@@ -111,6 +111,7 @@ impl EventMaker {
             Cause::Overtaken => "overtaken",
             Cause::Refused => "refused",
             Cause::TooOld => "too_old",
+            Cause::Unsubscribed => "unsubscribed",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

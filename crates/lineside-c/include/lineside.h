@@ -467,6 +467,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_RETIRED 12
 
 /**
+ * The topic's last subscription ended while it was behind. The notice is open, and names what was still to come.
+ */
+#define LINESIDE_CAUSE_UNSUBSCRIBED 13
+
+/**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
  */
 #define LINESIDE_PUT 1
@@ -902,7 +907,8 @@ enum lineside_status lineside_subscribe_within(struct lineside_subscriber *subsc
                                                uint64_t *subscription_id);
 
 /**
- * Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
+ * Ends a subscription. Delivery stops here. A topic that was behind gets one open loss notice, with
+ * LINESIDE_CAUSE_UNSUBSCRIBED, for what was still to come.
  */
 enum lineside_status lineside_unsubscribe(struct lineside_subscriber *subscriber, uint64_t subscription_id);
 

@@ -77,7 +77,8 @@ pub unsafe extern "C" fn lineside_subscribe_within(
     })
 }
 
-/// Ends a subscription. A subscriber that is behind still gets what was published before the call, or notices for it.
+/// Ends a subscription. Delivery stops here. A topic that was behind gets one open loss notice, with
+/// LINESIDE_CAUSE_UNSUBSCRIBED, for what was still to come.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {
     guard(|| {

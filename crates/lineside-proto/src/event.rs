@@ -189,8 +189,8 @@ pub struct Loss<'a> {
     pub source: Source<'a>,
     /// Their stream, or [`Loss::UNNAMED`].
     pub stream: &'a str,
-    /// If present, only this topic's messages in the range are meant. Only `Overtaken` and `Refused` can have one,
-    /// and the open notice for a retired topic that shares its stream.
+    /// If present, only this topic's messages in the range are meant. Only `Overtaken`, `Refused` and `Unsubscribed`
+    /// can have one, and the open notice for a retired topic that shares its stream.
     pub topic: Option<&'a str>,
     /// The first missing message.
     pub first: Seq,
@@ -235,6 +235,8 @@ pub enum Cause {
     Refused,
     /// They could not be handed over within the subscription's `max_age`, or would have kept later ones from that.
     TooOld,
+    /// The topic's last subscription ended while it was behind. The notice is open, and names what was still to come.
+    Unsubscribed,
 }
 
 /// A topic whose picture may be out of date.

@@ -113,6 +113,9 @@ pub struct SubscriberRecord {
     pub(crate) skips: BTreeSet<(usize, u64, u64)>,
     #[serde(default)]
     pub(crate) lifted: Vec<Lifted>,
+    /// Each notice with the cause `Unsubscribed`.
+    #[serde(default)]
+    pub(crate) drops: Vec<Dropped>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -128,6 +131,12 @@ impl SubscriberRecord {
         let latest = self.visits.iter().rfind(|it| (it.stream, it.epoch) == (stream, epoch));
         latest.filter(|it| it.retired && it.next <= seq)?;
         Some(self.unnamed.iter().rfind(|it| it.epoch == epoch)?.at)
+    }
+
+    /// Whether a message was named in a notice for a topic that was dropped at this time. Such a notice tells no later
+    /// subscription anything. The checker hears of a drop just after the call, and so before the notice.
+    pub(crate) fn is_named_by_drop(&self, (stream, epoch, seq): (usize, u64, u64), dropped_at: Nanos) -> bool {
+        self.drops.iter().any(|it| (it.stream, it.epoch) == (stream, epoch) && it.first <= seq && it.at >= dropped_at)
     }
 
     /// When it held that a publisher's path over a LAN was down.
@@ -160,6 +169,15 @@ pub(crate) struct Lifted {
     pub(crate) epoch: u64,
     pub(crate) first: u64,
     pub(crate) stood: Span,
+}
+
+/// The open notice for what a topic was still owed when it was dropped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Dropped {
+    pub(crate) stream: usize,
+    pub(crate) epoch: u64,
+    pub(crate) first: u64,
+    pub(crate) at: Nanos,
 }
 
 /// One subscription to one topic.

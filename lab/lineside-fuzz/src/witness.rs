@@ -46,6 +46,10 @@ impl Witness {
                 let mut named = self.delivered.range((epoch, stream, it.first.0)..=(epoch, stream, last));
                 return assert!(named.next().is_none(), "{it:?} names what was delivered");
             }
+            // It moves no stream on, and a dropped rewind makes it look back.
+            Event::Loss(it) if it.cause == Cause::Unsubscribed => {
+                return assert!(self.has_resubscribed && it.last.is_none(), "{it:?} follows no call");
+            }
             Event::Loss(it) => (it.source, it.stream, it.first.0, it.last.map_or(it.first.0 - 1, |last| last.0)),
             _ => return,
         };

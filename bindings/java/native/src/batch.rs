@@ -162,6 +162,7 @@ impl BatchWriter {
             Cause::Overtaken => b"OVERTAKEN",
             Cause::Refused => b"REFUSED",
             Cause::TooOld => b"TOO_OLD",
+            Cause::Unsubscribed => b"UNSUBSCRIBED",
             _ => b"UNKNOWN",
         });
         self.sized(loss.topic.unwrap_or_default().as_bytes());

@@ -54,7 +54,7 @@ class Subscriber(Receiver[Event]):
     def unsubscribe(self, subscription: int) -> bool:
         """Ends a subscription, and says whether it existed. A batch that iteration has begun is still finished.
 
-        A subscriber that is behind still gets what was published before the call, or notices for it.
+        Delivery stops here. A topic that was behind gets one open Loss, as "unsubscribed", for what was still to come.
         """
         return self._native.unsubscribe(subscription)
 

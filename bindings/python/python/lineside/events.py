@@ -42,9 +42,11 @@ class Loss(PublisherNotice):
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. With "no_member", no member of the
     feed has published them. With "too_old", they could not come within `max_age`. With "refused", `publishers_file` has
-    changed, and does not or did not let the publisher publish them. Later versions add causes."""
+    changed, and does not or did not let the publisher publish them. With "unsubscribed", the topic was dropped while it
+    was behind. Later versions add causes."""
     topic: str | None = None
-    """If present, only this topic's messages in the range are meant. Only "overtaken" and "refused" can have one."""
+    """If present, only this topic's messages in the range are meant. Only "overtaken", "refused" and "unsubscribed"
+    can have one."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -70,20 +70,17 @@ impl Subscriber {
 
     /// Ends a subscription, and says whether it existed.
     ///
-    /// It is still owed what was published up to 250 ms ago. Unless all that is known to have been told, its messages
-    /// and notices go on coming, as far as this call. Otherwise newer messages that are waiting are withdrawn,
-    /// unless a loss notice follows them. Those that are [lent](Self::lend) stay, since the application may have had them.
+    /// Delivery of its topics stops here, unless another subscription selects them. A topic gets one open notice, with the
+    /// cause [`Unsubscribed`](crate::Cause::Unsubscribed), if the application may lack a message that is 250 ms old.
+    /// Messages that wait are withdrawn, but for those that are [lent](Self::lend), since the application may have had them,
+    /// those that a notice or `Retired` follows, and those of a feed with members.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
-        let Some(pattern) = self.desk.subscriptions.remove(now, id) else { return false };
+        let Some((pattern, ended)) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
-        self.each_feed(|feed, desk| feed.unsubscribe(now, &pattern, desk));
+        self.each_feed(|feed, desk| feed.unsubscribe(&pattern, ended, desk));
         let (subscriptions, _, mut sink) = self.desk.for_names();
         let (merger, mut output) = sink.for_merge();
-        merger.note_parting(
-            now,
-            |it| topic::matches(&pattern, it) && subscriptions.join_point(it).is_none(),
-            &mut output,
-        );
+        merger.unsubscribe((&pattern, ended), |it| subscriptions.join_point(it).is_some(), &mut output);
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));

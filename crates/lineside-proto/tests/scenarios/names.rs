@@ -82,7 +82,7 @@ fn names_that_nobody_wants_do_not_hide_a_new_life_from_a_subscription_that_ends_
     bus.unsubscribe(desk, id);
     bus.resume(desk);
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2)]);
+    assert_eq!(bus.account(desk, feed, "a"), [DroppedAt(feed, 1)]);
 }
 
 #[test]

@@ -256,7 +256,7 @@ fn a_dropped_topic_brings_nothing_newer_though_every_request_waits_for_its_publi
     bus.resume(feed);
     bus.publish(feed, "a", 1);
     bus.run(ms(3000));
-    assert_eq!(bus.settled(desk, feed, "a").end(), published.end());
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, published.clone()), DroppedAt(feed, published.end() + 1)]);
 }
 
 #[test]
@@ -290,9 +290,8 @@ fn a_heartbeats_wait_in_the_socket_does_not_make_a_notice_reach_before_the_subsc
     assert!(matches!(&account[0], Expired(_, lost) if (100..=102).contains(lost.start())), "{account:?}");
 }
 
-/// A desk knows a publisher's clock only to within its quickest hello, and errs towards delivering.
+/// A desk knows a publisher's clock only to within its quickest hello, so it cannot show that it was current.
 #[test]
-#[should_panic(expected = "came after the call")]
 fn a_dropped_topic_brings_nothing_newer_though_every_request_takes_most_of_a_second() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
@@ -303,7 +302,7 @@ fn a_dropped_topic_brings_nothing_newer_though_every_request_takes_most_of_a_sec
     bus.unsubscribe(desk, subscription);
     let published = bus.published(feed, "a");
     bus.run(ms(3000));
-    assert!(bus.settled(desk, feed, "a").end() <= published.end(), "messages came after the call");
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, published.clone()), DroppedAt(feed, published.end() + 1)]);
 }
 
 /// What waits unsent after 25 s of a megabyte a second. Two turns in three, the publisher's thread is held up for at

@@ -1,9 +1,9 @@
-//! The second promise at the end of a subscription: dropping a topic leaves nothing that was owed untold.
+//! The second promise at the end of a subscription: delivery stops at the call, and what was still owed is named.
 
 use lineside_proto::wire::Body;
 use lineside_proto::{Purpose, SubscriptionId};
 
-use crate::harness::Told::*;
+use crate::harness::Told::{self, *};
 use crate::harness::{Bus, Fate, NOW, Node, ms};
 
 /// A desk that follows "a" and has had its first two messages.
@@ -28,13 +28,13 @@ fn drop_during_a_cut(bus: &mut Bus, feed: Node, desk: Node, id: SubscriptionId) 
 }
 
 #[test]
-fn a_desk_that_is_behind_gets_what_was_published_before_it_dropped_the_topic_and_no_more() {
+fn a_topic_that_is_dropped_while_behind_gets_one_open_notice_and_no_more_messages() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.net.heal();
     bus.keep_publishing(feed, "a", 100, ms(5));
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
     assert_eq!(bus.net.groups_of(desk).len(), 1);
 }
 
@@ -50,18 +50,18 @@ fn a_desk_that_is_current_drops_a_topic_at_once_and_asks_nothing() {
 }
 
 #[test]
-fn what_a_dropped_topic_was_owed_is_named_when_it_expires() {
+fn a_dropped_topic_gets_no_second_notice_when_its_messages_expire() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.run(ms(12_000));
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3), Expired(feed, 3..=7)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
     assert_eq!(bus.net.groups_of(desk).len(), 1);
 }
 
 #[test]
-fn what_a_dropped_topic_was_owed_is_named_when_its_publisher_dies() {
+fn a_dropped_topic_gets_no_second_notice_when_its_publisher_dies() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.crash(feed);
@@ -69,7 +69,7 @@ fn what_a_dropped_topic_was_owed_is_named_when_its_publisher_dies() {
     let new = bus.start_publisher("feed");
     bus.publish(new, "a", 2);
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
     assert_eq!(bus.account(desk, new, "a"), []);
 }
 
@@ -83,7 +83,7 @@ fn a_message_that_is_newer_than_the_drop_is_not_delivered_though_the_publisher_c
     bus.run(ms(100));
     bus.close(feed);
     bus.run(ms(2000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Gone(feed, 3..=7)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
 }
 
 #[test]
@@ -100,30 +100,30 @@ fn nothing_is_named_beyond_a_message_that_is_newer_than_the_drop() {
     bus.net.heal();
     bus.start_publisher("feed");
     bus.run(ms(2000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Gone(feed, 3..=7)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
 }
 
 #[test]
-fn an_epoch_that_is_found_only_after_the_drop_still_pays_what_it_owed() {
+fn an_epoch_that_is_found_only_after_the_drop_names_what_it_owed() {
     let (mut bus, old, desk, id) = following();
     bus.crash(old);
     let new = bus.start_publisher("feed");
     drop_during_a_cut(&mut bus, new, desk, id);
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), GoneFrom(old, 3)]);
-    assert_eq!(bus.account(desk, new, "a"), [Got(new, 1..=3)]);
+    assert_eq!(bus.account(desk, old, "a"), [Got(old, 1..=2), DroppedAt(old, 3)]);
+    assert_eq!(bus.account(desk, new, "a"), [DroppedAt(new, 1)]);
 }
 
 #[test]
-fn a_topic_that_is_taken_up_again_while_it_is_owed_something_gets_what_each_subscription_is_owed() {
+fn a_topic_that_is_dropped_while_behind_and_taken_up_again_resumes_at_the_new_call() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.subscribe(desk, "a", NOW);
     bus.publish(feed, "a", 1);
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5), Got(feed, 8..=8)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3), Got(feed, 8..=8)]);
 }
 
 #[test]
@@ -143,7 +143,10 @@ fn a_topic_that_is_taken_up_again_after_its_open_notice_has_another() {
             bus.net.heal();
         }
         bus.run(ms(if is_replaced { 1000 } else { 10_500 }));
-        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), GoneFrom(feed, 3), GoneFrom(feed, 3)]);
+        assert_eq!(
+            bus.account(desk, feed, "a"),
+            [Got(feed, 1..=2), GoneFrom(feed, 3), DroppedAt(feed, 3), GoneFrom(feed, 3)]
+        );
     }
 }
 
@@ -245,7 +248,7 @@ fn a_dead_feed_is_named_to_each_new_subscription_and_greys_none_until_it_has_a_s
 }
 
 #[test]
-fn each_topic_of_one_stream_is_owed_up_to_its_own_drop() {
+fn each_dropped_topic_of_one_stream_has_its_own_notice_and_the_kept_one_goes_on() {
     let (mut bus, feed, _) = Bus::pair();
     let topics = ["route.set", "route.clear", "route.lock"];
     bus.declare(feed, "route", &topics);
@@ -262,11 +265,14 @@ fn each_topic_of_one_stream_is_owed_up_to_its_own_drop() {
     topics.iter().for_each(|topic| bus.publish(feed, topic, 1));
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "route"), [Got(feed, 1..=3), Got(feed, 5..=6), Got(feed, 9..=9)]);
+    assert_eq!(
+        bus.account(desk, feed, "route"),
+        [DroppedAt(feed, 1), DroppedAt(feed, 1), Got(feed, 3..=3), Got(feed, 6..=6), Got(feed, 9..=9)]
+    );
 }
 
 #[test]
-fn old_messages_that_the_application_has_yet_to_take_are_not_withdrawn() {
+fn old_messages_that_the_application_has_yet_to_take_are_named_in_their_place() {
     let (mut bus, feed, desk, id) = following();
     bus.pause(desk);
     let tape = bus.net.record(move |it| it.to == desk && matches!(it.purpose, Purpose::Data | Purpose::Control));
@@ -277,12 +283,12 @@ fn old_messages_that_the_application_has_yet_to_take_are_not_withdrawn() {
     bus.unsubscribe(desk, id);
     bus.resume(desk);
     bus.run(ms(10));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=5)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
 }
 
 /// The epoch's open notices came before the subscription, so none of them named the topic.
 #[test]
-fn an_epoch_that_was_taken_for_dead_and_comes_back_pays_what_a_dropped_topic_was_owed() {
+fn an_epoch_that_was_taken_for_dead_and_comes_back_names_what_a_dropped_topic_was_owed() {
     let (mut bus, old, _) = Bus::pair();
     let desk = bus.start_subscriber("b");
     bus.publish(old, "a", 2);
@@ -301,7 +307,7 @@ fn an_epoch_that_was_taken_for_dead_and_comes_back_pays_what_a_dropped_topic_was
     bus.net.heal();
     bus.run(ms(1000));
     assert!(bus.story(desk).contains(&NameConflict(old)));
-    assert_eq!(bus.account(desk, old, "a"), [Got(old, 3..=5)]);
+    assert_eq!(bus.account(desk, old, "a"), [DroppedAt(old, 3)]);
 }
 
 #[test]
@@ -324,7 +330,7 @@ fn a_topic_dropped_by_a_desk_that_then_stops_for_a_window_has_all_that_it_was_ow
     bus.net.heal();
     bus.resume(desk);
     bus.run(ms(2000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=5)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
 }
 
 #[test]
@@ -340,8 +346,7 @@ fn a_subscription_that_begins_and_ends_within_a_long_cut_has_all_that_it_was_owe
     bus.run(ms(20_000));
     bus.net.heal();
     bus.run(ms(2000));
-    // The first 50 were published 250 ms or more before the drop.
-    assert!(*bus.settled(desk, feed, "a").end() >= 50, "{:?}", bus.story(desk));
+    assert_eq!(bus.account(desk, feed, "a"), [DroppedAt(feed, 1)]);
 }
 
 #[test]
@@ -361,7 +366,8 @@ fn dropping_many_topics_of_a_stream_does_not_hold_up_the_one_that_is_kept() {
     bus.run(ms(30_000));
     bus.stop_publishing();
     bus.run(ms(1000));
-    let found = (bus.account(desk, feed, "trains"), bus.worst_latency(desk));
+    let mut found = (bus.account(desk, feed, "trains"), bus.worst_latency(desk));
+    assert_eq!(found.0.drain(..999).filter(|it| *it == DroppedAt(feed, 1)).count(), 999);
     assert!(matches!(found.0[..], [Got(..)]) && found.1 < ms(1000), "{found:?}");
 }
 
@@ -379,11 +385,11 @@ fn a_dropped_topic_whose_name_comes_a_window_late_is_named() {
     bus.unsubscribe(desk, other);
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "alarm.fire"), [Expired(feed, 1..=1)]);
+    assert_eq!(bus.account(desk, feed, "alarm.fire"), [DroppedAt(feed, 1)]);
 }
 
 #[test]
-fn a_rewind_is_still_owed_when_its_topic_is_dropped_at_once() {
+fn a_rewind_is_named_when_its_topic_is_dropped_at_once() {
     let (mut bus, feed, _) = Bus::pair();
     let desk = bus.start_subscriber("nothing");
     bus.publish(feed, "a", 5);
@@ -394,7 +400,7 @@ fn a_rewind_is_still_owed_when_its_topic_is_dropped_at_once() {
     bus.unsubscribe(desk, id);
     bus.net.heal();
     bus.run(ms(1000));
-    bus.assert_got_all(desk, feed, "a");
+    assert_eq!(bus.account(desk, feed, "a"), [DroppedAt(feed, 1)]);
 }
 
 #[test]
@@ -417,7 +423,8 @@ fn dropping_topics_of_a_stream_one_by_one_does_not_hold_up_the_one_that_is_kept(
     bus.run(ms(30_000));
     bus.stop_publishing();
     bus.run(ms(1000));
-    bus.assert_got_all(desk, feed, "trains");
+    let notices = vec![DroppedAt(feed, 1); 999];
+    assert_eq!(bus.account(desk, feed, "trains"), [notices, vec![Got(feed, bus.published(feed, "trains"))]].concat());
     assert!(bus.worst_latency(desk) < ms(400), "{:?}", bus.worst_latency(desk));
 }
 
@@ -436,11 +443,11 @@ fn a_dropped_topic_whose_name_comes_late_is_named_however_many_have_been_dropped
     }
     bus.net.heal();
     bus.run(ms(1000));
-    assert_eq!(bus.account(desk, feed, "alarm.fire"), [Expired(feed, 1..=1)]);
+    assert_eq!(bus.account(desk, feed, "alarm.fire"), [DroppedAt(feed, 1)]);
 }
 
 #[test]
-fn a_dropped_topic_that_cannot_be_fetched_gets_no_notices_once_its_drop_has_left_the_window() {
+fn a_dropped_topic_that_cannot_be_fetched_gets_no_more_notices() {
     let (mut bus, feed, desk, id) = following();
     drop_during_a_cut(&mut bus, feed, desk, id);
     bus.net.heal();
@@ -449,7 +456,7 @@ fn a_dropped_topic_that_cannot_be_fetched_gets_no_notices_once_its_drop_has_left
     bus.keep_publishing(feed, "a", 100, ms(10));
     bus.net.lose(|it| it.purpose != Purpose::Control);
     bus.run(ms(20_000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), Expired(feed, 3..=7)]);
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3)]);
 }
 
 #[test]
@@ -498,7 +505,7 @@ fn what_is_held_of_a_dropped_topic_is_let_go_though_its_publisher_has_died() {
 }
 
 #[test]
-fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
+fn a_dropped_topics_notice_covers_what_a_paused_publisher_had_yet_to_send() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("other"));
     let id = bus.subscribe(desk, "a", NOW);
@@ -513,9 +520,8 @@ fn a_dropped_topic_is_owed_what_a_paused_publisher_had_yet_to_send() {
     bus.resume(feed);
     bus.run(ms(1000));
     let account = bus.account(desk, feed, "a");
-    assert!(matches!(account.last(), Some(Got(_, range)) if *range.end() == 20_001), "{:?}", bus.story(desk));
-    assert!(!account.iter().any(|it| matches!(it, Expired(..))), "{:?}", bus.story(desk));
-    assert_eq!(bus.settled(desk, feed, "a"), 1..=20_001);
+    let is_named = |got: &std::ops::RangeInclusive<u64>, first| *got == (1..=first - 1) && first <= 20_001;
+    assert!(matches!(&account[..], [Got(_, got), DroppedAt(_, first)] if is_named(got, *first)), "{account:?}");
 }
 
 #[test]
@@ -540,7 +546,12 @@ fn a_topic_that_is_dropped_and_taken_up_again_in_a_cut_leaves_out_the_time_betwe
     bus.run(ms(1000));
     let account = bus.account(desk, feed, "a");
     assert_ne!(account, [Got(feed, 1..=4)], "the time between was delivered too");
-    assert_eq!(account, [Got(feed, 1..=2), Got(feed, 4..=4)]);
+    assert_eq!(account, [Got(feed, 1..=1), DroppedAt(feed, 2), Got(feed, 4..=4)]);
+}
+
+/// What its two dropped subscriptions are told. If the name comes after both have ended, one notice serves.
+fn notices_of_three_times(feed: Node, is_name_known: bool) -> Vec<Told> {
+    vec![DroppedAt(feed, 1); if is_name_known { 2 } else { 1 }]
 }
 
 /// A desk subscribes to "a" three times in a cut. One message is published in each subscription, and one between each two.
@@ -572,7 +583,10 @@ fn each_break_between_subscriptions_is_left_out_even_if_the_topics_name_comes_af
         let (mut bus, feed, desk) = subscribe_three_times_in_a_cut(is_name_known);
         bus.net.heal();
         bus.run(ms(1000));
-        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=3), Got(feed, 5..=5)]);
+        assert_eq!(
+            bus.account(desk, feed, "a"),
+            [notices_of_three_times(feed, is_name_known), vec![Got(feed, 5..=5)]].concat()
+        );
     }
 }
 
@@ -583,7 +597,10 @@ fn a_rewind_before_the_cut_ends_brings_the_breaks_that_it_reaches() {
         bus.subscribe(desk, "a", ms(1500));
         bus.net.heal();
         bus.run(ms(1000));
-        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Got(feed, 3..=5)]);
+        assert_eq!(
+            bus.account(desk, feed, "a"),
+            [notices_of_three_times(feed, is_name_known), vec![Got(feed, 4..=5)]].concat()
+        );
     }
 }
 
@@ -594,5 +611,48 @@ fn a_rewind_after_the_cut_names_the_breaks_that_were_left_out() {
     bus.run(ms(1000));
     bus.subscribe(desk, "a", ms(9000));
     bus.run(ms(250));
-    assert_eq!(bus.account(desk, feed, "a")[3..], [Overtaken(feed, 2..=2), Overtaken(feed, 4..=4)]);
+    assert_eq!(bus.account(desk, feed, "a")[3..], [Overtaken(feed, 1..=4)]);
+}
+
+#[test]
+fn a_rewind_brings_what_the_notice_for_a_dropped_topic_named() {
+    let (mut bus, feed, desk, id) = following();
+    bus.set_away(desk, true);
+    bus.publish(feed, "a", 3);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.subscribe(desk, "a", ms(5000));
+    bus.set_away(desk, false);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=2), DroppedAt(feed, 3), Got(feed, 3..=5)]);
+}
+
+#[test]
+fn a_publisher_that_was_replaced_before_a_subscription_brings_it_no_notice_at_its_end() {
+    let (mut bus, old, desk, id) = following();
+    bus.unsubscribe(desk, id);
+    bus.crash(old);
+    let new = bus.start_publisher("feed");
+    bus.declare(new, "a", &["a"]);
+    bus.run(ms(1000));
+    let id = bus.subscribe(desk, "a", NOW);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, id);
+    bus.run(ms(1000));
+    assert_eq!((bus.account(desk, old, "a"), bus.account(desk, new, "a")), (vec![Got(old, 1..=2)], vec![]));
+}
+
+#[test]
+fn a_subscription_that_is_replaced_with_no_break_loses_nothing_of_a_topic_whose_name_comes_later() {
+    let (mut bus, feed, desk, _) = following();
+    let id = bus.subscribe(desk, "alarm.>", NOW);
+    bus.net.cut(desk);
+    bus.publish(feed, "alarm.fire", 2);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "alarm.fire", NOW);
+    bus.unsubscribe(desk, id);
+    bus.publish(feed, "alarm.fire", 1);
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "alarm.fire");
 }

@@ -46,7 +46,8 @@ impl Watches {
                         let closed_by = from.and_then(|it| it.closed_by(now));
                         closed_by.is_some_and(|at| shown.views.iter().all(|it| at < self.watches[&it.watch].began_at))
                     };
-                    let is_excused = loss.cause == Cause::TooOld || (is_end && closed_first());
+                    let is_chosen = matches!(loss.cause, Cause::TooOld | Cause::Unsubscribed);
+                    let is_excused = is_chosen || (is_end && closed_first());
                     self.losses += u64::from(!is_excused && !shown.is_in_step());
                 }
             }

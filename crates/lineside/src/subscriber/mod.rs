@@ -93,7 +93,8 @@ impl Subscriber {
 
     /// Ends a subscription, and says whether it existed.
     ///
-    /// A subscriber that is behind still gets what was published before the call, or notices for it.
+    /// Delivery stops here. A topic that was behind gets one open notice, with the cause
+    /// [`Unsubscribed`](crate::Cause::Unsubscribed), for what was still to come.
     pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
         self.progress.room = 0;
         self.change(|now, protocol| {

@@ -10,7 +10,7 @@ use super::seen::{Delivery, Notice, Progress};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
 use crate::periods::Periods;
-use crate::record::{Holding, Hole, Lifted, SubscriberRecord, Tiding, Visit, Witness};
+use crate::record::{Dropped, Holding, Hole, Lifted, SubscriberRecord, Tiding, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
@@ -116,6 +116,19 @@ impl Ledger {
         self.record.skips.insert((stream, notice.epoch, notice.first));
     }
 
+    pub(super) fn note_drop(&mut self, at: Nanos, notice: Notice) {
+        let has_ended = |stream: usize| {
+            self.record.holdings.iter().any(|it| it.topic == self.plan.streams[stream].topic && it.span.until <= at)
+        };
+        match self.stream_of(notice) {
+            Ok(stream) if notice.last.is_none() && has_ended(stream) => {
+                self.record.drops.push(Dropped { stream, epoch: notice.epoch, first: notice.first, at });
+            }
+            Ok(_) => self.refuse_notice(at, notice, (Breach::WrongRange, "is not an open one for a dropped topic")),
+            Err(refusal) => self.refuse_notice(at, notice, refusal),
+        }
+    }
+
     pub(super) fn note_nameless(&mut self, at: Nanos, epoch: u64) {
         self.record.nameless.push((epoch, at));
     }
@@ -135,13 +148,13 @@ impl Ledger {
     /// Says which stream the notice is of, if it counts.
     pub(super) fn loss(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Option<usize> {
         self.record.notices += 1;
-        let placed = self.place_notice(slots, now, notice);
-        if let Err((breach, why)) = placed {
-            let Notice { publisher, stream, first, last, .. } = notice;
-            let last = last.map_or(String::new(), |last| last.to_string());
-            self.flag(breach, now, format_args!("the notice of {first}..{last} on {stream} from {publisher} {why}"));
-        }
-        placed.ok()
+        self.place_notice(slots, now, notice).map_err(|refusal| self.refuse_notice(now, notice, refusal)).ok()
+    }
+
+    fn refuse_notice(&mut self, now: Nanos, notice: Notice, (breach, why): Refusal) {
+        let Notice { publisher, stream, first, last, .. } = notice;
+        let last = last.map_or(String::new(), |last| last.to_string());
+        self.flag(breach, now, format_args!("the notice of {first}..{last} on {stream} from {publisher} {why}"));
     }
 
     #[cold]
@@ -231,9 +244,8 @@ impl Ledger {
         Ok(visit)
     }
 
-    fn place_notice(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Result<usize, Refusal> {
-        let Notice { epoch, first, last, .. } = notice;
-        let plan = &self.plan;
+    fn stream_of(&self, notice: Notice) -> Result<usize, Refusal> {
+        let (Notice { first, last, .. }, plan) = (notice, &self.plan);
         let publisher = plan.publishers.iter().find(|publisher| publisher.name == notice.publisher);
         let mut streams = publisher.into_iter().flat_map(|publisher| publisher.streams.iter().copied());
         let stream = streams.find(|&stream| plan.topics[plan.streams[stream].topic].name == notice.stream);
@@ -241,6 +253,11 @@ impl Ledger {
         if first == 0 || last.is_some_and(|last| last < first || last == u64::MAX) {
             return Err((Breach::WrongRange, "is no range of message numbers"));
         }
+        Ok(stream)
+    }
+
+    fn place_notice(&mut self, slots: &mut [Slot], now: Nanos, notice: Notice) -> Result<usize, Refusal> {
+        let (Notice { epoch, first, last, .. }, stream) = (notice, self.stream_of(notice)?);
         self.take_back(&mut slots[stream]);
         let holding = self.holding_for(stream)?;
         if let Some((index, visit)) = self.latest_visit(stream, epoch) {

@@ -135,6 +135,11 @@ impl Checker {
         self.loss_of_stream(now, notice).into_iter().for_each(|stream| self.ledger.note_skip(stream, notice));
     }
 
+    /// The same, for one with the cause `Unsubscribed`.
+    pub fn dropped(&mut self, now: Nanos, notice: Notice) {
+        self.ledger.note_drop(now, notice);
+    }
+
     fn loss_of_stream(&mut self, now: Nanos, notice: Notice) -> Option<usize> {
         let stream = self.ledger.loss(&mut self.slots, now, notice)?;
         self.retirements.loss(notice);

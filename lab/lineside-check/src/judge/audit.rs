@@ -233,7 +233,8 @@ impl<'a> Audit<'a> {
         // An impaired publisher may have published in the break what was scheduled since its fault began.
         let fault = self.plan().publishers_impairment()[debt.publisher].around(debt.held.until);
         let is_excused = debt.held.until <= renewed_at && fault.is_some_and(|it| it.from - MARGIN <= scheduled);
-        if !is_between || (is_owed && !is_excused) {
+        let is_named = self.record.is_named_by_drop((debt.stream, visit.epoch, hole.first), debt.held.until);
+        if !is_between || (is_owed && !is_excused && !is_named) {
             let detail = format_args!("{}..{} were passed over", hole.first, hole.last.unwrap_or(hole.first));
             self.flag(Breach::SilentGap, hole.at, debt.stream, detail);
         }
@@ -336,10 +337,23 @@ impl<'a> Audit<'a> {
             self.lose(debt, tail, Some(at.min(left)));
             return;
         }
+        if left <= due && self.record.is_named_by_drop(first, left) {
+            // A desk whose link has short outages counts as healthy, though it is behind in each. It may drop a topic then.
+            if Paths::new(plan).worst_of(Process::Subscriber(self.record.subscriber)).outage > 0 {
+                self.waited[debt.publisher].insert(Span { from: oldest, until: left });
+            } else {
+                self.lose(debt, tail, Some(left));
+            }
+            return;
+        }
 
-        // No bus can deliver what an impaired or tardy publisher has not sent, so that excuses a subscriber's leaving too.
+        // No bus can name what a tardy publisher had not published, so that excuses a subscriber's leaving too.
         let was_unpublished = self.world.published_by(debt.publisher, oldest) > left - MARGIN;
-        let left_first = left <= due && (self.stopped == Some(left) || impaired.contains(left) || was_unpublished);
+        // A dropped topic's notice is given at the call if the desk knows the topic. But a slow application may not reach it.
+        let is_known = self.record.visits.iter().any(|it| (it.stream, it.epoch) == (debt.stream, debt.life.epoch));
+        let may_be_unread = self.record.until < left + plan.window + SECOND;
+        let is_excused = impaired.contains(left) && (!is_known || may_be_unread || plan.keeps_state(debt.stream));
+        let left_first = left <= due && (self.stopped == Some(left) || is_excused || was_unpublished);
         let is_unknown = !self.record.epochs.contains(&(debt.publisher, debt.life.epoch));
         let never_heard_of = debt.life.span.until < FOREVER && is_unknown && self.may_have_missed(debt);
         let is_unnamed = || self.has_unnamed(debt) && tail.start == debt.owed.start;

@@ -31,7 +31,7 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
             breach == Breach::Stale && latest.is_some_and(|it| it.next == seq)
         };
         let index = base.saturating_add(seq - 1);
-        let index = if is_awaited() { past_breaks(world, record, stream, index) } else { index };
+        let index = if is_awaited() { past_breaks(world, record, (stream, epoch, seq), index) } else { index };
         let (seq, scheduled) = (index - base + 1, timetable.time_of(index));
         if let Some(by) = life.published_by(scheduled).filter(|by| by + record.clock_error < not_before) {
             let (stream, old, said) = (stream_name(plan, stream), seconds(at - by), seconds(at - not_before));
@@ -81,8 +81,10 @@ pub(super) fn check(world: &World, publishers: &[PublisherRecord], audit: &Audit
     violations
 }
 
-/// The first message from this one on that is not between two subscriptions to its topic, and so is worth waiting for.
-fn past_breaks(world: &World, record: &SubscriberRecord, stream: usize, index: u64) -> u64 {
+/// The first message from this one on that is worth waiting for: it is not between two subscriptions to its topic, nor
+/// named as the first of them ended.
+fn past_breaks(world: &World, record: &SubscriberRecord, message: (usize, u64, u64), index: u64) -> u64 {
+    let stream = message.0;
     let (plan, timetable) = (world.plan, world.plan.timetable(stream));
     let published = |index| world.published_by(plan.streams[stream].publisher, timetable.time_of(index));
     let spans = record.holdings.iter().filter(|it| it.topic == plan.streams[stream].topic).map(|it| it.span);
@@ -90,7 +92,8 @@ fn past_breaks(world: &World, record: &SubscriberRecord, stream: usize, index: u
         let between = timetable.count_before(earlier.until - MARGIN)..timetable.count_before(later.from);
         // A tardy publisher may have published in the break what was scheduled before it.
         let was_put_off = || index < between.end && (earlier.until - MARGIN..later.from).contains(&published(index));
-        if between.contains(&index) || was_put_off() { between.end } else { index }
+        let is_named = || index < between.end && record.is_named_by_drop(message, earlier.until);
+        if between.contains(&index) || was_put_off() || is_named() { between.end } else { index }
     })
 }
 

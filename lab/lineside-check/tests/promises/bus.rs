@@ -31,6 +31,12 @@ pub enum Event {
         first: u64,
         last: Option<u64>,
     },
+    /// The notice for a topic that was dropped.
+    Dropped {
+        stream: usize,
+        epoch: u64,
+        first: u64,
+    },
     Blackout(Nanos),
     /// The first topic of stream 0, in its first epoch, ends after this message.
     Retired(u64),
@@ -259,6 +265,10 @@ impl Bus {
                 Event::Poll => checker.polled(now),
                 Event::Told { topic, is_behind } => checker.freshness(now, Some(&plan.topics[topic].name), is_behind),
                 Event::ToldOfAll { is_behind } => checker.freshness(now, None, is_behind),
+                Event::Dropped { stream, epoch, first } => {
+                    let (publisher, stream) = names(stream);
+                    checker.dropped(now, Notice { publisher, epoch, stream, first, last: None });
+                }
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
                     let tell = if self.are_losses_too_old { Checker::too_old } else { Checker::loss };

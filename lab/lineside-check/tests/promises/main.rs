@@ -107,13 +107,30 @@ fn a_new_subscription_is_owed_everything_after_its_call() {
 }
 
 #[test]
-fn a_topic_dropped_before_it_was_settled_needs_an_impairment() {
-    for (faults, breaches) in [(&[][..], &[Unsettled][..]), (&[DESK_CUT], &[])] {
-        let mut bus = Bus::with(faults);
-        bus.withhold(0, 3.0, 12.0);
-        bus.add(4.0, Event::Unsubscribe(0));
-        assert_breaches(&bus, breaches);
+fn a_topic_dropped_before_it_was_settled_needs_a_notice_that_names_all_it_lacks() {
+    for faults in [&[][..], &[DESK_CUT]] {
+        for (skipped, breaches) in [(None, &[Unsettled][..]), (Some(1), &[Unsettled]), (Some(0), &[])] {
+            let mut bus = Bus::with(faults);
+            let Message { epoch, seq, .. } = bus.withhold(0, 3.0, 12.0)[0];
+            skipped.into_iter().for_each(|it| bus.add(4.0, Event::Dropped { stream: 0, epoch, first: seq + it }));
+            bus.add(4.0, Event::Unsubscribe(0));
+            assert_breaches(&bus, breaches);
+        }
     }
+}
+
+#[test]
+fn the_notice_for_a_dropped_topic_excuses_nothing_else() {
+    let mut bus = Bus::with(&[]);
+    bus.add(4.0, Event::Dropped { stream: 0, epoch: epoch_of(0, 0), first: 1 });
+    assert_breaches(&bus, &[WrongRange]);
+
+    let mut bus = Bus::with(&[]);
+    let Message { epoch, seq, .. } = bus.withhold(0, 3.0, 5.5)[0];
+    bus.add(4.0, Event::Dropped { stream: 0, epoch, first: seq });
+    bus.add(4.0, Event::Unsubscribe(0));
+    bus.add(5.0, Event::Subscribe(0));
+    assert_breaches(&bus, &[SilentGap]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use lineside_check::Rule::*;
 use lineside_check::{CpuCosts, Hold, Physics, Purpose, Report, Rule, Run, Usage, judge_stability, verdict_time_s};
 use lineside_workload::{MILLISECOND, Nanos, Process, Span, Workload, nanos};
 
-use crate::bus::{Bus, Event};
+use crate::bus::{Bus, Event, Message};
 
 /// It leaves next to no backlog, so par is 0.3 s. With four round trips, desk 0 must be current by 4.9 s.
 const CUT: &str = "kind = 'link', on = 'desk', pick = [0, 0], loss = 1, at_s = 3, for_s = 1";
@@ -94,7 +94,8 @@ fn a_kill_that_comes_late_excuses_what_went_before_it_and_nothing_of_the_next_li
 #[test]
 fn a_topic_dropped_in_a_fault_need_not_be_saved() {
     let mut bus = bus("rate = 400", 4, &[CUT, "kind = 'resubscribe', on = 'desk', topics = 4, at_s = 3.9"]);
-    bus.withhold(bus.plan.interest(0).first[0], 3.0, 4.0);
+    let Message { stream, epoch, seq, .. } = bus.withhold(bus.plan.interest(0).first[0], 3.0, 4.0)[0];
+    bus.add(3.91, Event::Dropped { stream, epoch, first: seq });
     let report = report(&bus);
     assert!(report.owed_lost > 0);
     assert_broken(&report, &[]);

@@ -118,7 +118,11 @@ impl Desk {
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
-                    let tell = if loss.cause == Cause::TooOld { Checker::too_old } else { Checker::loss };
+                    let tell = match loss.cause {
+                        Cause::TooOld => Checker::too_old,
+                        Cause::Unsubscribed => Checker::dropped,
+                        _ => Checker::loss,
+                    };
                     tell(&mut self.checker, io.cpu.now, Notice { publisher, epoch, stream: loss.stream, first, last });
                 }
                 Event::Retired(it) => self.checker.retired(io.cpu.now, topic_of(it.source, it.topic, it.topic_id)),

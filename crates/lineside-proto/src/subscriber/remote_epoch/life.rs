@@ -134,6 +134,9 @@ impl RemoteEpoch {
 
     /// Lets its messages through.
     pub fn make_current(&mut self, now: Instant, desk: &mut Desk) {
+        if self.life.standing == Standing::Superseded {
+            self.name_for_ended_subscriptions(desk);
+        }
         self.life.standing = Standing::Current;
         // One that was taken for dead is back, and its open notice no longer stands in for `Behind`.
         self.notices.has_told_of_unnamed &= self.liveness.is_silent();

@@ -237,7 +237,7 @@ impl RemoteEpoch {
         if self.streams.take_turn_at_errands(now) {
             self.streams.start_those_owed_everything(&self.contact, &mut desk.sink());
             self.discovery.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
-            self.streams.finish_partings(&mut desk.hold);
+            self.streams.let_go_of_finished(&mut desk.hold);
         }
         self.discovery.locator.reconsider(now, &self.streams);
         if self.streams.have_holes() {

@@ -118,7 +118,7 @@ impl RemoteEpoch {
         let (heard_at, edge) = (self.liveness.beat_came_at, now - self.liveness.window());
         let is_all_named =
             self.streams.expire(&self.contact, desk.subscriptions.first_join(), heard_at, edge, &mut desk.sink());
-        self.streams.finish_partings(&mut desk.hold);
+        self.streams.let_go_of_finished(&mut desk.hold);
         self.life.leaves_open_at = if is_all_named { Instant::NEVER } else { now };
         self.give_up_unnamed(now, desk);
     }

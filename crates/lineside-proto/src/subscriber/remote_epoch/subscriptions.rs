@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
-use crate::subscriber::streams::{Clocks, JoinPoint, Stream, Subscriptions};
+use crate::subscriber::streams::{Clocks, Ended, JoinPoint, Stream, Subscriptions};
 use crate::time::ms;
 use crate::wire::{End, Located};
 use crate::{Instant, TopicId};
@@ -80,6 +80,7 @@ impl RemoteEpoch {
     pub fn name_what_is_owed(&mut self, now: Instant, desk: &mut Desk) {
         if let Some(closed_at) = self.life.closed_at.filter(|_| self.life.standing == Standing::Superseded) {
             self.streams.leave_unstarted_open(closed_at, &self.contact, &mut desk.sink());
+            self.name_for_ended_subscriptions(desk);
         }
         if self.streams.all().iter().any(Stream::is_rewinding) {
             self.life.forgoes_at.get_or_insert(now + LOCATED_WITHIN);
@@ -117,15 +118,22 @@ impl RemoteEpoch {
     }
 
     /// A subscription with this pattern has ended.
-    pub fn unsubscribe(&mut self, now: Instant, pattern: &str, desk: &mut Desk) {
+    pub fn unsubscribe(&mut self, pattern: &str, ended: Ended, desk: &mut Desk) {
         self.forgo_rewinds(desk);
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
-        // An epoch that was only taken for dead may come back, and then owes what it sent meanwhile.
-        let is_closed = self.life.standing == Standing::Closed;
-        self.streams.unsubscribe(now, pattern, is_closed, clocks, &desk.subscriptions, &mut desk.hold);
-        self.streams.withdraw(now, pattern, &self.survey.clock, &mut desk.inbox);
+        let sent_until = (!self.is_over()).then(|| self.life.closed_at.unwrap_or(Duration::MAX));
+        let (subscriptions, _, mut sink) = desk.for_names();
+        self.streams.unsubscribe((pattern, ended), sent_until, clocks, subscriptions, &mut sink);
         self.look_for_offence(0, desk);
-        self.follow_up_calls(now, desk);
+        self.follow_up_calls(ended.at, desk);
+    }
+
+    /// It was taken for dead, and has lived on. Tells the subscriptions that have ended meanwhile what they may have missed.
+    pub(super) fn name_for_ended_subscriptions(&mut self, desk: &mut Desk) {
+        let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
+        let (subscriptions, _, mut sink) = desk.for_names();
+        let span = (self.life.untold_since, self.life.closed_at);
+        self.streams.name_for_ended_since(span, clocks, subscriptions, &mut sink);
     }
 
     /// Gives up all that it lacks of a topic.

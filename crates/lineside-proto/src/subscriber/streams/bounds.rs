@@ -1,22 +1,18 @@
 //! Where in a stream each of its topics begins and ends to be wanted.
 //!
-//! A subscription is owed what was published up to 250 ms before its end. A desk that can show it has had all that
-//! drops the topic at once. One that cannot must *part* from it: the stream runs on until it has passed the call.
-//! A topic may also be taken up while its stream, for another's sake, is further back, or taken up again before it has parted.
-//!
-//! Each message says when it was published, so the stream need neither ask where a bound lies nor wait at it.
+//! A topic may be taken up while its stream, for another topic's sake, is further back. Each message says when it was
+//! published, so the stream need neither ask where that topic begins nor wait there.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::subscriptions::{JoinPoint, MAX_ENDED, OWED_UNTIL};
+use super::subscriptions::{JoinPoint, OWED_UNTIL};
 use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::presence::Contact;
 use crate::wire::Stamp;
 use crate::{Instant, TopicId};
 
-/// Turns the times of our calls into the publisher's, and errs towards delivering.
+/// Turns the times of our calls into the publisher's, and errs towards owing more.
 #[derive(Clone, Copy)]
 pub struct Clocks<'a> {
     pub contact: &'a Contact,
@@ -43,52 +39,44 @@ pub struct Bounds {
     /// publisher no longer knows when it published what has left its window.
     floor: Stamp,
     /// Most streams never have any, and a desk may know a quarter of a million.
-    stamps: Option<Box<Stamps>>,
+    topics: Option<Box<TopicBounds>>,
 }
 
 #[derive(Debug, Default)]
-struct Stamps {
+struct TopicBounds {
     starts: BTreeMap<TopicId, (JoinPoint, Stamp)>,
-    /// Of the topics that have been dropped and are still owed something.
-    ends: BTreeMap<TopicId, (Option<Instant>, Stamp)>,
-    /// Of those that were then taken up again, in ascending order.
-    breaks: BTreeMap<TopicId, VecDeque<Break>>,
+    ends: BTreeMap<TopicId, End>,
 }
 
-/// The time between the end of one subscription to a topic and the start of the next.
-#[derive(Debug)]
-struct Break {
-    dropped_at: Instant,
-    next_join: JoinPoint,
-    stamps: Range<Stamp>,
+/// Why a topic that is still wanted is about to be let go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum End {
+    /// It is retired, and the stream has passed its last message.
+    Passed,
+    /// It carries one snapshot, and ends where its stream stops.
+    AtStop,
 }
 
-impl Stamps {
+impl TopicBounds {
     fn is_empty(&self) -> bool {
-        self.starts.is_empty() && self.ends.is_empty() && self.breaks.is_empty()
+        self.starts.is_empty() && self.ends.is_empty()
     }
 
     fn admit(&self, topic: TopicId, stamp: Stamp) -> bool {
-        let is_in_break = |breaks: &VecDeque<Break>| {
-            let next = breaks.get(breaks.partition_point(|it| it.stamps.end <= stamp));
-            next.is_some_and(|it| it.stamps.contains(&stamp))
-        };
-        self.starts.get(&topic).is_none_or(|(_, start)| stamp >= *start)
-            && self.ends.get(&topic).is_none_or(|(_, end)| stamp < *end)
-            && !self.breaks.get(&topic).is_some_and(is_in_break)
+        self.starts.get(&topic).is_none_or(|(_, start)| stamp >= *start) && self.ends.get(&topic) != Some(&End::Passed)
     }
 }
 
 impl Bounds {
-    /// For a stream that ends at a number, and not at a time.
-    pub fn parting(topic: TopicId) -> Self {
-        let ends = [(topic, (None, Stamp(u64::MAX)))].into();
-        Self { stamps: Some(Box::new(Stamps { ends, ..Stamps::default() })), ..Self::default() }
+    /// For the stream of a snapshot.
+    pub fn until_stop(topic: TopicId) -> Self {
+        let ends = [(topic, End::AtStop)].into();
+        Self { topics: Some(Box::new(TopicBounds { ends, ..TopicBounds::default() })), ..Self::default() }
     }
 
     #[inline]
     pub fn admit(&self, topic: TopicId, stamp: Stamp) -> bool {
-        stamp >= self.floor && self.stamps.as_ref().is_none_or(|it| it.admit(topic, stamp))
+        stamp >= self.floor && self.topics.as_ref().is_none_or(|it| it.admit(topic, stamp))
     }
 
     /// The stream is wanted for this topic, from there on.
@@ -114,90 +102,61 @@ impl Bounds {
     pub fn start(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) {
         self.floor = self.floor.min(join.start(clocks.contact));
         let topics = self.first.take().into_iter().chain([(topic, join)]);
-        self.stamps
+        self.topics
             .get_or_insert_default()
             .starts
             .extend(topics.map(|(topic, join)| (topic, (join, join.start(clocks.contact)))));
     }
 
-    /// A topic that is wanted already is wanted from there on too. If it was dropped, the time between is left out.
-    pub fn widen(&mut self, topic: TopicId, join: JoinPoint, window: Duration, clocks: Clocks<'_>) {
+    /// A topic that is wanted already is wanted from there on too.
+    pub fn widen(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) {
         let from = join.start(clocks.contact);
         self.floor = self.floor.min(from);
         if let Some((_, earlier)) = &mut self.first {
             *earlier = earlier.earliest(join);
         }
-        let Some(stamps) = &mut self.stamps else { return };
-        if let Some((Some(dropped_at), end)) = stamps.ends.remove(&topic) {
-            let breaks = stamps.breaks.entry(topic).or_default();
-            // Only a heartbeat clears them away, and a dead publisher sends none.
-            if breaks.len() >= MAX_ENDED && dropped_at - breaks[0].next_join.since > window {
-                breaks.pop_front();
-            }
-            breaks.push_back(Break { dropped_at, next_join: join, stamps: end..from });
-        }
-        if let Some(breaks) = stamps.breaks.get_mut(&topic) {
-            for it in breaks.iter_mut().rev().take_while(|it| it.stamps.end >= from) {
-                (it.next_join, it.stamps.end) = (it.next_join.earliest(join), from);
-            }
-        }
-        if let Some((earlier, start)) = stamps.starts.get_mut(&topic) {
+        let Some(topics) = &mut self.topics else { return };
+        topics.ends.remove(&topic);
+        if let Some((earlier, start)) = topics.starts.get_mut(&topic) {
             (*earlier, *start) = (earlier.earliest(join), from.min(*start));
         }
     }
 
-    pub fn part(&mut self, topic: TopicId, at: Instant, clocks: Clocks<'_>) {
-        self.stamps.get_or_insert_default().ends.entry(topic).or_insert((Some(at), clocks.end_at(at)));
-    }
-
     /// The stream has passed the end of a retired topic, which is owed nothing more.
     pub fn end(&mut self, topic: TopicId) {
-        self.stamps.get_or_insert_default().ends.insert(topic, (None, Stamp(0)));
+        self.topics.get_or_insert_default().ends.insert(topic, End::Passed);
     }
 
     pub fn forget(&mut self, topic: TopicId) {
         self.first.take_if(|(first, _)| *first == topic);
-        if let Some(stamps) = &mut self.stamps {
-            stamps.starts.remove(&topic);
-            stamps.ends.remove(&topic);
-            stamps.breaks.remove(&topic);
+        if let Some(topics) = &mut self.topics {
+            topics.starts.remove(&topic);
+            topics.ends.remove(&topic);
         }
-        self.stamps.take_if(|it| it.is_empty());
+        self.topics.take_if(|it| it.is_empty());
     }
 
-    pub fn is_parting(&self, topic: TopicId) -> bool {
-        self.stamps.as_ref().is_some_and(|it| it.ends.contains_key(&topic))
+    pub fn is_ending(&self, topic: TopicId) -> bool {
+        self.topics.as_ref().is_some_and(|it| it.ends.contains_key(&topic))
     }
 
-    pub fn parting_count(&self) -> usize {
-        self.stamps.as_ref().map_or(0, |it| it.ends.len())
+    pub fn ending_count(&self) -> usize {
+        self.topics.as_ref().map_or(0, |it| it.ends.len())
     }
 
-    /// The dropped topics that are owed nothing more, once all that was published before this uptime has been told.
-    pub fn parted_by(&self, settled: Duration) -> Vec<TopicId> {
-        let ends = self.stamps.iter().flat_map(|it| &it.ends);
-        ends.filter(|(_, (_, end))| end.uptime() <= settled).map(|(topic, _)| *topic).collect()
+    /// The topics that are owed nothing more.
+    pub fn finished(&self, has_stopped: bool) -> Vec<TopicId> {
+        let ends = self.topics.iter().flat_map(|it| &it.ends);
+        ends.filter(|&(_, &end)| has_stopped || end == End::Passed).map(|(topic, _)| *topic).collect()
     }
 
-    /// Follows what has been learnt of the publisher's clock, and forgets the starts and breaks that no rewind can get behind.
+    /// Follows what has been learnt of the publisher's clock, and forgets the starts that no rewind can get behind.
     pub fn review(&mut self, settled: Duration, window: Duration, clocks: Clocks<'_>) {
-        let Some(stamps) = &mut self.stamps else { return };
-        stamps.starts.retain(|_, (join, start)| {
+        let Some(topics) = &mut self.topics else { return };
+        topics.starts.retain(|_, (join, start)| {
             *start = join.start(clocks.contact).min(*start);
             settled <= start.uptime() + window
         });
-        let ahead = stamps.ends.values_mut().filter(|(_, end)| end.uptime() > settled);
-        ahead.for_each(|(at, end)| *end = at.map_or(*end, |at| clocks.end_at(at)));
-        stamps.breaks.retain(|_, breaks| {
-            breaks.retain_mut(|it| {
-                if it.stamps.start.uptime() > settled {
-                    it.stamps.start = clocks.end_at(it.dropped_at);
-                }
-                it.stamps.end = it.stamps.end.min(it.next_join.start(clocks.contact));
-                settled <= it.stamps.end.uptime() + window
-            });
-            !breaks.is_empty()
-        });
-        self.stamps.take_if(|it| it.is_empty());
+        self.topics.take_if(|it| it.is_empty());
     }
 }

@@ -254,7 +254,7 @@ impl Heads {
 }
 
 impl Screen<'_> {
-    /// A topic that has been dropped is on no screen, whatever it is still owed.
+    /// A topic that has been dropped is on no screen, whatever of it still waits.
     fn warn(&mut self, author: Author, subject: Subject, date: Stamp, notices: &mut Notices) -> Vec<Pin> {
         let names = self.authors.of(author);
         let topics = match subject {

@@ -3,6 +3,7 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
+//! `unsubscribing` lets a topic go at once, and names what it was still owed.
 //! `listings` say until when each stream's end is known.
 //! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
 //! The streams of a feed's members pass through a `merge` on their way.
@@ -43,8 +44,8 @@ mod subscriptions;
 mod survey;
 mod too_old;
 mod turnover;
+mod unsubscribing;
 mod verdicts;
-mod withdrawal;
 
 pub(super) use self::authors::{Author, Authors, Names};
 pub(super) use self::bounds::Clocks;
@@ -64,6 +65,6 @@ pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;
 pub(super) use self::stalls::Stalls;
 pub(super) use self::stream::{Interest, Stream};
-pub(super) use self::subscriptions::{GRACE, JoinPoint, Subscriptions};
+pub(super) use self::subscriptions::{Ended, GRACE, JoinPoint, Subscriptions};
 pub(super) use self::survey::Survey;
 pub(super) use self::too_old::TooOld;

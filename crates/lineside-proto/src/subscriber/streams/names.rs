@@ -99,9 +99,9 @@ impl Streams {
 
     /// Whether a topic is retired, and has nothing more to tell the application.
     pub fn has_ended(&self, topic: TopicId) -> bool {
-        let is_parting = |id: StreamId| self.streams[id.index()].bounds.is_parting(topic);
+        let is_ending = |id: StreamId| self.streams[id.index()].bounds.is_ending(topic);
         self.directory.is_retired(topic)
-            && (!self.directory.is_wanted(topic) || self.directory.stream_of(topic).is_none_or(is_parting))
+            && (!self.directory.is_wanted(topic) || self.directory.stream_of(topic).is_none_or(is_ending))
     }
 
     /// A message of a topic's stream that is no later than the last before the topic's own, as applications count.
@@ -135,7 +135,6 @@ impl Streams {
             let next = self.former_cursors.get(id.index()).map_or(0, |&it| it).max(generation.base + 1);
             self.streams[id.index()] = Stream::new(id, self.had_all_names_at).resumed_at(next);
             self.streams[id.index()].learn_of(self.listings.of(id).1);
-            self.have_parted.remove(id);
             self.routes.set_sent_live(id, entry.kind != TopicKind::Snapshots);
         } else if self.streams[id.index()].interest() == Interest::None
             && self.directory.topics_of(id).iter().rev().all(|&it| self.directory.is_retired(it))
@@ -147,33 +146,24 @@ impl Streams {
         if entry.kind == TopicKind::Snapshots || self.refusals.refuse_new(topic, entry.topic, first) {
             return Some(());
         }
-        // A subscription can have ended before a name comes, and still be owed something.
-        let live = subscriptions.join_point(entry.topic).map(|join| (join, None));
         let declared_after = declared_after.max(self.turnover.last_retired_at);
-        let runs_to_call = self.have_parted.contains(id);
-        let end = |at| if runs_to_call { clocks.end_at(at) } else { clocks.owed_before(at) };
-        let ended = subscriptions.ended(entry.topic, |at| end(at).uptime() > declared_after);
-        self.limit_ages(topic, &ended, clocks, subscriptions);
-        for (join, ended_at) in ended.into_iter().map(|it| (it.join, Some(it.at))).chain(live) {
-            if retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact)) {
-                self.name_scan.reconsider();
-                self.streams[id.index()].skip_passed_over();
-                let was_idle = self.streams[id.index()].interest() == Interest::None;
-                self.take_up(topic, join, clocks);
-                // A name that is used again begins where it last ended, so there is no need to ask.
-                let first = generation.base + self.last_before(topic) + 1;
-                if (was_idle && first > generation.base + 1 && first == self.streams[id.index()].next().seq)
-                    && (join.rewind.is_zero()
-                        && ended_at.is_none()
-                        && self.reaches(join, declared_after, clocks.contact)
-                        && self.has_forgotten(0))
-                {
-                    self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
-                }
-                if let Some(at) = ended_at {
-                    self.streams[id.index()].bounds.part(topic, at, clocks);
-                    self.have_parted.insert(id);
-                }
+        let history = subscriptions.history(entry.topic, |at| clocks.owed_before(at).uptime() > declared_after);
+        self.name_for_ended(topic, &history.dropped, retired_at, clocks, sink);
+        self.limit_ages(topic, &history.taken_over, clocks, subscriptions);
+        if let Some(join) = history.join
+            && retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact))
+        {
+            self.name_scan.reconsider();
+            self.streams[id.index()].skip_passed_over();
+            let was_idle = self.streams[id.index()].interest() == Interest::None;
+            self.take_up(topic, join, clocks);
+            // A name that is used again begins where it last ended, so there is no need to ask.
+            let first = generation.base + self.last_before(topic) + 1;
+            if (was_idle && first > generation.base + 1 && first == self.streams[id.index()].next().seq)
+                && (join.rewind.is_zero() && self.reaches(join, declared_after, clocks.contact))
+                && self.has_forgotten(0)
+            {
+                self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
             }
         }
         Some(())
@@ -274,7 +264,7 @@ impl Streams {
             CatalogItem::Topic(entry, _) => {
                 let is_late_enough = |at| clocks.owed_before(at).uptime() > self.declared_after();
                 subscriptions.join_point(entry.topic).is_some()
-                    || !subscriptions.ended(entry.topic, is_late_enough).is_empty()
+                    || subscriptions.ended(entry.topic, is_late_enough).next().is_some()
                     || self.streams.get(entry.stream.index()).is_some_and(|it| it.interest() != Interest::None)
             }
             // Its stream's number will be another's.

@@ -2,10 +2,10 @@
 
 use super::chunk::{Scope, UNDATED};
 use super::merge::{Carrier, MemberLoss, Merger, Output};
-use super::{Hold, Inbox, QueuedEvent};
+use super::{Ended, Hold, Inbox, QueuedEvent};
 use crate::subscriber::presence::Directory;
 use crate::wire::{Record, Stamp};
-use crate::{Cause, Position, StreamId, SubscriberCounters, TopicId, TopicKind};
+use crate::{Cause, Instant, Position, StreamId, SubscriberCounters, TopicId, TopicKind};
 
 /// Lent by the subscriber, for one call.
 pub struct Sink<'a> {
@@ -118,6 +118,27 @@ impl Outlet<'_> {
         let since = if cause == Cause::Overtaken && self.directory.is_retired(topic) { UNDATED } else { since };
         self.counters.count_loss(cause, messages);
         self.inbox.push(self.slot, QueuedEvent::Loss { topic, scope, first, last, cause, since });
+    }
+
+    /// Whether the merge has weighed a member's topic since this time.
+    pub fn is_judged_by_merge(&self, topic: TopicId, since: Instant) -> bool {
+        self.is_merged(topic) && self.merger.as_ref().is_some_and(|it| it.has_reviewed_after(since))
+    }
+
+    /// The open notice for a topic whose subscription has ended before it had message `first`.
+    pub fn notice_of_unsubscribe(&self, topic: TopicId, first: u64) -> QueuedEvent {
+        let scope = if self.shares_stream(topic) { Scope::Topic } else { Scope::Stream };
+        let first = first.saturating_sub(self.directory.base_of(topic)).max(1);
+        QueuedEvent::Loss { topic, scope, first, last: None, cause: Cause::Unsubscribed, since: UNDATED }
+    }
+
+    /// Gives that notice.
+    pub fn unsubscribed(&mut self, topic: TopicId, first: u64, ended: Ended) {
+        let (carrier, notice) = (Carrier { slot: self.slot, topic }, self.notice_of_unsubscribe(topic, first));
+        match self.merge_of(topic) {
+            Some((merger, directory, mut out)) => merger.name_for_ended(carrier, ended, directory, &mut out),
+            None => self.inbox.push(self.slot, notice),
+        }
     }
 
     /// Tells of a topic's end.

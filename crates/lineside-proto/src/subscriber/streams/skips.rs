@@ -62,6 +62,13 @@ impl Skips {
         end
     }
 
+    /// The first skipped message from this one on.
+    pub fn first_from(&self, seq: u64) -> Option<u64> {
+        let in_range = self.ranges.iter().find(|it| it.end > seq).map(|it| it.start);
+        let in_word = self.singles.iter().flat_map(|it| &it.words).flat_map(|&it| runs(it)).find(|it| it.end > seq);
+        in_range.into_iter().chain(in_word.map(|it| it.start)).min().map(|first| first.max(seq))
+    }
+
     pub fn add(&mut self, new: Range<u64>) {
         if !new.is_empty() {
             self.close_runs();

@@ -23,6 +23,8 @@ pub enum Told {
     TooOld(Node, RangeInclusive<u64>),
     Refused(Node, RangeInclusive<u64>),
     RefusedFrom(Node, u64),
+    /// The open notice for a topic that was dropped while it was behind.
+    DroppedAt(Node, u64),
     NewEpoch(Node),
     Silent(Node),
     Back(Node),
@@ -114,6 +116,7 @@ impl Story {
                 (Some(last), Cause::TooOld) => Told::TooOld(node, it.first.0..=last.0),
                 (Some(last), Cause::Refused) => Told::Refused(node, it.first.0..=last.0),
                 (None, Cause::Refused) => Told::RefusedFrom(node, it.first.0),
+                (None, Cause::Unsubscribed) => Told::DroppedAt(node, it.first.0),
                 (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
                 _ => panic!("only a publisher's death or refusal leaves a range open"),
             }),
@@ -133,7 +136,9 @@ impl Story {
             Told::NewEpoch(_) => self.open.insert(node) && !self.closed.contains(&node),
             Told::Closed(_) => self.open.remove(&node) && self.closed.insert(node),
             // A life that is never announced can still have its losses named, and so can one that a rewind comes too late for.
-            Told::Gone(..) | Told::GoneFrom(..) => !self.closed.contains(&node) || self.rewound.contains(&node),
+            Told::Gone(..) | Told::GoneFrom(..) | Told::DroppedAt(..) => {
+                !self.closed.contains(&node) || self.rewound.contains(&node)
+            }
             Told::Overtaken(..) => self.open.contains(&node) || self.rewound.contains(&node),
             _ => self.open.contains(&node),
         };

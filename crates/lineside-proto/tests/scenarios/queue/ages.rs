@@ -9,6 +9,9 @@ use lineside_proto::{Cause, Grant, Loan, Rights, SubscriptionId};
 use super::Reader;
 use crate::harness::{Bus, NOW, Node, ms};
 
+/// The notice for a topic that was dropped before its first message.
+const DROPPED_AT_FIRST: (u64, Option<u64>, Cause) = (1, None, Cause::Unsubscribed);
+
 const MAX_AGE: Duration = ms(500);
 
 fn within(bus: &mut Bus, desk: Node, pattern: &str) -> SubscriptionId {
@@ -41,7 +44,7 @@ fn max_age_holds_for_a_publisher_that_a_new_list_lets_in() {
 }
 
 #[test]
-fn max_age_holds_for_a_topic_that_is_first_met_after_its_subscription_has_ended() {
+fn a_topic_with_a_max_age_that_is_first_met_after_its_subscription_has_ended_is_only_named() {
     let (mut bus, feed, mut reader) = feed_and_reader();
     let id = within(&mut bus, reader.desk, "a");
     bus.net.cut(reader.desk);
@@ -52,11 +55,12 @@ fn max_age_holds_for_a_topic_that_is_first_met_after_its_subscription_has_ended(
     bus.net.heal();
     bus.run(ms(1000));
     reader.poll_all(&mut bus);
-    assert!(reader.got.is_empty() && reader.named("a", Cause::TooOld) >= 275, "{:?}", reader.lost);
+    assert!(reader.got.is_empty());
+    assert_eq!(Vec::from_iter(reader.lost.iter().map(|it| (it.first, it.last, it.cause))), [DROPPED_AT_FIRST]);
 }
 
 #[test]
-fn a_patient_subscriptions_backlog_is_delivered_though_only_one_with_a_max_age_is_left() {
+fn a_patient_subscriptions_backlog_is_delivered_if_one_with_a_max_age_keeps_its_topic_and_else_named() {
     for overlaps in [true, false] {
         let (mut bus, feed, mut reader) = feed_and_reader();
         let patient = bus.subscribe(reader.desk, "a", NOW);
@@ -67,7 +71,12 @@ fn a_patient_subscriptions_backlog_is_delivered_though_only_one_with_a_max_age_i
         (!overlaps).then(|| within(&mut bus, reader.desk, "a"));
         bus.run(ms(2000));
         reader.poll_all(&mut bus);
-        assert!(reader.got.iter().map(|it| it.seq).take(2750).eq(1..=2750));
+        if overlaps {
+            assert!(reader.got.iter().map(|it| it.seq).take(2750).eq(1..=2750));
+        } else {
+            assert_eq!((reader.lost[0].first, reader.lost[0].last, reader.lost[0].cause), DROPPED_AT_FIRST);
+            assert!(reader.got.iter().all(|it| it.age <= MAX_AGE));
+        }
         assert!(reader.got.iter().all(|it| it.seq <= 3002 || it.age <= MAX_AGE));
     }
 }
@@ -136,7 +145,7 @@ fn messages_that_grow_too_old_in_a_loan_are_counted_once_when_they_are_read() {
 }
 
 #[test]
-fn messages_of_an_ended_subscription_are_counted_when_they_grow_too_old() {
+fn messages_that_wait_at_a_subscriptions_end_have_one_notice_and_do_not_grow_too_old() {
     let (mut bus, feed, mut reader) = feed_and_reader();
     let id = within(&mut bus, reader.desk, "a");
     bus.publish(feed, "a", 100);
@@ -144,7 +153,8 @@ fn messages_of_an_ended_subscription_are_counted_when_they_grow_too_old() {
     bus.unsubscribe(reader.desk, id);
     bus.run(ms(1000));
     reader.poll_all(&mut bus);
-    assert_eq!((reader.lost.len(), bus.subscriber(reader.desk).0.counters().messages_too_old), (1, 100));
+    assert_eq!(Vec::from_iter(reader.lost.iter().map(|it| (it.first, it.last, it.cause))), [DROPPED_AT_FIRST]);
+    assert_eq!((reader.got.len(), bus.subscriber(reader.desk).0.counters().messages_too_old), (0, 0));
 }
 
 #[test]

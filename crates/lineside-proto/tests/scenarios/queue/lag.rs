@@ -10,6 +10,11 @@ fn old_messages_that_wait_are_behind_after_their_topic_is_subscribed_to_again() 
     let (id, mut reader) = (bus.subscribe(desk, "a", NOW), Reader::of(&mut bus, desk));
     bus.keep_publishing(feed, "a", 100, ms(10));
     bus.run(ms(3000));
+    // The messages stay, because the open notice of their epoch follows them.
+    bus.crash(feed);
+    let successor = bus.start_publisher("feed");
+    bus.declare(successor, "a", &["a"]);
+    bus.run(ms(500));
     bus.unsubscribe(desk, id);
     bus.subscribe(desk, "a", NOW);
     bus.run(ms(50));

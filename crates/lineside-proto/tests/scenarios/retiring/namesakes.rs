@@ -57,7 +57,7 @@ fn forgotten_topics_of_one_name_end_in_order_though_the_catalog_lists_the_later_
 }
 
 #[test]
-fn a_desk_that_is_behind_when_it_unsubscribes_gets_each_topic_of_a_name_as_far_as_the_call() {
+fn a_desk_that_is_behind_when_it_unsubscribes_gets_one_notice_for_the_topics_of_a_name() {
     let mut bus = Bus::new();
     let (feed, desk) = (bus.start_publisher("feed"), start_desk(&mut bus, "unused"));
     let subscription = bus.subscribe(desk, "a", NOW);
@@ -73,7 +73,7 @@ fn a_desk_that_is_behind_when_it_unsubscribes_gets_each_topic_of_a_name_as_far_a
     bus.run(ms(10));
     publish(&mut bus, feed, "a", 1);
     bus.run(ms(500));
-    assert_eq!(told(&mut bus, desk), ["a 1", "a 2", "a retired", "a 3"]);
+    assert_eq!(told(&mut bus, desk), ["a 1.. Unsubscribed"]);
 }
 
 #[test]

@@ -140,7 +140,11 @@ impl Desk<'_> {
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);
                     let (stream, first, last) = (loss.stream, loss.first.0, loss.last.map(|seq| seq.0));
-                    let tell = if loss.cause == Cause::TooOld { Checker::too_old } else { Checker::loss };
+                    let tell = match loss.cause {
+                        Cause::TooOld => Checker::too_old,
+                        Cause::Unsubscribed => Checker::dropped,
+                        _ => Checker::loss,
+                    };
                     tell(&mut self.checker, now, Notice { publisher, epoch, stream, first, last });
                 }
                 Event::NewEpoch(source) => {

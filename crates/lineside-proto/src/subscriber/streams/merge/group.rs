@@ -24,6 +24,7 @@ use crate::member::SKEW;
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
+use crate::subscriber::streams::subscriptions::{Ended, GRACE};
 use crate::{Cause, Instant, Loss, MAX_TOPICS, TopicKind, topic};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -144,18 +145,25 @@ impl Group {
         }
     }
 
-    /// A subscription has ended, and with it any `Behind` that stood for what an unheard member may be publishing.
-    pub fn note_parting(
+    /// A subscription has ended, and with it any `Behind` that stood for what was still to come.
+    pub fn unsubscribe(
         &mut self,
-        now: Instant,
-        was_dropped: impl Fn(&str) -> bool,
+        (pattern, Ended { at: now, count, .. }): (&str, Ended),
+        is_kept: impl Fn(&str) -> bool,
         members: &Members,
         out: &mut Output<'_>,
     ) {
-        let Some(slot) = self.absentees.unheard() else { return };
+        let (unheard, since_review) = (self.absentees.unheard(), now - self.history.reviewed_at);
         let (names, _, mut teller) = self.parts(members, out);
-        let dropped = names.iter_mut().map(|it| it.1).filter(|(it, lag)| lag.value.is_some() && was_dropped(&it.text));
-        dropped.filter(|it| !it.0.lives.keeps_state).for_each(|it| it.0.name_the_uncovered(now - SKEW, &mut teller));
+        for (_, (name, lag)) in names.iter_mut().filter(|it| topic::matches(pattern, &it.1.0.text)) {
+            let Some(lag) = lag.value.filter(|_| !name.lives.keeps_state) else { continue };
+            if !is_kept(&name.text) {
+                let is_told = std::mem::replace(&mut name.settled_ends, count) == count;
+                let is_uncovered = unheard.is_some() && name.lives.present.cover.until + SKEW < now;
+                name.stop(is_told, is_uncovered || lag.saturating_add(since_review) > GRACE, &mut teller);
+            }
+        }
+        let Some(slot) = unheard else { return };
         if self.history.relies_on_stand_ins
             && members[slot].vitals.may_have_more
             && self.history.cover.until + SKEW < now

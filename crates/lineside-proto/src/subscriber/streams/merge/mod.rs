@@ -36,7 +36,7 @@ use crate::member::{Placing, feed_of, split_number, tag};
 use crate::rights::Pass;
 use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::inbox::Inbox;
-use crate::subscriber::streams::subscriptions::{JoinPoint, Subscriptions};
+use crate::subscriber::streams::subscriptions::{Ended, JoinPoint, Subscriptions};
 use crate::wire::{Pledge, Record};
 use crate::{Cause, Instant, Source, TopicId, topic};
 
@@ -217,9 +217,21 @@ impl Merger {
         }
     }
 
-    /// A subscription has ended. `was_dropped` says whether it was the last to want a name.
-    pub fn note_parting(&mut self, now: Instant, was_dropped: impl Fn(&str) -> bool, out: &mut Output<'_>) {
-        self.groups.iter_mut().for_each(|it| it.note_parting(now, &was_dropped, &self.members, out));
+    /// A subscription has ended. `is_kept` says whether another wants a name.
+    pub fn unsubscribe(&mut self, ended: (&str, Ended), is_kept: impl Fn(&str) -> bool, out: &mut Output<'_>) {
+        self.groups.iter_mut().for_each(|it| it.unsubscribe(ended, &is_kept, &self.members, out));
+    }
+
+    /// A member has a topic that an ended subscription may have been owed. That is told, unless the name was weighed at its end.
+    pub fn name_for_ended(&mut self, carrier: Carrier, ended: Ended, names: &Directory, out: &mut Output<'_>) {
+        let group = &mut self.groups[self.members[carrier.slot].group];
+        let key = group.find(carrier, names, &mut self.members);
+        group.with_track((key, carrier), &self.members, out, |name, _, _, teller| {
+            if name.settled_ends < ended.count {
+                name.settled_ends = ended.count;
+                name.lives.present.tell_of_open_loss(carrier, Cause::Unsubscribed, teller);
+            }
+        });
     }
 
     /// Topics that were declared long ago may have come to be wanted.

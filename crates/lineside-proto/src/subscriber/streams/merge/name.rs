@@ -28,6 +28,8 @@ pub struct Name {
     /// Those that have ended, as have their lives. Only a rewind brings more of them.
     finished: FxHashMap<Carrier, Track>,
     pub lives: Lives,
+    /// So many subscriptions had ended when it was last dropped, and had its notice or needed none.
+    pub settled_ends: u64,
     /// As in a [`Placing`].
     numbering: u32,
 }
@@ -300,12 +302,18 @@ impl Name {
         }
     }
 
-    /// A subscription has ended, which is owed what an unheard member may have published by this time.
-    pub fn name_the_uncovered(&mut self, until: Instant, teller: &mut Teller<'_>) {
+    /// Its last subscription has ended. Drops what waits, and gives the open notice if that is needed and not yet told.
+    pub fn stop(&mut self, is_told: bool, is_behind: bool, teller: &mut Teller<'_>) {
         let life = &mut self.lives.present;
-        if let Some(carrier) = spokesman(life, &self.tracks).filter(|_| life.has_begun && life.cover.until < until) {
-            life.pass_gaps_while(|_| true, teller);
-            life.tell_of_open_loss(carrier, Cause::PublisherGone, teller);
+        let has_news = self.tracks.iter().any(|it| it.news.awaited_since().is_some());
+        let is_needed = is_behind || has_news || life.sequence.first_early().is_some();
+        if let Some(carrier) = spokesman(life, &self.tracks).filter(|_| is_needed && !is_told) {
+            life.tell_of_open_loss(carrier, Cause::Unsubscribed, teller);
+        }
+        life.sequence.skip_all_that_waits();
+        life.cover.doubt = None;
+        for Track { news, .. } in &mut self.tracks {
+            *news = News { is_trimmed: news.is_trimmed || news.first().is_some(), ..News::default() };
         }
     }
 

@@ -188,6 +188,14 @@ impl Sequence {
         self.release(tell);
     }
 
+    /// Drops the numbers that wait behind a gap, and passes over them.
+    pub fn skip_all_that_waits(&mut self) {
+        if let Some((last, _)) = std::mem::take(&mut self.early).pop_last() {
+            (self.held_bytes, self.lost) = (0, None);
+            self.skip_to(last + 1, &mut |_, _| {});
+        }
+    }
+
     /// Names those of these numbers that were skipped.
     pub fn name_skipped(&mut self, numbers: Range<u64>, carrier: Carrier, tell: &mut impl FnMut(Carrier, Outcome<'_>)) {
         for skip in std::mem::take(&mut self.skips) {

@@ -89,10 +89,8 @@ impl Streams {
             stream.drop_history(unnamed_from, contact, outlet.hold);
             stream.end(owes_no_more || self.routes.is_final(id), outlet);
         }
-        // An epoch that was only taken for dead may yet pay.
         for index in (0..self.streams.len()).filter(|_| is_closed) {
-            let parted = self.streams[index].bounds.parted_by(Duration::MAX);
-            parted.into_iter().for_each(|topic| self.let_go(topic, sink.hold));
+            self.streams[index].bounds.finished(true).into_iter().for_each(|topic| self.let_go(topic, sink.hold));
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::table::Streams;
 use crate::subscriber::presence::Contact;
 use crate::subscriber::streams::subscriptions::OWED_UNTIL;
-use crate::subscriber::streams::{Clocks, GRACE, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
+use crate::subscriber::streams::{Clocks, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
 use crate::wire::Start;
 use crate::{Instant, StreamId, TopicId};
 
@@ -50,7 +50,7 @@ impl Streams {
         self.name_scan.reconsider();
         let topics = self.refusals.select(&self.directory, pattern);
         for id in BTreeSet::from_iter(topics.iter().filter_map(|&topic| self.directory.stream_of(topic))) {
-            self.streams[id.index()].parted().into_iter().for_each(|topic| self.let_go(topic, hold));
+            self.streams[id.index()].finished_topics().into_iter().for_each(|topic| self.let_go(topic, hold));
         }
         for topic in topics {
             if self.was_retired_before(topic, join, clocks.contact) {
@@ -76,35 +76,6 @@ impl Streams {
         }
     }
 
-    /// A subscription with this pattern has ended.
-    pub fn unsubscribe(
-        &mut self,
-        now: Instant,
-        pattern: &str,
-        is_closed: bool,
-        clocks: Clocks<'_>,
-        subscriptions: &Subscriptions,
-        hold: &mut Hold,
-    ) {
-        self.name_scan.reconsider();
-        for topic in self.directory.topics_matching(pattern) {
-            self.limit_ages_from(topic, clocks.end_at(now), subscriptions);
-            let is_kept = subscriptions.join_point(self.directory.names(topic).0).is_some();
-            let Some(id) = self.directory.stream_of(topic).filter(|_| !is_kept) else { continue };
-            let is_wanted = self.directory.is_wanted(topic);
-            let stream = self.wake(id);
-            let unsettled_for = stream.progress.unsettled_for(now, clocks.proven, stream.next().seq);
-            if is_closed || (unsettled_for <= GRACE && !stream.is_rewinding()) {
-                self.let_go(topic, hold);
-                self.have_parted.remove(id);
-            } else if is_wanted {
-                stream.bounds.part(topic, now, clocks);
-                self.have_parted.insert(id);
-                self.errands.insert(id);
-            }
-        }
-    }
-
     /// Follows a topic of snapshots for just these messages.
     pub fn fetch_snapshot(&mut self, topic: TopicId, messages: Range<u64>, sink: &mut Sink<'_>) {
         self.drop_snapshot(topic, sink);
@@ -122,10 +93,10 @@ impl Streams {
         self.note_interest(id);
     }
 
-    /// Lets go of the dropped topics, and the snapshots, that have had all that they were owed.
-    pub fn finish_partings(&mut self, hold: &mut Hold) {
-        let parted = Vec::from_iter(self.errands.iter().flat_map(|id| self.streams[id.index()].parted()));
-        parted.into_iter().for_each(|topic| self.let_go(topic, hold));
+    /// Lets go of the retired topics, and the snapshots, that have had all that they were owed.
+    pub fn let_go_of_finished(&mut self, hold: &mut Hold) {
+        let finished = Vec::from_iter(self.errands.iter().flat_map(|id| self.streams[id.index()].finished_topics()));
+        finished.into_iter().for_each(|topic| self.let_go(topic, hold));
         let done = Vec::from_iter(self.errands.iter().filter(|id| !self.streams[id.index()].has_errand()));
         done.into_iter().for_each(|id| _ = self.errands.remove(id));
     }
@@ -179,8 +150,7 @@ impl Streams {
     pub fn take_up(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) -> StreamId {
         let was_wanted = self.directory.is_wanted(topic);
         let id = self.directory.set_wanted(topic, true);
-        let (window, (until, newest), is_retired) =
-            (self.directory.window, self.listings.of(id), self.directory.is_retired(topic));
+        let ((until, newest), is_retired) = (self.listings.of(id), self.directory.is_retired(topic));
         let stream = self.wake(id);
         // A later topic of its name has left the older messages out of account.
         if is_retired && stream.interest() != Interest::Following {
@@ -189,11 +159,11 @@ impl Streams {
         stream.progress.note_claim(until, newest, stream.next().seq);
         stream.progress.note_start(join.start(clocks.contact), stream.interest() == Interest::None);
         // A notice that came before the topic was taken up says nothing to its new subscription.
-        if !was_wanted || stream.bounds.is_parting(topic) {
+        if !was_wanted || stream.bounds.is_ending(topic) {
             stream.withdraw_open_notice();
         }
         if was_wanted {
-            stream.bounds.widen(topic, join, window, clocks);
+            stream.bounds.widen(topic, join, clocks);
         } else if stream.interest() == Interest::None {
             stream.bounds.begin(topic, join);
         } else {

@@ -5,4 +5,5 @@ mod interests;
 mod lists;
 mod table;
 
+pub(super) use self::interests::is_owed_nothing_by;
 pub use self::table::Streams;

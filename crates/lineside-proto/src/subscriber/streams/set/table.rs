@@ -47,8 +47,6 @@ pub struct Streams {
     /// All that [have an errand](Stream::has_errand), and perhaps some that have just done theirs.
     pub(in crate::subscriber::streams) errands: StreamSet,
     pub(super) errands_due_at: Instant,
-    /// Those that were behind when a subscription to them last ended. Topics that join them also run as far as that call.
-    pub(in crate::subscriber::streams) have_parted: StreamSet,
     /// Those whose topics are pinned as behind, and have not changed since.
     pub(in crate::subscriber::streams) laggards: StreamSet,
     /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
@@ -79,7 +77,6 @@ impl Streams {
             resting: StreamSet::default(),
             errands: StreamSet::default(),
             errands_due_at: Instant::default(),
-            have_parted: StreamSet::default(),
             laggards: StreamSet::default(),
             had_all_names_at: None,
             former_cursors: Box::default(),

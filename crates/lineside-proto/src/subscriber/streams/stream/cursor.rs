@@ -37,6 +37,11 @@ pub(super) struct Rewind {
 }
 
 impl Rewind {
+    /// It reaches no message before this.
+    pub(super) fn earliest(&self) -> u64 {
+        self.within.start.max(self.listed_before(self.start).map_or(0, |seq| seq + 1))
+    }
+
     /// A message that is older than this stamp, as are all before it.
     pub(super) fn listed_before(&self, start: Stamp) -> Option<u64> {
         (self.listed.0 < start).then_some(self.listed.1)
@@ -124,10 +129,10 @@ impl Stream {
         Self { next: Position::start_of(next), known: Position::start_of(next), told_until: next, ..self }
     }
 
-    /// One that is owed these messages, which no lane will bring, as if its topic had been dropped after the last.
+    /// One that is owed these messages, which no lane will bring, and nothing after them.
     pub fn for_snapshot(id: StreamId, topic: TopicId, messages: Range<u64>) -> Self {
         let (next, known) = (Position::start_of(messages.start), Position::start_of(messages.end));
-        let (stop, bounds, interest) = (messages.end, Bounds::parting(topic), Interest::Following);
+        let (stop, bounds, interest) = (messages.end, Bounds::until_stop(topic), Interest::Following);
         Self { next, known, stop, bounds, dropped_until: known, interest, ..Self::new(id, None) }
     }
 
@@ -180,14 +185,14 @@ impl Stream {
         self.is_settled()
             && self.next.seq > newest
             && self.next.piece == 0
-            && self.bounds.parting_count() == 0
+            && self.bounds.ending_count() == 0
             && self.endings.as_ref().is_none_or(|it| !it.needs_review)
     }
 
     /// Whether it has, or will have, a start to find or a topic to let go of.
     pub fn has_errand(&self) -> bool {
         self.question().is_some()
-            || self.bounds.parting_count() > 0
+            || self.bounds.ending_count() > 0
             || self
                 .endings
                 .as_ref()
@@ -207,13 +212,12 @@ impl Stream {
         self.is_settled() || (has_all && self.asks_only_after(time))
     }
 
-    /// The dropped topics that are owed nothing more.
-    pub fn parted(&mut self) -> Vec<TopicId> {
-        if self.bounds.parting_count() == 0 || self.is_rewinding() {
+    /// The topics that have ended, and are owed nothing more.
+    pub fn finished_topics(&self) -> Vec<TopicId> {
+        if self.bounds.ending_count() == 0 || self.is_rewinding() {
             return Vec::new();
         }
-        let has_stopped = self.next.seq >= self.stop;
-        self.bounds.parted_by(if has_stopped { Duration::MAX } else { self.progress.settled(self.next.seq) })
+        self.bounds.finished(self.next.seq >= self.stop)
     }
 
     pub fn is_rewinding(&self) -> bool {
@@ -279,8 +283,8 @@ impl Stream {
     }
 
     /// Whether it is owed nothing more on any topic, and only waits to be let go.
-    pub(super) fn has_parted(&mut self, outlet: &Outlet<'_>) -> bool {
-        self.bounds.parting_count() == outlet.wanted_topics(self.id)
-            && self.parted().len() == self.bounds.parting_count()
+    pub(super) fn has_finished(&self, outlet: &Outlet<'_>) -> bool {
+        self.bounds.ending_count() == outlet.wanted_topics(self.id)
+            && self.finished_topics().len() == self.bounds.ending_count()
     }
 }

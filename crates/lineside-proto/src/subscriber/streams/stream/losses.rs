@@ -24,7 +24,7 @@ impl Stream {
         if self.next.seq < seq {
             self.deliver_deferred(seq, outlet);
         }
-        while self.interest == Interest::Following && self.next.seq < seq && !self.has_parted(outlet) {
+        while self.interest == Interest::Following && self.next.seq < seq && !self.has_finished(outlet) {
             self.abandon_assembly(outlet.hold);
             // A start can err early. What is known to precede the subscription goes without a word, but only before
             // the first notice: the application counts on every number from there.
@@ -55,7 +55,7 @@ impl Stream {
         while self.lacks_a_message()
             && self.next.seq < until
             && is_too_old(self.progress.owed_from(self.next.seq).uptime())
-            && !self.has_parted(outlet)
+            && !self.has_finished(outlet)
         {
             let end = self.held.first_message_from(self.next.seq + 1).unwrap_or(self.known.seq).min(until);
             self.settle_before(end, Cause::TooOld, outlet);
@@ -105,7 +105,7 @@ impl Stream {
     /// Gives the open notice, unless that stands already.
     pub fn leave_open(&mut self, outlet: &mut Outlet<'_>) {
         self.deliver_deferred(u64::MAX, outlet);
-        if self.interest == Interest::None || self.has_parted(outlet) {
+        if self.interest == Interest::None || self.has_finished(outlet) {
             return;
         }
         if self.interest != Interest::Following {
@@ -114,6 +114,12 @@ impl Stream {
         if self.left_open_at.replace(self.next.seq) != Some(self.next.seq) {
             self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
         }
+    }
+
+    /// No message before this is both owed and untold.
+    pub fn first_untold(&self) -> u64 {
+        let next = if self.interest == Interest::Following { self.next.seq } else { self.next.seq.max(self.owed_from) };
+        self.first_of_rewind().map_or(next, |first| first.min(next))
     }
 
     pub fn withdraw_open_notice(&mut self) {

@@ -39,7 +39,7 @@ impl Stream {
                 self.next = Position::start_of(last + 1);
             }
         }
-        if ending.is_none() && !self.has_parted(outlet) {
+        if ending.is_none() && !self.has_finished(outlet) {
             let subject =
                 Subject { ends_next: Some(topic), ..self.subject(outlet.shares_stream(topic).then_some(topic)) };
             outlet.loss(subject, (self.next.seq, None), Cause::Expired, 0);

@@ -79,10 +79,16 @@ impl Stream {
         }
     }
 
+    /// The first message that a rewind may reach, while the publisher has yet to say.
+    pub fn first_of_rewind(&self) -> Option<u64> {
+        let first = self.rewind.as_ref()?.earliest();
+        Some(self.skips.first_from(first).unwrap_or(self.next.seq.max(first)))
+    }
+
     /// The publisher was gone by this uptime, and cannot say how far a rewind reaches. It may be all of the window.
     pub fn assume_whole_rewind(&mut self, gone_by: Duration, outlet: &mut Outlet<'_>) {
         if let Some(rewind) = self.rewind.take_if(|rewind| rewind.start.uptime() <= gone_by) {
-            let first = rewind.within.start.max(rewind.listed_before(rewind.start).map_or(0, |seq| seq + 1));
+            let first = rewind.earliest();
             self.owed_from = self.owed_from.min(first);
             self.go_back(first, &rewind, outlet);
         }

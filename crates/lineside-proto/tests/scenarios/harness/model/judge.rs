@@ -19,6 +19,8 @@ struct Account {
     last: u64,
     open_from: Option<u64>,
     was_left_open: bool,
+    /// Each notice for a dropped topic: its topic unless the stream has no other, its first number, and when it came.
+    drops: Vec<(Option<String>, u64, Duration)>,
     /// No message before this can still be waited for.
     checked: usize,
 }
@@ -59,6 +61,14 @@ impl Acquaintance {
     fn take_back_open_notices(&mut self) {
         (self.is_left_open, self.is_left_unnamed) = (false, false);
         self.streams.values_mut().for_each(|it| (it.open_from, it.checked) = (None, 0));
+    }
+
+    /// Whether a message was named because this subscription had ended. That tells no later subscription anything.
+    fn has_named_for(&self, ended: &Subscription, (stream, seq): (&str, u64), sent: &Sent) -> bool {
+        let mut drops = self.streams.get(stream).into_iter().flat_map(|it| &it.drops);
+        drops.any(|(topic, first, at)| {
+            topic.as_ref().is_none_or(|it| it == sent.topic) && *first <= seq && ended.until <= *at
+        })
     }
 
     fn has_told(&self, stream: &str, seq: u64) -> bool {
@@ -140,6 +150,9 @@ impl World {
                     if !desk.subscriptions.iter().any(is_near) {
                         found.push("message newer than its drop");
                     }
+                    if !desk.subscriptions.iter().any(|it| is_near(it) && now <= it.until) {
+                        found.push("message after its drop");
+                    }
                     let reaches = |it: &Subscription| is_near(it) && it.since <= sent.at + it.rewind + ms(100);
                     if !desk.subscriptions.iter().any(reaches) {
                         found.push("message that nobody asked for");
@@ -186,6 +199,19 @@ impl World {
             Event::Silent(_) if is_well => found.push("false Silent"),
             Event::Loss(it) if it.cause == Cause::PublisherGone && is_well && !has_no_turn => {
                 found.push("false PublisherGone")
+            }
+            Event::Loss(it) if it.cause == Cause::Unsubscribed => {
+                let selects = |ended: &&Subscription| topic::matches(ended.pattern, it.topic.unwrap_or(it.stream));
+                let ended = || desk.subscriptions.iter().filter(selects).filter(|it| it.until <= now);
+                let was_behind = |it: &Subscription| {
+                    it.ended_behind
+                        || it.until <= well_since + ms(1000)
+                        || (!it.rewind.is_zero() && it.until <= it.since + ms(1000))
+                };
+                let may_be_behind = !self.processes[from].is_running || !is_announced || ended().any(was_behind);
+                if it.last.is_some() || ended().next().is_none() || !may_be_behind {
+                    found.push("false Unsubscribed");
+                }
             }
             Event::Closed(_) if life.closed == NEVER => found.push("false Closed"),
             Event::NameConflict(_) => {
@@ -238,6 +264,10 @@ impl World {
         }
         match event {
             Event::Loss(it) if it.stream == Loss::UNNAMED => known.is_left_unnamed = true,
+            Event::Loss(it) if it.cause == Cause::Unsubscribed => {
+                let account = known.streams.entry(it.stream.to_owned()).or_default();
+                account.drops.push((it.topic.map(str::to_owned), it.first.0, now));
+            }
             Event::Loss(it) if it.last.is_none() => {
                 known.is_left_open = true;
                 let account = known.streams.entry(it.stream.to_owned()).or_default();
@@ -335,8 +365,10 @@ impl World {
                 self.epochs.values().any(|&it| self.life(it).name == life.name && self.life(it).died == NEVER);
             for (&stream, sent) in &life.streams {
                 let lacks = |(seq, sent): &(u64, &Sent)| {
-                    desk.subscriptions.iter().any(|it| it.is_owed_or_rewound(life, known, sent))
-                        && !known.is_some_and(|it| it.has_told(stream, *seq))
+                    desk.subscriptions.iter().any(|it| {
+                        it.is_owed_or_rewound(life, known, sent)
+                            && !known.is_some_and(|known| known.has_named_for(it, (stream, *seq), sent))
+                    }) && !known.is_some_and(|it| it.has_told(stream, *seq))
                 };
                 let Some((seq, first)) = (1..).zip(sent).find(lacks) else { continue };
                 let account = known.and_then(|it| it.streams.get(stream));

@@ -42,6 +42,8 @@ pub struct Subscription {
     pub since: Duration,
     pub rewind: Duration,
     pub until: Duration,
+    /// One of its topics had been told `Behind` when it ended.
+    pub ended_behind: bool,
 }
 
 pub struct Desk {
@@ -221,7 +223,7 @@ impl World {
         let (since, now) = (self.now, self.processes[index].clock.at(self.now));
         let desk = self.desk_mut(index);
         let id = desk.subscriber.subscribe(now, pattern, rewind).unwrap();
-        desk.subscriptions.push(Subscription { id, pattern, since, rewind, until: NEVER });
+        desk.subscriptions.push(Subscription { id, pattern, since, rewind, until: NEVER, ended_behind: false });
     }
 
     pub fn unsubscribe(&mut self, index: usize, rng: &mut impl Rng) {
@@ -229,7 +231,8 @@ impl World {
         let desk = self.desk_mut(index);
         let live = Vec::from_iter((0..desk.subscriptions.len()).filter(|&it| desk.subscriptions[it].until == NEVER));
         let Some(&which) = live.choose(rng) else { return };
-        desk.subscriptions[which].until = at;
+        let ending = &mut desk.subscriptions[which];
+        (ending.until, ending.ended_behind) = (at, desk.behind.iter().any(|it| topic::matches(ending.pattern, it)));
         desk.subscriber.unsubscribe(now, desk.subscriptions[which].id);
         let live = Vec::from_iter(desk.subscriptions.iter().filter(|it| it.until == NEVER).map(|it| it.pattern));
         desk.behind.retain(|it| it == Loss::UNNAMED || live.iter().any(|pattern| topic::matches(pattern, it)));

@@ -20,6 +20,8 @@ struct Notice {
     ms: u64,
     first: u64,
     last: Option<u64>,
+    /// It is for a subscription that ended, and so says nothing of what is published from this time on.
+    dropped_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub struct Reader {
     pub away_until: u64,
     subscription: Option<SubscriptionId>,
     subscribed_at: u64,
+    unsubscribed_at: u64,
     /// What the source made and a member published in one of these times is owed.
     owed: Vec<Range<u64>>,
     names: BTreeMap<String, Name>,
@@ -96,6 +99,7 @@ impl Reader {
     pub fn unsubscribe(&mut self, bus: &mut Bus) {
         let (now, ms) = (bus.now(), bus.ms);
         self.subscription.take().into_iter().for_each(|id| _ = bus.desk(self.node).subscriber.unsubscribe(now, id));
+        self.unsubscribed_at = ms;
         // A member that hangs within its pledge hides as much again.
         self.owed.iter_mut().for_each(|it| it.end = it.end.min(ms.saturating_sub(250 + WITHIN_MS)));
         self.names.iter_mut().for_each(|(name, it)| it.is_behind &= name == Loss::UNNAMED);
@@ -180,7 +184,8 @@ impl Reader {
                         "named though delivered: {it:?}"
                     );
                 }
-                name.notices.push(Notice { ms, first, last });
+                let dropped_at = (it.cause == Cause::Unsubscribed).then_some(self.unsubscribed_at);
+                name.notices.push(Notice { ms, first, last, dropped_at });
                 self.troubles.push(format!("{} {first}..{last:?} {:?} at {ms}", it.stream, it.cause));
             }
             Event::Retired(it) => {
@@ -264,7 +269,8 @@ impl Reader {
 
     /// A member that has been given up may go on publishing unheard, so an open notice can come before what it stands for.
     fn is_named(&self, (id, train): (usize, &Train), number: u64, published_at: u64) -> bool {
-        let notices = |name: &str| self.names.get(name).into_iter().flat_map(|it| &it.notices);
+        let is_in_force = |it: &&Notice| it.dropped_at.is_none_or(|at| published_at < at);
+        let notices = |name: &str| self.names.get(name).into_iter().flat_map(|it| &it.notices).filter(is_in_force);
         let made_at = train.made_at[number as usize];
         let names_it = |it: &Notice| match it.last {
             Some(last) => it.ms >= made_at && (it.first..=last).contains(&number),

@@ -76,6 +76,8 @@ public interface Event {
         public static final Cause REFUSED = new Cause("REFUSED");
         /** The messages could not be handed over within the subscription's {@code maxAge}. */
         public static final Cause TOO_OLD = new Cause("TOO_OLD");
+        /** The topic's last subscription ended while it was behind. The loss is open, and names what was to come. */
+        public static final Cause UNSUBSCRIBED = new Cause("UNSUBSCRIBED");
         /** A watched topic has been retired. Its keys are deleted next. */
         public static final Cause RETIRED = new Cause("RETIRED");
         /** Nothing is heard, or no publisher that answers. */
@@ -92,7 +94,7 @@ public interface Event {
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
             Stream<Cause> known = Stream.of(
-                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD, RETIRED,
+                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD, UNSUBSCRIBED, RETIRED,
                     NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }

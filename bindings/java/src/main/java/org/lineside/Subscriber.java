@@ -89,7 +89,8 @@ public final class Subscriber implements AutoCloseable {
     /**
      * Ends a subscription. A batch that has been begun is still finished.
      *
-     * <p>A subscriber that is behind still gets what was published before the call, or notices for it.
+     * <p>Delivery stops here. A topic that was behind gets one open loss, as {@link Event.Cause#UNSUBSCRIBED}, for what
+     * was still to come.
      *
      * @param subscription what {@code subscribe} returned
      * @return whether it existed
