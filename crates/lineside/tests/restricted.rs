@@ -60,3 +60,15 @@ fn answers_to_absent_hosts_crowd_out_no_others_after_a_change_of_user() {
         }
     });
 }
+
+#[test]
+fn a_desk_joins_more_groups_than_one_socket_holds_after_a_chroot() {
+    let root = tempfile::tempdir().unwrap();
+    Namespace::new().unwrap().run(|| {
+        let mut desk = Multicast::open(&Config { interface: Some("lo".into()), ..Config::default() }).unwrap();
+        // The new root is this thread's alone.
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_FS).unwrap();
+        nix::unistd::chroot(root.path()).unwrap();
+        (1..=50).for_each(|group| desk.join(Group(group)).unwrap());
+    });
+}

@@ -205,3 +205,28 @@ fn a_live_map_in_a_forked_child_fails_at_once_and_can_be_dropped() {
         assert!(began.elapsed() < PATIENCE, "the child waited for changes");
     });
 }
+
+#[test]
+fn a_forked_worker_keeps_none_of_its_parents_groups_or_ports() {
+    let host = Namespace::new().unwrap();
+    let (reader, writer) = std::io::pipe().unwrap();
+    let worker = host.run(|| {
+        let (_publisher, mut desk) =
+            (Publisher::open(&config(), "feed").unwrap(), Subscriber::open(&config()).unwrap());
+        desk.subscribe(">").unwrap();
+        until(|| host.shell("ip maddress").unwrap().contains(" 239."));
+        // SAFETY: the child only waits for the pipe to close, and ends.
+        match unsafe { fork() }.unwrap() {
+            // SAFETY: it owns its copy of the descriptor, and runs none of the parent's handlers.
+            ForkResult::Child => unsafe {
+                libc::close(std::os::fd::AsRawFd::as_raw_fd(&writer));
+                _ = poll(&mut [PollFd::new(reader.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE);
+                libc::_exit(0)
+            },
+            ForkResult::Parent { child } => child,
+        }
+    });
+    until(|| !host.shell("ip maddress").unwrap().contains(" 239.") && host.shell("ss -uanH").unwrap().is_empty());
+    drop(writer);
+    assert_eq!(waitpid(worker, None), Ok(WaitStatus::Exited(worker, 0)));
+}

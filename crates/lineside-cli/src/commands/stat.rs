@@ -66,7 +66,9 @@ fn role(reading: &Reading) -> &'static str {
 
 /// A publisher's name, or a subscriber's program's.
 fn name(reading: &Reading) -> String {
-    let program = || std::fs::read_to_string(format!("/proc/{}/comm", reading.pid)).unwrap_or_default();
+    let program = || {
+        String::from_utf8_lossy(&std::fs::read(format!("/proc/{}/comm", reading.pid)).unwrap_or_default()).into_owned()
+    };
     reading.publisher.clone().unwrap_or_else(|| program().replace(char::is_control, ""))
 }
 

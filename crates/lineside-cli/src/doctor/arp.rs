@@ -11,8 +11,8 @@ const STOCK_LIMIT: u32 = 1024;
 
 /// Compares the table with a reading from before the other checks.
 pub fn table(before: std::io::Result<NeighbourTable>) -> Finding {
-    match before.and_then(|before| Ok((before, NeighbourTable::read()?))) {
-        Ok((before, now)) => judge(before, now, &std::fs::read_to_string("/proc/net/arp").unwrap_or_default()),
+    match before.and_then(|before| Ok((before, NeighbourTable::read()?, NeighbourTable::counted_hosts()?))) {
+        Ok((before, now, hosts)) => judge(before, now, hosts),
         Err(error) => CHECK.skipped(format!("cannot read the neighbour table: {error}"), "ip -s ntable show"),
     }
 }
@@ -26,9 +26,7 @@ pub fn large_audience(publisher: &Sighting) -> Option<Finding> {
     })
 }
 
-fn judge(before: NeighbourTable, now: NeighbourTable, entries: &str) -> Finding {
-    const PERMANENT: &str = "0x6";
-    let hosts = entries.lines().skip(1).filter(|row| row.split_whitespace().nth(2) != Some(PERMANENT)).count() as u32;
+fn judge(before: NeighbourTable, now: NeighbourTable, hosts: u32) -> Finding {
     let limit = now.limit;
     if now.overflows > before.overflows {
         let detail =
@@ -54,22 +52,20 @@ mod tests {
     use crate::doctor::Verdict;
 
     /// The real table belongs to the whole machine, so a test may not fill it.
-    fn verdict(hosts: usize, flags: &str, limit: u32, new_overflows: u64) -> Verdict {
-        let row = format!("10.9.0.7    0x1    {flags}    02:00:0a:09:00:07    *    eth0\n");
+    fn verdict(hosts: u32, limit: u32, new_overflows: u64) -> Verdict {
         let [before, now] = [50, 50 + new_overflows].map(|overflows| NeighbourTable { limit, overflows });
-        judge(before, now, &format!("IP address    HW type    Flags\n{}", row.repeat(hosts))).verdict
+        judge(before, now, hosts).verdict
     }
 
     #[test]
     fn a_table_is_warned_of_when_nearly_full_and_fails_while_it_overflows() {
-        assert!(verdict(700, "0x2", 1024, 0) == Verdict::Ok);
-        assert!(verdict(900, "0x2", 1024, 0) == Verdict::Warning);
-        assert!(verdict(10, "0x2", 1024, 1) == Verdict::Failure);
+        assert!(verdict(700, 1024, 0) == Verdict::Ok);
+        assert!(verdict(900, 1024, 0) == Verdict::Warning);
+        assert!(verdict(10, 1024, 1) == Verdict::Failure);
     }
 
     #[test]
-    fn permanent_entries_and_a_raised_limit_leave_room() {
-        assert!(verdict(1100, "0x6", 1024, 0) == Verdict::Ok);
-        assert!(verdict(1100, "0x2", 4096, 0) == Verdict::Ok);
+    fn a_raised_limit_leaves_room() {
+        assert!(verdict(1100, 4096, 0) == Verdict::Ok);
     }
 }

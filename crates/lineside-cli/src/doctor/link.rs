@@ -21,7 +21,8 @@ pub struct Traffic {
 
 impl Traffic {
     pub fn read(interface: &str) -> Option<Self> {
-        let table = fs::read_to_string("/proc/net/dev").ok()?;
+        let table = fs::read("/proc/net/dev").ok()?;
+        let table = String::from_utf8_lossy(&table);
         let row = table.lines().find_map(|line| line.trim_start().strip_prefix(interface)?.strip_prefix(':'))?;
         let column = |index| row.split_whitespace().nth(index)?.parse().ok();
         Some(Self { at: Instant::now(), bytes_in: column(0)?, bytes_out: column(8)? })

@@ -111,7 +111,8 @@ impl fmt::Display for Route {
 /// Those of the main table.
 fn routes() -> Vec<Route> {
     let address = |hex| u32::from_str_radix(hex, 16).ok().map(|it| Ipv4Addr::from(it.to_ne_bytes()));
-    let table = std::fs::read_to_string("/proc/net/route").unwrap_or_default();
+    let table = std::fs::read("/proc/net/route").unwrap_or_default();
+    let table = String::from_utf8_lossy(&table);
     let routes = table.lines().filter_map(|line| {
         let [interface, network, gateway, _, _, _, _, mask, ..] = line.split('\t').collect::<Vec<_>>()[..] else {
             return None;

@@ -87,3 +87,18 @@ fn a_map_of_many_tiny_values_fits_under_a_tight_limit_on_addresses() {
     let mut desk = script(&host, r#"ulimit -v 262144; exec "$0" watch --latest track"#);
     assert_eq!(BufReader::new(desk.stdout.take().unwrap()).lines().take(60_000).count(), 60_000);
 }
+
+/// Linux takes any bytes in a name. These are in Latin-1.
+#[test]
+fn names_that_are_not_utf8_stop_no_publisher_even_on_its_own_interface() {
+    for interface in ["lo", "192.0.2.1"] {
+        let host = Namespace::new().unwrap();
+        let odd = r#"odd=$(printf 'b\374ro'); ip link add "$odd" up type bridge; ip link set "$odd" alias "$odd"
+            ip link add "p$odd" up master "$odd" type veth peer name far; ip link set far up
+            ip address add 192.0.2.1/24 dev "$odd"
+            for _ in $(seq 600); do ip link show "$odd" | grep -aq 'state UP' && break; sleep 0.05; done"#;
+        host.shell(odd).unwrap();
+        let (code, log) = code_and_log(script(&host, &format!(r#"exec "$0" pub news clear --interface {interface}"#)));
+        assert_eq!(code, Some(0), "{log}");
+    }
+}

@@ -13,6 +13,7 @@ mod logs;
 mod members;
 mod networks;
 mod outputs;
+mod overlays;
 mod own_link;
 mod own_queue;
 mod pub_sub;

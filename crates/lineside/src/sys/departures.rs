@@ -14,6 +14,14 @@ use crate::transport::BATCH;
 /// What one unread report takes of the socket's receive buffer, at most.
 const BYTES_PER_REPORT: usize = 1280;
 
+const REPORTS: Flag = Flag::SOF_TIMESTAMPING_TX_SOFTWARE
+    .union(Flag::SOF_TIMESTAMPING_SOFTWARE)
+    .union(Flag::SOF_TIMESTAMPING_OPT_ID)
+    .union(Flag::SOF_TIMESTAMPING_OPT_TSONLY);
+
+/// From linux/errqueue.h: the report is of a packet's arrival at a device's queue.
+const SCM_TSTAMP_SCHED: u32 = 1;
+
 /// One datagram, or one train, has reached a driver.
 #[derive(Clone, Copy)]
 pub(crate) struct Departure {
@@ -21,6 +29,46 @@ pub(crate) struct Departure {
     pub(crate) id: u32,
     /// By the wall clock.
     pub(crate) at: Duration,
+}
+
+/// How far the newest packet got before it left or had to wait. Each device that it comes to reports it.
+#[derive(Default)]
+pub(crate) struct Trail {
+    is_kept: bool,
+    newest: Option<u32>,
+    devices: u8,
+    has_left: bool,
+    /// The most devices that any packet has passed, and whether any has left.
+    most_devices: u8,
+    has_any_left: bool,
+}
+
+impl Trail {
+    /// Whether packets leave by the last of exactly so many devices, and the newest has come to that one.
+    /// One that waits for ARP, or in a queue of its own, has passed fewer or more.
+    pub(crate) fn ends_after(&self, devices: u8) -> bool {
+        self.has_any_left && self.most_devices == devices && self.devices == devices
+    }
+
+    pub(crate) fn forget(&mut self) {
+        *self = Self { is_kept: self.is_kept, ..Self::default() };
+    }
+
+    fn note_device(&mut self, id: u32) {
+        if self.newest.is_none_or(|newest| id.wrapping_sub(newest) as i32 > 0) {
+            (self.newest, self.devices, self.has_left) = (Some(id), 0, false);
+        }
+        // Beyond a veth it goes on to the devices of other namespaces.
+        if self.newest == Some(id) && !self.has_left {
+            self.devices = self.devices.saturating_add(1);
+            self.most_devices = self.most_devices.max(self.devices);
+        }
+    }
+
+    fn note_departure(&mut self, id: u32) {
+        self.has_left |= self.newest == Some(id);
+        self.has_any_left = true;
+    }
 }
 
 /// The two control messages of a report.
@@ -39,6 +87,7 @@ pub(crate) struct DepartureReader {
     messages: Box<[libc::mmsghdr; BATCH]>,
     /// So many unread reports are sure to fit in the socket.
     capacity: usize,
+    pub(crate) trail: Trail,
 }
 
 // SAFETY: the pointers are followed only by the kernel, during a call that borrows what they point to.
@@ -47,12 +96,19 @@ unsafe impl Send for DepartureReader {}
 impl DepartureReader {
     /// Asks for a report of all that the socket sends from now on.
     pub(crate) fn start(socket: &Socket) -> io::Result<Self> {
-        let times = Flag::SOF_TIMESTAMPING_TX_SOFTWARE | Flag::SOF_TIMESTAMPING_SOFTWARE;
-        let form = Flag::SOF_TIMESTAMPING_OPT_ID | Flag::SOF_TIMESTAMPING_OPT_TSONLY;
-        setsockopt(socket, sockopt::Timestamping, &(times | form))?;
+        setsockopt(socket, sockopt::Timestamping, &REPORTS)?;
         // SAFETY: these are C structures of integers and pointers, valid when zeroed.
         let (reports, messages) = unsafe { (Box::new(mem::zeroed()), Box::new(mem::zeroed())) };
-        Ok(Self { reports, messages, capacity: socket.recv_buffer_size()? / BYTES_PER_REPORT })
+        Ok(Self { reports, messages, capacity: socket.recv_buffer_size()? / BYTES_PER_REPORT, trail: Trail::default() })
+    }
+
+    /// Says whether to keep the [`Trail`], which costs a report for each device that a packet passes.
+    pub(crate) fn trace(&mut self, socket: &Socket, is_wanted: bool) {
+        if self.trail.is_kept != is_wanted {
+            let devices = Flag::from_bits_retain(if is_wanted { libc::SOF_TIMESTAMPING_TX_SCHED } else { 0 });
+            _ = setsockopt(socket, sockopt::Timestamping, &(REPORTS | devices));
+            self.trail = Trail { is_kept: is_wanted, ..Trail::default() };
+        }
     }
 
     /// Reads every report that waits. Says whether there was room for all since the last call.
@@ -70,7 +126,13 @@ impl DepartureReader {
             let count = outcome.max(0) as usize;
             for Report { times_header, times: [time, ..], error, .. } in &self.reports[..count] {
                 // The socket's errors come the same way.
-                if (times_header.cmsg_level, times_header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPING) {
+                if (times_header.cmsg_level, times_header.cmsg_type) != (libc::SOL_SOCKET, libc::SCM_TIMESTAMPING) {
+                    continue;
+                }
+                if error.ee_info == SCM_TSTAMP_SCHED {
+                    self.trail.note_device(error.ee_data);
+                } else {
+                    self.trail.note_departure(error.ee_data);
                     take(Departure { id: error.ee_data, at: Duration::new(time.tv_sec as u64, time.tv_nsec as u32) });
                 }
             }

@@ -26,9 +26,9 @@ pub(crate) use self::heap::give_back_free_memory;
 pub(crate) use self::kernel::kernel_version;
 pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
 pub(crate) use self::options::{
-    bound_interface, exclude_sources, interface_flags, interface_mtu, is_interface_running, is_send_buffer_half_full,
-    join_source, network_namespace, never_fragment, receive_buffer, send_multicast_through, send_unicast_through,
-    unsent_bytes,
+    NetworkNamespace, bound_interface, exclude_sources, interface_flags, interface_mtu, interface_name,
+    is_interface_running, is_send_buffer_half_full, join_source, never_fragment, receive_buffer,
+    send_multicast_through, send_unicast_through, unsent_bytes,
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::signals::{HeldSignals, wait_readable};

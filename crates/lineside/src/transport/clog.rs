@@ -10,7 +10,6 @@ use std::time::Duration;
 use lineside_proto::Instant;
 use socket2::Socket;
 
-use super::Interface;
 use crate::{clock, sys};
 
 /// The answers to a thousand desks' hellos take several times as long to fill a stock buffer.
@@ -25,23 +24,21 @@ pub(super) struct Clog {
 }
 
 impl Clog {
-    pub(super) fn is_in(&mut self, socket: &Socket, interface: &Interface) -> bool {
+    pub(super) fn is_in(&mut self, socket: &Socket) -> bool {
         let now = clock::now();
         if now < self.next_look {
             return false;
         }
         let is_filling = sys::is_send_buffer_half_full(socket);
-        let is_clogged = is_filling && has_absent_neighbour(interface);
+        let is_clogged = is_filling && has_absent_neighbour();
         self.next_look = now + if is_filling && !is_clogged { REST_AFTER_NOTHING } else { LOOK_INTERVAL };
         is_clogged
     }
 }
 
-pub(super) fn has_absent_neighbour(interface: &Interface) -> bool {
-    let is_absent = |row: String| {
-        let mut columns = row.split_whitespace();
-        columns.nth(2) == Some("0x0") && columns.last() == Some(&interface.name)
-    };
+/// On any interface, since a tunnel's packets wait for ARP on the one that it rests on. Without /proc there may be one.
+pub(super) fn has_absent_neighbour() -> bool {
+    let is_absent = |row: Vec<u8>| String::from_utf8_lossy(&row).split_whitespace().nth(2) == Some("0x0");
     File::open("/proc/thread-self/net/arp")
-        .is_ok_and(|table| BufReader::new(table).lines().map_while(Result::ok).any(is_absent))
+        .map_or(true, |table| BufReader::new(table).split(b'\n').map_while(Result::ok).any(is_absent))
 }

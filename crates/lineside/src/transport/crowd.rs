@@ -22,6 +22,10 @@ const AT_MOST: usize = 63;
 /// So many in a turn, so that a crowd that is starting has shown its size before it has the whole table.
 const IN_A_TURN: usize = 2;
 
+/// So much of the table may be kept for hosts that multicast does not reach. A table that overflows stops multicast, and
+/// then every host looks like one of those.
+const RESERVED: usize = 8;
+
 /// Longer than a calm desk's pause between reports.
 const REMEMBERED_FOR: Duration = Duration::from_secs(45);
 
@@ -31,25 +35,31 @@ const MAX_WAITING: usize = 8192;
 /// The kernel's table.
 pub(super) struct Reading {
     pub(super) limit: usize,
-    /// The hosts whose entries are held, each with whether that is permanent and so takes no room.
+    /// The hosts whose entries are held, each with whether the kernel exempts it, so that it takes no room.
     pub(super) held: Vec<(Ipv4Addr, bool)>,
 }
 
 impl Reading {
     pub(super) fn take() -> io::Result<Self> {
-        Ok(Self { limit: netlink::neighbour_table()?.0 as usize, held: netlink::held_neighbours()? })
+        let held = netlink::neighbours()?.into_iter().filter(|it| it.is_exempt || !it.is_idle);
+        Ok(Self {
+            limit: netlink::neighbour_table()?.0 as usize,
+            held: held.map(|it| (it.host, it.is_exempt)).collect(),
+        })
     }
 }
 
 #[derive(Default)]
 pub(super) struct Crowd {
     limit: usize,
-    permanent: BTreeSet<Ipv4Addr>,
+    exempt: BTreeSet<Ipv4Addr>,
     direct: BTreeSet<Ipv4Addr>,
     /// Those of them that a reading may be too old to show: since the last, and before it.
     newest: [Vec<Ipv4Addr>; 2],
     /// The rest: when each was last sent something, and how many datagrams since the last reading.
     waiting: HashMap<Ipv4Addr, (Instant, u32)>,
+    /// Hosts that may not hear the relay, each with when that last showed.
+    without_multicast: HashMap<Ipv4Addr, Instant>,
 }
 
 impl Crowd {
@@ -67,8 +77,15 @@ impl Crowd {
     /// Whether a datagram may be addressed to this host.
     pub(super) fn admits(&mut self, host: Ipv4Addr, needs_much: bool) -> bool {
         self.direct.contains(&host)
-            || self.permanent.contains(&host)
-            || self.admit(host, if needs_much { AT_MOST } else { FREELY })
+            || self.exempt.contains(&host)
+            || self.admit(host, if needs_much || self.without_multicast.contains_key(&host) { AT_MOST } else { FREELY })
+    }
+
+    /// This host has knocked, or is sent copies of multicast. The direct way may be its only one, and is not taken from it.
+    pub(super) fn note_lacks_multicast(&mut self, now: Instant, host: Ipv4Addr) {
+        if self.without_multicast.len() < self.share(RESERVED) || self.without_multicast.contains_key(&host) {
+            self.without_multicast.insert(host, now);
+        }
     }
 
     /// A datagram for this host has had to go another way.
@@ -80,17 +97,20 @@ impl Crowd {
     }
 
     pub(super) fn take_reading(&mut self, now: Instant, Reading { limit, held }: Reading) {
-        let hosts = |is_permanent| held.iter().filter(move |it| it.1 == is_permanent).map(|it| it.0);
-        (self.limit, self.permanent) = (limit, hosts(true).collect());
-        let newest = self.newest.iter().flatten().copied().filter(|it| !self.permanent.contains(it));
+        let hosts = |is_exempt| held.iter().filter(move |it| it.1 == is_exempt).map(|it| it.0);
+        (self.limit, self.exempt) = (limit, hosts(true).collect());
+        let newest = self.newest.iter().flatten().copied().filter(|it| !self.exempt.contains(it));
         let direct = BTreeSet::from_iter(hosts(false).chain(newest));
         // Publishers that start together can overfill it between them. They all give up the highest addresses.
         let is_overfull = direct.len() > self.share(AT_MOST);
         let kept = if is_overfull { self.share(AMONG_TOO_MANY) } else { direct.len() };
-        self.direct = direct.into_iter().take(kept).collect();
+        self.without_multicast.retain(|_, at| now - *at < REMEMBERED_FOR);
+        let (first, rest): (Vec<_>, Vec<_>) =
+            direct.into_iter().partition(|it| self.without_multicast.contains_key(it));
+        self.direct = first.into_iter().chain(rest).take(kept).collect();
         self.newest = [Vec::new(), std::mem::take(&mut self.newest[0])];
         self.waiting.retain(|host, (at, _)| {
-            now - *at < REMEMBERED_FOR && !self.direct.contains(host) && !self.permanent.contains(host)
+            now - *at < REMEMBERED_FOR && !self.direct.contains(host) && !self.exempt.contains(host)
         });
         let room = if self.direct.len() + self.waiting.len() <= self.share(AT_MOST) { AT_MOST } else { AMONG_TOO_MANY };
         // One that gets no multicast keeps asking, and so comes first.
@@ -147,9 +167,22 @@ mod tests {
     }
 
     #[test]
-    fn permanent_entries_take_no_room() {
+    fn exempt_entries_take_no_room() {
         let held = (0..2000).map(|it| (Ipv4Addr::from_bits(it), true)).collect();
         let mut crowd = Crowd::new(Instant::default(), Reading { limit: 1024, held });
         assert!((0..2100).all(|it| crowd.admits(Ipv4Addr::from_bits(it), false)) && !crowd.is_large());
+    }
+
+    #[test]
+    fn a_host_without_multicast_keeps_the_direct_way_in_a_table_that_others_have_overfilled() {
+        let (now, desk) = (Instant::default(), Ipv4Addr::from_bits(5000));
+        let reading = || Reading { limit: 1024, held: (0..1100).map(|it| (Ipv4Addr::from_bits(it), false)).collect() };
+        let mut crowd = Crowd::new(now, reading());
+        assert!(!crowd.admits(desk, false));
+        crowd.note_lacks_multicast(now, desk);
+        for _ in 0..5 {
+            assert!(crowd.admits(desk, false));
+            crowd.take_reading(now, reading());
+        }
     }
 }

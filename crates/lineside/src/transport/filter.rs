@@ -15,31 +15,39 @@ use libc::{
 use socket2::{SockFilter, Socket};
 
 use crate::log;
+use crate::sys::Uninherited;
 
 const DESTINATION_ADDRESS: u32 = (SKF_NET_OFF + 16) as u32;
 const INTERFACE_INDEX: u32 = (SKF_AD_OFF + SKF_AD_IFINDEX) as u32;
 const PASS: u32 = u32::MAX;
 const DROP: u32 = 0;
 
+/// With a bit for each block of 32 groups, the largest bus takes some 600 instructions.
+const MOST_SHIFT: u32 = 5;
+
 /// What a socket is to pass, until there is time to compile that.
 pub(super) struct Filter {
-    socket: Weak<Socket>,
+    socket: Weak<Uninherited<Socket>>,
     interface_index: u32,
     groups: Vec<Ipv4Addr>,
 }
 
 impl Filter {
-    pub(super) fn new(socket: &Arc<Socket>, interface_index: u32, groups: Vec<Ipv4Addr>) -> Self {
+    pub(super) fn new(socket: &Arc<Uninherited<Socket>>, interface_index: u32, groups: Vec<Ipv4Addr>) -> Self {
         Self { socket: Arc::downgrade(socket), interface_index, groups }
     }
 
+    /// Linux allows 4,096 instructions, and fewer if `optmem_max` is low. Then each bit stands for a block of groups, so
+    /// that some of a neighbour's pass too, for the protocol to drop.
     pub(super) fn attach(self) {
         let Some(socket) = self.socket.upgrade() else { return };
-        if let Err(error) = socket.attach_filter(&passing(self.interface_index, self.groups.into_iter())) {
+        let attach = |shift| socket.attach_filter(&passing(self.interface_index, shift, self.groups.iter().copied()));
+        if let Err(error) = (1..=MOST_SHIFT).fold(attach(0), |outcome, shift| outcome.or_else(|_| attach(shift))) {
             // The old filter would shut new groups out. The protocol drops what it does not want.
             let keep_to_interface = || socket.attach_filter(&passing_all(self.interface_index));
             _ = keep_to_interface().or_else(|_| socket.detach_filter().and_then(|()| keep_to_interface()));
-            log::warn(format!("no socket filter ({error}), so neighbours' groups cost CPU; raise net.core.optmem_max"));
+            let cure = if error.raw_os_error() == Some(libc::ENOMEM) { "; raise net.core.optmem_max" } else { "" };
+            log::warn(format!("no socket filter ({error}), so neighbours' groups cost CPU{cure}"));
         }
     }
 }
@@ -49,18 +57,19 @@ pub(super) fn passing_all(interface_index: u32) -> Vec<SockFilter> {
     only_from(interface_index).chain([step(BPF_RET, PASS)]).collect()
 }
 
-/// The program that passes, of those, only datagrams sent to these addresses.
-pub(super) fn passing(interface_index: u32, groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
+/// The program that passes, of those, only datagrams sent to these addresses, ignoring the lowest `shift` bits of each.
+fn passing(interface_index: u32, shift: u32, groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
     let mut bitmap = BTreeMap::<u32, u32>::new();
-    for address in groups.map(Ipv4Addr::to_bits) {
+    for address in groups.map(|it| it.to_bits() >> shift) {
         *bitmap.entry(address / 32).or_default() |= 1 << (address % 32);
     }
     let address = [
         step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
+        step(BPF_ALU | BPF_RSH | BPF_K, shift),
         step(BPF_ALU | BPF_AND | BPF_K, 31),
         step(BPF_MISC | BPF_TAX, 0),
         step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
-        step(BPF_ALU | BPF_RSH | BPF_K, 5),
+        step(BPF_ALU | BPF_RSH | BPF_K, shift + 5),
     ];
     only_from(interface_index).chain(address).chain(search(&Vec::from_iter(bitmap))).collect()
 }
@@ -118,7 +127,7 @@ mod tests {
         let receiver = UdpSocket::bind("0.0.0.0:0").unwrap();
         receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         let program =
-            passing(nix::net::if_::if_nametoindex("lo").unwrap(), (0..1200).filter(|&n| wanted(n)).map(address));
+            passing(nix::net::if_::if_nametoindex("lo").unwrap(), 0, (0..1200).filter(|&n| wanted(n)).map(address));
         socket2::SockRef::from(&receiver).attach_filter(&program).unwrap();
 
         let (sender, port) = (UdpSocket::bind("127.0.0.1:0").unwrap(), receiver.local_addr().unwrap().port());
@@ -129,6 +138,28 @@ mod tests {
                 receiver.recv(&mut bytes).unwrap();
                 assert_eq!(u32::from_be_bytes(bytes), n);
             }
+        }
+    }
+
+    /// An exact filter for these would have 9,000 instructions.
+    #[test]
+    fn scattered_groups_that_outgrow_an_exact_filter_are_passed_and_distant_ones_are_not() {
+        let address = |n: u32| Ipv4Addr::from_bits(Ipv4Addr::new(127, 9, 0, 0).to_bits() + n);
+        let receiver = UdpSocket::bind("0.0.0.0:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        let socket = Arc::new(Uninherited::new(Socket::from(receiver.try_clone().unwrap())));
+        let wanted = Vec::from_iter((0..1000).map(|n| n * 33));
+        let index = nix::net::if_::if_nametoindex("lo").unwrap();
+        Filter::new(&socket, index, wanted.iter().map(|&n| address(n)).collect()).attach();
+
+        let (sender, port) = (UdpSocket::bind("127.0.0.1:0").unwrap(), receiver.local_addr().unwrap().port());
+        for n in wanted {
+            for n in [n + 34_000, n] {
+                sender.send_to(&n.to_be_bytes(), (address(n), port)).unwrap();
+            }
+            let mut bytes = [0; 4];
+            receiver.recv(&mut bytes).unwrap();
+            assert_eq!(u32::from_be_bytes(bytes), n);
         }
     }
 }

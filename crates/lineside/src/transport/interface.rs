@@ -1,6 +1,10 @@
 //! Choosing the network interface that carries the bus.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::thread::JoinHandle;
 
 use lineside_proto::Group;
 use nix::net::if_::InterfaceFlags;
@@ -8,12 +12,16 @@ use socket2::{Domain, Socket, Type};
 
 use crate::error::Doing;
 use crate::peers::{self, LookUp};
+use crate::sys::Uninherited;
 use crate::sys::netlink::{self, Address};
 use crate::{Config, Error, Peer, Result, sys};
 
 /// From this version of Linux on, listing the addresses takes no lock. Up to so many are then simply listed each second.
 const LISTS_WITHOUT_LOCK: Option<(u32, u32)> = Some((6, 9));
 const MOST_POLLED: usize = 16;
+
+/// Listing more addresses than this would hold up messages for a fraction of a millisecond or more, so a thread does it.
+const MOST_LISTED_IN_PLACE: usize = 256;
 
 /// A network interface with an IPv4 address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,12 +53,16 @@ impl Interface {
 
 /// The host's addresses, kept up to date.
 pub(super) struct Host {
-    socket: Socket,
+    socket: Uninherited<Socket>,
     /// Whether that is told of changes, as it is where a listing is long or can wait for the rest of the machine. Every join
     /// goes through every such socket, in any namespace and under one lock, so a thousand of them make joins three times as slow.
     is_watching: bool,
     addresses: Vec<Address>,
     is_stale: bool,
+    /// The thread that is making a long listing.
+    listing: Option<JoinHandle<io::Result<Vec<Address>>>>,
+    /// Those of each interface that has been asked about since the last refresh. It may have thousands of addresses.
+    flags: RefCell<HashMap<u32, InterfaceFlags>>,
 }
 
 /// Where a process that started now would put the bus, if `interface` is not set.
@@ -66,27 +78,48 @@ pub(super) enum Choice {
 
 impl Host {
     pub(super) fn open() -> Result<Self> {
+        let socket = Uninherited::new(netlink::open(socket2::Type::RAW).doing("list the network interfaces")?);
         let addresses = netlink::addresses().doing("list the network interfaces")?;
-        if sys::kernel_version() >= LISTS_WITHOUT_LOCK && addresses.len() <= MOST_POLLED {
-            let socket = netlink::open(socket2::Type::RAW).doing("list the network interfaces")?;
-            return Ok(Self { socket, is_watching: false, addresses, is_stale: false });
+        let (listing, flags) = Default::default();
+        let mut host = Self { socket, is_watching: false, addresses, is_stale: false, listing, flags };
+        if host.start_watching_if_needed().doing("list the network interfaces")? {
+            (host.addresses, host.is_stale) = (netlink::addresses().doing("list the network interfaces")?, false);
         }
-        let socket = netlink::watch_addresses().doing("list the network interfaces")?;
-        Ok(Self {
-            socket,
-            is_watching: true,
-            addresses: netlink::addresses().doing("list the network interfaces")?,
-            is_stale: false,
-        })
+        Ok(host)
     }
 
-    /// Lists the addresses again, unless a watch shows that they have not changed.
+    /// Says whether it has started now, and so may have missed a change.
+    fn start_watching_if_needed(&mut self) -> io::Result<bool> {
+        let may_poll = || sys::kernel_version() >= LISTS_WITHOUT_LOCK && self.addresses.len() <= MOST_POLLED;
+        if self.is_watching || may_poll() {
+            return Ok(false);
+        }
+        (self.socket, self.is_watching, self.is_stale) = (netlink::watch_addresses()?, true, true);
+        Ok(true)
+    }
+
+    /// Lists the addresses again, unless a watch shows that they have not changed. A long listing ends in a later call.
     pub(super) fn refresh(&mut self) {
+        self.flags.get_mut().clear();
+        _ = self.start_watching_if_needed();
+        if let Some(listing) = self.listing.take_if(|it| it.is_finished()) {
+            self.take_listing(listing.join().unwrap_or_else(|_| Err(io::ErrorKind::Other.into())));
+        }
         self.is_stale |= !self.is_watching || netlink::has_news(&self.socket);
-        if self.is_stale
-            && let Ok(addresses) = netlink::addresses()
-        {
-            (self.addresses, self.is_stale) = (addresses, false);
+        if self.listing.is_none() && std::mem::take(&mut self.is_stale) {
+            if self.addresses.len() > MOST_LISTED_IN_PLACE {
+                self.listing = sys::spawn_without_signals("lineside-list", netlink::addresses).ok();
+            }
+            if self.listing.is_none() {
+                self.take_listing(netlink::addresses());
+            }
+        }
+    }
+
+    fn take_listing(&mut self, listing: io::Result<Vec<Address>>) {
+        match listing {
+            Ok(addresses) => self.addresses = addresses,
+            Err(_) => self.is_stale = true,
         }
     }
 
@@ -191,7 +224,7 @@ impl Host {
         let holders = || self.addresses.iter().filter(|it| it.ip == source);
         let best = self.best(holders(), None)?;
         let on_the_way = netlink::way_out(to, sys::bound_interface(&probe)).ok().and_then(|index| {
-            let borrowed = || Some(Address { index, device: netlink::device_name(index)?, ..best.clone() });
+            let borrowed = || Some(Address { index, device: sys::interface_name(&probe, index).ok()?, ..best.clone() });
             let holder = holders().find(|it| it.index == index).cloned();
             holder.or_else(|| self.is_off_the_wire(&best).then(borrowed)?)
         });
@@ -214,10 +247,40 @@ impl Host {
     }
 
     fn flags(&self, address: &Address) -> InterfaceFlags {
-        sys::interface_flags(&self.socket, &address.device).unwrap_or(InterfaceFlags::empty())
+        let ask = || sys::interface_flags(&self.socket, address.index).unwrap_or(InterfaceFlags::empty());
+        *self.flags.borrow_mut().entry(address.index).or_insert_with(ask)
     }
 }
 
 fn bus_address(config: &Config) -> Ipv4Addr {
     config.addresses().address(Group::CONTROL)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use lineside_testnet::{Namespace, PATIENCE};
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_gains_many_addresses_has_them_listed_by_another_thread_and_only_when_they_change() {
+        let namespace = Namespace::new().unwrap();
+        let mut host = namespace.run(Host::open).unwrap();
+        let add = |net| format!("for n in $(seq 250); do echo address add 10.9.{net}.$n/32 dev lo; done | ip -batch -");
+        namespace.shell(&[add(0), add(1)].join("\n")).unwrap();
+        let settle = |host: &mut Host, count| {
+            let began = Instant::now();
+            while host.addresses().len() != count || host.listing.is_some() || !host.is_watching {
+                assert!(began.elapsed() < PATIENCE, "it has {} addresses", host.addresses().len());
+                namespace.run(|| host.refresh());
+            }
+        };
+        settle(&mut host, 501);
+        namespace.shell("ip address add 10.9.2.1/32 dev lo").unwrap();
+        namespace.run(|| host.refresh());
+        assert_eq!(host.addresses().len(), 501, "the caller waited for the listing");
+        settle(&mut host, 502);
+    }
 }

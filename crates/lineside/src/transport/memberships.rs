@@ -10,6 +10,7 @@ use std::net::Ipv4Addr;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use super::{Interface, Membership, reminder};
+use crate::sys::{NetworkNamespace, Uninherited};
 use crate::{clock, sys};
 
 /// How many sources a socket may name for one group: the default of `net.ipv4.igmp_max_msf`.
@@ -36,7 +37,7 @@ impl Memberships {
         let mut sources = sources.to_vec();
         sources.sort_unstable();
         sources.dedup();
-        let holders = Holders { interface: interface.clone(), namespace: sys::network_namespace(), all: Vec::new() };
+        let holders = Holders { interface: interface.clone(), namespace: NetworkNamespace::current(), all: Vec::new() };
         Self { holders, sources, channels: BTreeMap::new(), namings: Default::default() }
     }
 
@@ -109,12 +110,12 @@ impl Memberships {
 
 struct Holders {
     interface: Interface,
-    namespace: Option<u64>,
+    namespace: NetworkNamespace,
     all: Vec<Holder>,
 }
 
 struct Holder {
-    socket: Socket,
+    socket: Uninherited<Socket>,
     groups: Vec<Ipv4Addr>,
     /// The limit is a sysctl, so it is learnt by running into it.
     is_full: bool,
@@ -144,12 +145,12 @@ impl Holders {
         holder.socket.leave_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(self.interface.index))
     }
 
-    fn new_socket(&self) -> io::Result<Socket> {
-        if sys::network_namespace() != self.namespace {
+    fn new_socket(&self) -> io::Result<Uninherited<Socket>> {
+        if !self.namespace.is_current() {
             // Here the interface's index means some other interface.
             return Err(io::Error::other("this thread is not in the network namespace where the bus was opened"));
         }
-        Socket::new(Domain::IPV4, Type::DGRAM, None)
+        Socket::new(Domain::IPV4, Type::DGRAM, None).map(Uninherited::new)
     }
 }
 

@@ -16,7 +16,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The machine's ARP table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NeighbourTable {
-    /// The most entries that it may have, not counting permanent ones: `net.ipv4.neigh.default.gc_thresh3`.
+    /// The most entries that it may have, not counting those that are permanent or that another program keeps:
+    /// `net.ipv4.neigh.default.gc_thresh3`.
     pub limit: u32,
     /// How many entries it has had no room for, since the machine started.
     pub overflows: u64,
@@ -26,6 +27,11 @@ impl NeighbourTable {
     /// Asks the kernel, which can wait while the machine's network is being changed.
     pub fn read() -> io::Result<Self> {
         netlink::neighbour_table().map(|(limit, overflows)| Self { limit, overflows })
+    }
+
+    /// How many hosts of this network namespace count against the limit. It waits as [`read`](Self::read) does.
+    pub fn counted_hosts() -> io::Result<u32> {
+        Ok(netlink::neighbours()?.iter().filter(|it| !it.is_exempt).count() as u32)
     }
 
     /// The command that gives it four times the room.
@@ -117,5 +123,17 @@ mod tests {
     #[test]
     fn the_table_can_be_read_from_any_network_namespace() {
         assert!(Namespace::new().unwrap().run(NeighbourTable::read).unwrap().limit > 0);
+    }
+
+    #[test]
+    fn entries_that_are_permanent_or_kept_by_another_program_are_not_counted() {
+        let host = Namespace::new().unwrap();
+        host.shell("ip link add eth0 up type veth peer name far; ip link set far up").unwrap();
+        let kinds = ["nud permanent", "extern_learn nud reachable", "extern_learn nud stale", "nud reachable"];
+        for (number, kind) in (1..).zip(kinds) {
+            host.shell(&format!("ip neighbour add 192.0.2.{number} lladdr 2:0:0:0:0:{number} dev eth0 {kind}"))
+                .unwrap();
+        }
+        assert_eq!(host.run(NeighbourTable::counted_hosts).unwrap(), 1);
     }
 }

@@ -296,6 +296,16 @@ impl OwnQueue {
         self.queued == 0
     }
 
+    /// Whether all that was sent has been reported to have left, or has been dropped.
+    pub(super) fn is_known_empty(&self) -> bool {
+        self.is_empty() && self.reports == Reports::Complete
+    }
+
+    /// The packets that have not left are in some other queue.
+    pub(super) fn forget_queued(&mut self) {
+        (self.queued, self.flight, self.loaded.0, self.holds_messages) = (0, None, 0, false);
+    }
+
     pub(super) fn holds_messages(&self) -> bool {
         self.holds_messages
     }

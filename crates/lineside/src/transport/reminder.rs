@@ -52,7 +52,8 @@ impl Namings {
 
 /// How many sockets on the host hold a group.
 pub(super) fn holders_of(group: Ipv4Addr, interface: &Interface) -> Option<u32> {
-    let table = std::fs::read_to_string("/proc/thread-self/net/igmp").ok()?;
+    let table = std::fs::read("/proc/thread-self/net/igmp").ok()?;
+    let table = String::from_utf8_lossy(&table);
     let (heading, address) = (format!("{}\t", interface.index), format!("{:08X}", u32::from_ne_bytes(group.octets())));
     let rows = table.lines().skip_while(|line| !line.starts_with(&heading)).skip(1);
     let mut rows = rows.take_while(|line| line.starts_with('\t'));
@@ -61,7 +62,11 @@ pub(super) fn holders_of(group: Ipv4Addr, interface: &Interface) -> Option<u32> 
 
 /// For a group that is held for named sources. Asking for every source changes the host's filter mode, and so does
 /// closing the socket, which is reported with the whole list.
-pub(super) fn restate_sources(spare: Socket, group: Ipv4Addr, interface: &Interface) -> io::Result<()> {
+pub(super) fn restate_sources(
+    spare: sys::Uninherited<Socket>,
+    group: Ipv4Addr,
+    interface: &Interface,
+) -> io::Result<()> {
     spare.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface.index))
 }
 

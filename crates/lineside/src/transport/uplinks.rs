@@ -33,7 +33,7 @@ struct Outage {
 
 impl Uplinks {
     /// Takes in all the bridge's ports. Says whether the queue of a sure uplink has dropped anything since the last reading.
-    pub(super) fn take_reading(&mut self, mut ports: Vec<Port>, is_running: impl Fn(&str) -> bool) -> bool {
+    pub(super) fn take_reading(&mut self, mut ports: Vec<Port>, is_running: impl Fn(u32) -> bool) -> bool {
         // A veth goes with its container, but a card that has left the bridge is missed.
         let is_present = |uplink: &Uplink| ports.iter().any(|it| it.index == uplink.port.index);
         self.all.iter_mut().for_each(|it| it.has_left = !is_present(it));
@@ -54,7 +54,7 @@ impl Uplinks {
         are_sure && has_dropped
     }
 
-    pub(super) fn follow_carriers(&mut self, is_running: impl Fn(&str) -> bool) {
+    pub(super) fn follow_carriers(&mut self, is_running: impl Fn(u32) -> bool) {
         self.all.iter_mut().take(CLOSELY_WATCHED).for_each(|it| it.follow(&is_running, &self.desks));
     }
 
@@ -77,8 +77,8 @@ impl Uplinks {
 }
 
 impl Uplink {
-    fn follow(&mut self, is_running: impl Fn(&str) -> bool, desks: &[Ipv4Addr]) {
-        if !self.has_left && is_running(&self.port.name) {
+    fn follow(&mut self, is_running: impl Fn(u32) -> bool, desks: &[Ipv4Addr]) {
+        if !self.has_left && is_running(self.port.index) {
             self.outage = None;
         } else {
             self.outage
@@ -108,7 +108,7 @@ mod tests {
     fn a_guest_or_a_spare_that_stops_is_no_lost_uplink() {
         for kinds in [[Card, Veth], [Veth, Tap], [Veth, Card], [Patch, Veth], [Veth; 2], [Card; 2]] {
             let mut uplinks = running(&kinds);
-            uplinks.follow_carriers(|name| name == "0");
+            uplinks.follow_carriers(|index| index == 0);
             assert_eq!(uplinks.lost().is_some(), kinds[1] > kinds[0]);
             uplinks.take_reading(ports(&kinds[..1]), |_| true);
             uplinks.follow_carriers(|_| true);
@@ -121,7 +121,7 @@ mod tests {
         for (kinds, needed) in [([Veth, Card], 2), ([Card; 2], 1), ([Veth; 2], 1)] {
             let mut uplinks = running(&kinds);
             uplinks.desks = [1, 2].map(|host| Ipv4Addr::new(192, 0, 2, host)).into();
-            uplinks.follow_carriers(|name| name == "0");
+            uplinks.follow_carriers(|index| index == 0);
             for host in uplinks.desks.clone().into_iter().take(needed) {
                 assert!(uplinks.lost().is_some());
                 uplinks.hear(host);
@@ -143,7 +143,7 @@ mod tests {
     fn a_card_that_never_had_a_carrier_is_missed_only_if_no_other_has_one() {
         for (first, is_lost) in [(Card, false), (Tap, true)] {
             let mut uplinks = Uplinks::default();
-            uplinks.take_reading(ports(&[first, Card]), |name| name == "0");
+            uplinks.take_reading(ports(&[first, Card]), |index| index == 0);
             assert_eq!(uplinks.lost().is_some(), is_lost);
         }
     }
@@ -154,11 +154,11 @@ mod tests {
     fn one_of_several_uplinks_is_missed_while_a_desk_is_unheard_though_another_is_heard() {
         let mut uplinks = running(&[Card; 2]);
         uplinks.desks = [1, 2].map(|host| Ipv4Addr::new(192, 0, 2, host)).into();
-        uplinks.follow_carriers(|name| name == "0");
+        uplinks.follow_carriers(|index| index == 0);
         assert!(uplinks.lost().is_some());
         for _ in 0..20 {
             uplinks.hear(uplinks.desks[0]);
-            uplinks.take_reading(ports(&[Card; 2]), |name| name == "0");
+            uplinks.take_reading(ports(&[Card; 2]), |index| index == 0);
         }
         assert!(uplinks.lost().is_some(), "no uplink is missed");
     }
@@ -168,10 +168,10 @@ mod tests {
     #[should_panic(expected = "the drops do not count")]
     fn drops_count_at_the_one_of_several_veths_that_leads_to_a_desk() {
         let (mut uplinks, mut reading) = (Uplinks::default(), ports(&[Veth; 2]));
-        uplinks.take_reading(ports(&[Veth; 2]), |name| name == "0");
+        uplinks.take_reading(ports(&[Veth; 2]), |index| index == 0);
         uplinks.desks = vec![Ipv4Addr::new(192, 0, 2, 1)];
         uplinks.hear(uplinks.desks[0]);
         reading[0].drops = 1000;
-        assert!(uplinks.take_reading(reading, |name| name == "0"), "the drops do not count");
+        assert!(uplinks.take_reading(reading, |index| index == 0), "the drops do not count");
     }
 }

@@ -61,7 +61,7 @@ impl Multicast {
         is_better
     }
 
-    pub(super) fn trial_socket(&self) -> Option<(&Socket, SocketAddrV4)> {
+    pub(super) fn trial_socket(&self) -> Option<(&Uninherited<Socket>, SocketAddrV4)> {
         match &self.fresh_port {
             FreshPort::Knocking(socket, address, _) => Some((socket, *address)),
             _ => self.scout.as_ref()?.voice.as_ref().map(|(socket, address)| (socket, *address)),
@@ -88,14 +88,30 @@ impl Multicast {
     fn reopen(&mut self, interface: Interface, port: u16) -> io::Result<()> {
         let (peers, local_address) =
             open_own_port(interface.address, port).or_else(|_| open_own_port(interface.address, 0))?;
-        let shared_port = SocketAddrV4::new(self.addresses.first_group, local_address.port());
-        let to_groups = open_group_sender(shared_port, self.to_groups.multicast_ttl_v4()? as u8)?;
-        sys::send_multicast_through(&to_groups, &interface)?;
-        size_buffers([&to_groups], self.buffer_bytes)?;
-        to_groups.set_tos_v4(self.to_groups.tos_v4()?)?;
+        let to_groups = self.open_another_group_sender(local_address.port(), &interface)?;
         self.replace_peers(peers)?;
         (self.local_address, self.to_groups, self.gauge) = (local_address, to_groups, None);
         self.arrive_at(interface);
+        Ok(())
+    }
+
+    fn open_another_group_sender(&self, port: u16, interface: &Interface) -> io::Result<Uninherited<Socket>> {
+        let shared_port = SocketAddrV4::new(self.addresses.first_group, port);
+        let socket = open_group_sender(shared_port, self.to_groups.multicast_ttl_v4()? as u8)?;
+        sys::send_multicast_through(&socket, interface)?;
+        size_buffers([&socket], self.buffer_bytes)?;
+        socket.set_tos_v4(self.to_groups.tos_v4()?)?;
+        Ok(socket)
+    }
+
+    /// Takes a socket whose buffer is empty. The queues that hold the old one's packets have limits of their own.
+    pub(super) fn renew_group_sender(&mut self) -> io::Result<()> {
+        if !self.is_in_own_namespace() {
+            return Err(io::ErrorKind::AddrNotAvailable.into());
+        }
+        let socket = self.open_another_group_sender(self.local_address.port(), &self.interface)?;
+        (self.to_groups, self.gauge) = (socket, None);
+        self.follow_departures(clock::now());
         Ok(())
     }
 
@@ -104,7 +120,7 @@ impl Multicast {
         let is_another = interface.index != self.interface.index;
         if is_another {
             log::info(format!("joining the bus's groups again, on {}", interface.name));
-            self.gauge.iter_mut().for_each(|it| it.queue.note_new_interface());
+            self.gauge.iter_mut().for_each(|it| it.note_new_interface());
         }
         let change = Change::MoveTo(interface.index);
         _ = if self.is_one_of_two { self.joiner.change_soon(change) } else { self.joiner.change(change) };
@@ -119,7 +135,7 @@ impl Multicast {
 
     /// A socket that is opened now would be on the bus's network.
     pub(super) fn is_in_own_namespace(&self) -> bool {
-        sys::network_namespace() == self.namespace
+        self.namespace.is_current()
     }
 
     /// The kernel shares a port only among one user's sockets, so a process that has changed its user cannot renew.
@@ -136,13 +152,13 @@ impl Multicast {
         self.replace_peers(fresh)
     }
 
-    fn replace_peers(&mut self, peers: Socket) -> io::Result<()> {
+    fn replace_peers(&mut self, peers: Uninherited<Socket>) -> io::Result<()> {
         size_buffers([&peers], self.buffer_bytes)?;
         _ = self.keep_to_interface(&peers);
         let is_timed = getsockopt(&*self.peers, sockopt::ReceiveTimestampns);
         _ = is_timed.and_then(|is_timed| setsockopt(&peers, sockopt::ReceiveTimestampns, &is_timed));
         self.readable.add(&peers, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-        let old = std::mem::replace(&mut self.peers, Uninherited::new(peers));
+        let old = std::mem::replace(&mut self.peers, peers);
         // Closing would not do, while a child that has yet to call `exec` has it too.
         _ = self.readable.delete(&*old);
         self.counters.kernel_drops += sys::receive_buffer(&old).map_or(0, |it| it.drops.into());

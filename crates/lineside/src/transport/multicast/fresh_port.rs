@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use socket2::Socket;
 
 use super::sockets::{open_own_port, senders};
+use crate::sys::Uninherited;
 
 /// As many publishers as a desk follows. Addresses can be forged.
 const MOST_HEARD: usize = 1024;
@@ -19,7 +20,7 @@ pub(super) enum FreshPort {
     #[default]
     Resting,
     /// With those that the usual sockets have heard meanwhile.
-    Knocking(Socket, SocketAddrV4, BTreeSet<SocketAddrV4>),
+    Knocking(Uninherited<Socket>, SocketAddrV4, BTreeSet<SocketAddrV4>),
     /// These have answered there, and have not been heard at the usual port since. That knocks at each within the steps left.
     Comparing(Vec<SocketAddrV4>, u8),
 }

@@ -64,15 +64,15 @@ pub struct Multicast {
     is_publishers: bool,
     /// Present while the name of a peer may yet decide the interface.
     second_choice: Option<SecondChoice>,
-    namespace: Option<u64>,
+    namespace: sys::NetworkNamespace,
     local_address: SocketAddrV4,
     /// Receives every joined group, on the bus's port.
-    from_groups: Arc<Socket>,
+    from_groups: Arc<Uninherited<Socket>>,
     /// Sends to and receives from single peers, on a port of its own.
     peers: Uninherited<Socket>,
     /// Sends to groups from that same port. Datagrams for an unreachable peer sit in their socket's buffer until ARP
     /// gives up, and must not take the room of everyone else's.
-    to_groups: Socket,
+    to_groups: Uninherited<Socket>,
     clog: Clog,
     /// It knocks at a list of addresses, of which any number may be down, or else it cannot renew `peers`.
     may_bypass: bool,
@@ -145,7 +145,7 @@ impl Multicast {
         let to_groups = open_group_sender(shared_port, config.ttl).doing("open a socket")?;
         sys::send_multicast_through(&to_groups, &interface).doing("choose the interface")?;
 
-        let mtu = sys::interface_mtu(&peers, &interface.name).doing("read the interface's MTU")?;
+        let mtu = sys::interface_mtu(&peers, interface.index).doing("read the interface's MTU")?;
         let room = mtu.saturating_sub(IP_AND_UDP_HEADER_BYTES);
         if longest_sent > room {
             let problem = format!("{} has an MTU of {mtu}; set it to {room} or less on the whole bus", interface.name);
@@ -159,7 +159,7 @@ impl Multicast {
             },
             readable: sys::any_readable([from_groups.as_fd(), peers.as_fd()]).doing("watch the sockets")?,
             clog: Clog::default(),
-            has_carrier: sys::is_interface_running(&peers, &interface.name).unwrap_or(true),
+            has_carrier: sys::is_interface_running(&peers, interface.index).unwrap_or(true),
             may_bypass: ports.is_none() && !config.peers.is_empty(),
             buffer_bytes: config.socket_buffer_bytes,
             worth_reading: [true; 2],
@@ -181,7 +181,7 @@ impl Multicast {
             refusals: Refusals::new(config.window),
             neighbours: NeighbourWatch::default(),
             second_choice: SecondChoice::start(config, look_up)?,
-            namespace: sys::network_namespace(),
+            namespace: sys::NetworkNamespace::current(),
             follower,
             scout: None,
             fresh_port: FreshPort::default(),
@@ -190,7 +190,7 @@ impl Multicast {
             interface,
             local_address,
             from_groups: Arc::new(from_groups),
-            peers: Uninherited::new(peers),
+            peers,
             to_groups,
         };
         sockets.survey_ground();
@@ -272,6 +272,10 @@ impl Transport for Multicast {
         let is_out_there =
             |&host: &Ipv4Addr| host != self.interface.address && (!self.is_one_of_two || self.follower.is_near(host));
         self.ground.uplinks.desks = desks.iter().map(|it| *it.ip()).filter(is_out_there).collect();
+    }
+
+    fn note_knock(&mut self, host: Ipv4Addr) {
+        self.relay.crowd.iter_mut().for_each(|it| it.note_lacks_multicast(crate::clock::now(), host));
     }
 
     fn note_missed_request(&mut self) {

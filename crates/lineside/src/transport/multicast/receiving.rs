@@ -33,7 +33,7 @@ impl Multicast {
                         self.follower.hear(*from.ip());
                         self.fresh_port.hear(from);
                         if self.is_publishers
-                            && std::ptr::eq(socket, &*self.peers)
+                            && std::ptr::eq(socket, &self.peers)
                             && *from.ip() != self.interface.address
                         {
                             self.ground.hear(*from.ip(), &mut self.refusals);
@@ -48,17 +48,17 @@ impl Multicast {
                     }
                 }
             }
-            if count > before && (!self.is_publishers || std::ptr::eq(socket, &*self.peers)) {
+            if count > before && (!self.is_publishers || std::ptr::eq(socket, &self.peers)) {
                 self.follower.note_use();
             }
             if count - before >= BATCH {
                 overflow.sample(socket);
-                peers_are_read &= !std::ptr::eq(socket, &*self.peers);
+                peers_are_read &= !std::ptr::eq(socket, &self.peers);
             }
         }
         self.counters.datagrams_received += count as u64;
         // Here, so that the old socket takes no unread request with it.
-        if peers_are_read && self.clog.is_in(&self.peers, &self.interface) {
+        if peers_are_read && self.clog.is_in(&self.peers) {
             self.unclog();
         }
         Ok(count)
@@ -76,7 +76,7 @@ impl Multicast {
 
     /// Adds what the kernel counts of the two sockets.
     pub(super) fn receive_counters(&self) -> SocketCounters {
-        let buffers = [&*self.from_groups, &self.peers].into_iter().flat_map(sys::receive_buffer);
+        let buffers = [&*self.from_groups, &self.peers].into_iter().flat_map(|it| sys::receive_buffer(it));
         SocketCounters {
             kernel_drops: self.counters.kernel_drops + buffers.map(|it| u64::from(it.drops)).sum::<u64>(),
             overflow_drops: self.overflow.iter().map(|it| it.drops).sum(),

@@ -53,6 +53,9 @@ impl Multicast {
     #[inline]
     pub(super) fn crowded_out(&mut self, datagram: &Datagram<'_>) -> Option<SocketAddrV4> {
         let (Destination::Peer(peer), Some(crowd)) = (datagram.to, &mut self.relay.crowd) else { return None };
+        if datagram.purpose == Purpose::Copy {
+            crowd.note_lacks_multicast(clock::now(), *peer.ip());
+        }
         let needs_much = || datagram.purpose != Purpose::Control && is_spent(self.relay.paid_for_at, datagram);
         let is_neighbour = self.follower.is_near(*peer.ip()) && *peer.ip() != self.interface.address;
         (is_neighbour && !crowd.admits(*peer.ip(), false) && !(needs_much() && crowd.admits(*peer.ip(), true)))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 use super::Multicast;
-use crate::sys::netlink::Footing;
+use crate::sys::netlink::Way;
 use crate::sys::{self, DepartureReader};
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::{BATCH, Room};
@@ -23,15 +23,33 @@ pub(super) struct Gauge {
     has_all_reports: bool,
 }
 
+impl Gauge {
+    /// The same socket sends through other devices from now on.
+    pub(super) fn note_new_interface(&mut self) {
+        self.queue.note_new_interface();
+        self.reader.trail.forget();
+    }
+}
+
 impl Multicast {
-    /// On a switch of several ports, departures are reported by any one of them, which may be a slow desk's. So that
-    /// queue is not waited for, and only its drops count. Nor may a guest hold up a desk of the host's own.
+    /// Whether the queue that reports departures is shown to be on the way to every desk. Any other may be one slow or
+    /// dead desk's, and is never waited for. Nor may a guest hold up a desk of the host's own.
     pub(super) fn has_own_link(&self) -> bool {
-        match &self.ground.footing {
-            Footing::Software | Footing::Card => true,
-            Footing::Bridge(ports) => ports.len() <= 1 && (self.ground.footing.has_card() || !self.has_local_desk),
-            Footing::OtherSwitch => false,
+        match self.ground.way {
+            Way::Single => true,
+            Way::ToGuest => !self.has_local_desk,
+            Way::Shared { devices } => self.gauge.as_ref().is_some_and(|it| it.reader.trail.ends_after(devices)),
+            Way::Forked => false,
         }
+    }
+
+    /// For a socket whose buffer is full: whether its packets wait anywhere but in the publisher's own queue.
+    pub(super) fn is_buffer_held_elsewhere(&mut self, now: Instant) -> bool {
+        if self.gauge.is_none() {
+            return false;
+        }
+        self.ground.has_dropped |= self.follow_departures(now);
+        self.own_queue().is_none_or(OwnQueue::is_known_empty)
     }
 
     /// Takes in what has left. Says whether the host has dropped messages without a word.
@@ -40,12 +58,13 @@ impl Multicast {
         self.follow_departures(now) | std::mem::take(&mut self.ground.has_dropped)
     }
 
-    fn follow_departures(&mut self, now: Instant) -> bool {
-        let has_own_link = self.has_own_link();
+    pub(super) fn follow_departures(&mut self, now: Instant) -> bool {
         if self.gauge.is_none() {
             let start = |reader| Gauge { reader, queue: OwnQueue::new(now), has_all_reports: true };
             self.gauge = DepartureReader::start(&self.to_groups).ok().map(start);
         }
+        let is_traced = matches!(self.ground.way, Way::Shared { .. });
+        self.gauge.iter_mut().for_each(|it| it.reader.trace(&self.to_groups, is_traced));
         let Some(Gauge { reader, queue, has_all_reports }) = self.gauge.as_mut().filter(|it| !it.queue.is_empty())
         else {
             return false;
@@ -62,8 +81,14 @@ impl Multicast {
         }
         queue.review(now);
         *has_all_reports |= queue.is_empty();
-        if has_own_link && (has_dropped || queue.room(now, false) == Room::Full) {
-            self.egress.note_full(now);
+        let is_full = has_dropped || queue.room(now, false) == Room::Full;
+        if self.has_own_link() {
+            if is_full {
+                self.egress.note_full(now);
+            }
+        } else if is_traced {
+            // What waits on the way to one host must not count once that is back.
+            self.gauge.iter_mut().for_each(|it| it.queue.forget_queued());
         }
         has_dropped
     }

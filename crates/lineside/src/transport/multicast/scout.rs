@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use socket2::Socket;
 
 use super::sockets::{open_own_port, open_receiver, senders};
+use crate::sys::Uninherited;
 use crate::transport::joiner::{Change, Joiner};
 use crate::transport::memberships::{Channel, Memberships};
 use crate::transport::{Group, Interface};
@@ -13,9 +14,9 @@ use crate::{Config, sys};
 
 pub(super) struct Scout {
     pub(super) interface: Interface,
-    socket: Socket,
+    socket: Uninherited<Socket>,
     /// Desks speak only to a publisher that they hear, so a publisher's scout sends trials from here.
-    pub(super) voice: Option<(Socket, SocketAddrV4)>,
+    pub(super) voice: Option<(Uninherited<Socket>, SocketAddrV4)>,
     _membership: Joiner,
 }
 

@@ -10,6 +10,7 @@ use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
+use crate::sys::Uninherited;
 use crate::transport::refusals::is_multicast;
 use crate::transport::{Datagram, Destination, Purpose, clog, egress};
 use crate::{clock, sys};
@@ -76,8 +77,8 @@ impl Multicast {
 
     /// For the rest of a batch, if datagrams for hosts that are down have filled the buffer. To renew the socket now would
     /// drop the answers that have come. This one sends from the same port, and takes none.
-    fn open_bypass(&self) -> Option<Socket> {
-        let is_clogged = clog::has_absent_neighbour(&self.interface) && self.is_in_own_namespace();
+    fn open_bypass(&self) -> Option<Uninherited<Socket>> {
+        let is_clogged = clog::has_absent_neighbour() && self.is_in_own_namespace();
         let shared_port = SocketAddrV4::new(self.addresses.first_group, self.local_address.port());
         let socket = is_clogged.then(|| open_group_sender(shared_port, 1).ok())??;
         self.keep_to_interface(&socket).ok()?;
@@ -132,14 +133,14 @@ impl Multicast {
     /// Sends datagrams of one class that are all for groups, or all for peers.
     fn send_alike(&mut self, mut rest: &[Datagram<'_>], progress: &mut Progress) -> Option<Duration> {
         let multicast = is_multicast(&rest[0]);
-        let usual = if multicast { &self.to_groups } else { &*self.peers };
+        let usual = if multicast { &self.to_groups } else { &self.peers };
         self.marking.apply(usual, multicast, &rest[0]);
         // Multicast that keeps the queue full would shut unicast out. `IP_RECVERR` shows that, but it also brings every
         // peer's ICMP errors, so the socket for peers has it only here.
         let shares_full_link =
             !multicast && self.egress.is_full(clock::now()) && setsockopt(usual, sockopt::Ipv4RecvErr, &true).is_ok();
         let (mut may_bypass, mut bypass) = (self.may_bypass && !multicast, None);
-        let mut wait = None;
+        let (mut wait, mut may_renew) = (None, multicast);
         while let Some(first) = rest.first() {
             let is_repeat = progress.looped_back > 0;
             let offered = if is_repeat { &rest[..progress.looped_back] } else { rest };
@@ -163,6 +164,15 @@ impl Multicast {
                 Ok(count) => (count, self.want_of_carrier(multicast)),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
                     (may_bypass, bypass) = (false, self.open_bypass());
+                    continue;
+                }
+                // A packet stays charged to its socket across a veth or a tunnel, and so at a slow or dead desk's port.
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock
+                        && std::mem::take(&mut may_renew)
+                        && self.is_buffer_held_elsewhere(now)
+                        && self.renew_group_sender().is_ok() =>
+                {
                     continue;
                 }
                 Err(error) => {

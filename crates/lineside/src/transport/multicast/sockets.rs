@@ -11,14 +11,15 @@ use socket2::{Domain, Socket, Type};
 
 use crate::error::Doing;
 use crate::ports::is_leaving;
+use crate::sys::Uninherited;
 use crate::transport::{BATCH, Interface, filter};
 use crate::{Config, Error, Ports, Result, clock, log, sys};
 
 /// From the end of a close until its port is free.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(1);
 
-pub(super) fn udp_socket() -> io::Result<Socket> {
-    let socket = Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?;
+pub(super) fn udp_socket() -> io::Result<Uninherited<Socket>> {
+    let socket = Uninherited::new(Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?);
     sys::never_fragment(&socket)?;
     Ok(socket)
 }
@@ -29,7 +30,7 @@ pub(super) fn while_shared(sockets: [&Socket; 2], bind: impl FnOnce() -> io::Res
     share(true).and_then(|()| bind()).and(share(false))
 }
 
-pub(super) fn open_receiver(port: u16, interface: &Interface) -> io::Result<Socket> {
+pub(super) fn open_receiver(port: u16, interface: &Interface) -> io::Result<Uninherited<Socket>> {
     let socket = udp_socket()?;
     socket.set_reuse_address(true)?;
     socket.set_multicast_all_v4(true)?;
@@ -49,7 +50,7 @@ pub(super) fn open_known_port(
     address: Ipv4Addr,
     ports: Option<Ports>,
     config: &Config,
-) -> Result<(Socket, SocketAddrV4)> {
+) -> Result<(Uninherited<Socket>, SocketAddrV4)> {
     if let Some(ports) = ports {
         if let Some(opened) = wait_for_port(address, ports, config) {
             return Ok(opened);
@@ -63,7 +64,7 @@ pub(super) fn open_known_port(
 }
 
 /// Waits only while a closing publisher holds one, and for no longer than a close takes.
-fn wait_for_port(address: Ipv4Addr, ports: Ports, config: &Config) -> Option<(Socket, SocketAddrV4)> {
+fn wait_for_port(address: Ipv4Addr, ports: Ports, config: &Config) -> Option<(Uninherited<Socket>, SocketAddrV4)> {
     let take = || ports.iter().find_map(|port| open_own_port(address, port).ok());
     let (patience, started) = (config.close_linger.unwrap_or_default().max(config.window), clock::now());
     let mut seen_at = None;
@@ -82,7 +83,7 @@ fn wait_for_port(address: Ipv4Addr, ports: Ports, config: &Config) -> Option<(So
     }
 }
 
-pub(super) fn open_own_port(address: Ipv4Addr, port: u16) -> io::Result<(Socket, SocketAddrV4)> {
+pub(super) fn open_own_port(address: Ipv4Addr, port: u16) -> io::Result<(Uninherited<Socket>, SocketAddrV4)> {
     let socket = udp_socket()?;
     socket.bind(&SocketAddrV4::new(address, port).into())?;
     let bound = socket.local_addr()?.as_socket_ipv4().expect("the socket is IPv4");
@@ -96,7 +97,7 @@ pub(super) fn senders(socket: &Socket) -> impl Iterator<Item = SocketAddrV4> {
 }
 
 /// A second socket on this process's port. Being bound to a group's address, it never gets a peer's reply.
-pub(super) fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Result<Socket> {
+pub(super) fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Result<Uninherited<Socket>> {
     let socket = udp_socket()?;
     socket.set_multicast_all_v4(false)?;
     // Without this, a datagram that the host's own queue has dropped is reported as sent.

@@ -202,6 +202,10 @@ impl Transport for Pair {
         self.present().for_each(|it| it.note_desks(desks, is_one_local));
     }
 
+    fn note_knock(&mut self, host: Ipv4Addr) {
+        self.sides.iter_mut().flatten().for_each(|it| it.note_knock(host));
+    }
+
     fn note_missed_request(&mut self) {
         self.blame_skipped_sides(clock::now());
         self.refusals.note_missed_request();
