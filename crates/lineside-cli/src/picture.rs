@@ -36,11 +36,11 @@ impl Picture {
         let held = self.streams.entry(place_of(stream)).or_default();
         held.name = Some(stream.clone());
         match line.clone() {
-            StateLine::Put { stream, key, seq, value } => {
+            StateLine::Put { stream, key, seq, value, .. } => {
                 held.values.insert(key, value);
                 held.version = seq.map(|seq| (stream, seq));
             }
-            StateLine::Delete { stream, key, seq } => {
+            StateLine::Delete { stream, key, seq, .. } => {
                 held.values.remove(&key);
                 held.version = seq.map(|seq| (stream, seq));
             }
@@ -95,7 +95,7 @@ impl Picture {
         let (mut lines, mut notices) = (Vec::new(), Vec::new());
         for Held { values, version, out_of_date, stale, name } in self.streams.into_values() {
             let Some(name) = name else { continue };
-            let put = |(key, value)| StateLine::Put { stream: name.clone(), key, seq: None, value };
+            let put = |(key, value)| StateLine::Put { stream: name.clone(), key, seq: None, value, age_us: None };
             lines.extend(values.into_iter().map(put));
             lines.extend(version.map(|(stream, seq)| StateLine::InStep { stream, seq }));
             notices.extend(out_of_date.into_iter().chain(stale));

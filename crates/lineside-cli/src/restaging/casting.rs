@@ -439,6 +439,7 @@ impl Casting {
             let end = life.time.end(beginnings.get(at + 1).copied());
             (part.rank, (part.end, part.outlasts_rank)) = (life.time.rank().unwrap_or_default(), end.unzip());
             self.script.before.entry(beginnings[at].line).or_default().push((id, Direction::Begin));
+            part.was_running = beginnings[at].at <= MEETING_TIME;
             part.closes = life.time.closes() || life.guessed_from.is_some();
             let ending = if part.closes { Ending::Close } else { Ending::Crash };
             let complete = life.loading.complete_at().map(|line| (line, Direction::Complete));

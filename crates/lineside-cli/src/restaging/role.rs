@@ -40,6 +40,8 @@ pub enum Doubt {
     MembersDiffer,
     /// Not the recorder's: the replay is beginning, and has yet to order the changes of keys that others have too.
     Unordered,
+    /// A publisher that has ended had a later value for one of its keys, and the replay could not play them in that order.
+    Overtaken,
 }
 
 impl Role {
@@ -66,6 +68,9 @@ impl Role {
             for doubt in [Doubt::Behind, Doubt::StaleOrOutOfDate, Doubt::MembersDiffer] {
                 self.set_doubt(doubt, topic, false);
             }
+            let keys =
+                self.doubts.iter().filter_map(|it| Some(it.1.strip_prefix(topic)?.strip_prefix(' ')?.to_owned()));
+            Vec::from_iter(keys).iter().for_each(|key| self.set_overtaken(topic, key, false));
         }
     }
 
@@ -134,6 +139,16 @@ impl Role {
         self.retire_unloaded(">");
         self.is_complete = true;
         self.steps.push(Step::Complete);
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        !self.doubts.is_empty()
+    }
+
+    pub fn set_overtaken(&mut self, topic: &str, key: &str, holds: bool) {
+        if holds || self.is_stalled() {
+            self.set_doubt(Doubt::Overtaken, &format!("{topic} {key}"), holds);
+        }
     }
 
     /// While it has any doubt it stalls.

@@ -31,6 +31,8 @@ pub struct Part {
     pub rank: u64,
     /// Lives of its name with a higher rank than this began only when it had ended.
     pub outlasts_rank: Option<u64>,
+    /// It had begun before the recorder did.
+    pub was_running: bool,
     pub end: Option<Cue>,
     pub closes: bool,
     /// For each topic of state, how many changes the recorder's first picture was the sum of.

@@ -136,6 +136,11 @@ impl Arbiter {
         !self.contests.is_empty()
     }
 
+    /// It is known only for keys on which the members differ.
+    pub fn date_of_last_change(&self, slot: usize, key: &str) -> Option<Span> {
+        self.contests.get(key)?.changes.iter().find(|it| it.0 == slot).map(|it| it.1.date)
+    }
+
     /// What it counts for against the desk's cap.
     pub fn bytes(&self) -> usize {
         self.bytes

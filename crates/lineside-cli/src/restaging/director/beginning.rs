@@ -17,6 +17,7 @@ impl Director {
     /// Keys on which publishers differ are changed again once desks follow, in their recorded order. None of that is live.
     pub fn begin(&mut self) {
         let rounds = self.contests.rounds(|name, topic| self.keeper(name, topic).is_some());
+        self.contests.misordered.clear();
         let contenders = self.keepers(rounds.iter().flatten());
         rounds.iter().flatten().for_each(|change| self.change(change, None));
         contenders.iter().for_each(|&id| self.with(id, |role| role.set_doubt(Doubt::Unordered, "", true)));
@@ -30,6 +31,7 @@ impl Director {
             self.with(id, |role| role.catch_up(&name));
         }
         self.behind.clone().iter().for_each(|topic| self.fall_behind(topic));
+        self.carry_unnamed_doubt();
         ids.iter().for_each(|&id| self.with(id, |role| role.steps.extend(role.is_complete.then_some(Step::Complete))));
 
         ids.iter().for_each(|&id| self.await_fetches_if_shared(id));
@@ -52,7 +54,7 @@ impl Director {
         }
     }
 
-    fn change(&mut self, (name, topic, key, _): &Change, value: Option<Vec<u8>>) {
+    pub(super) fn change(&mut self, (name, topic, key, _): &Change, value: Option<Vec<u8>>) {
         if let Some(id) = self.keeper(name, topic) {
             self.with(id, |role| role.change(topic, key, value));
         }
@@ -62,7 +64,7 @@ impl Director {
         changes.into_iter().filter_map(|it| self.keeper(&it.0, &it.1)).collect()
     }
 
-    fn keeper(&self, name: &str, topic: &str) -> Option<PartId> {
+    pub(super) fn keeper(&self, name: &str, topic: &str) -> Option<PartId> {
         let id = self.holders.get(name)?.get(topic)?.id;
         self.roles.get(&id).filter(|it| it.is_complete && it.keeps(topic)).map(|_| id)
     }

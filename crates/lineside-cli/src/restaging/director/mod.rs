@@ -1,6 +1,7 @@
 //! Turns each line of a recording into steps. Lines before `--from` take the same way, and their steps are dropped.
 
 mod beginning;
+mod reordering;
 mod stand_ins;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -10,7 +11,7 @@ use anyhow::Result;
 use lineside::{Event, Loss};
 use lineside_proto::member::feed_of;
 
-use super::contests::Contests;
+use super::contests::{Circumstances, Contests};
 use super::role::{Doubt, Role};
 use super::script::{Direction, Part, Script};
 use super::step::{Ending, Kind, PartId, Step};
@@ -45,6 +46,8 @@ pub struct Director {
     common_stand_in: Option<PartId>,
     /// It answers no desk, while the recorder may have lacked topics that it did not know of.
     stranger: Option<PartId>,
+    /// Whether the recorder is behind on `>`, and the stranger that brings that about if it began before the replay did.
+    unnamed_doubt: (bool, Option<PartId>),
     lost_unnamed_at: Option<Duration>,
     contests: Contests,
 }
@@ -64,6 +67,7 @@ impl Director {
         let mut director = Self {
             contests: Contests::among(&script.parts),
             stranger: None,
+            unnamed_doubt: (false, None),
             played_out: HashSet::new(),
             script,
             behind_after,
@@ -135,7 +139,14 @@ impl Director {
             Vec::from_iter(feeds).into_iter().for_each(|id| self.with(id, |role| role.retire_unloaded(pattern)));
         }
         let due = self.script.after.remove(&cue.line).unwrap_or_default();
-        due.into_iter().try_for_each(|(id, direction)| self.follow(cue, id, direction))
+        due.into_iter().try_for_each(|(id, direction)| self.follow(cue, id, direction))?;
+        // Very many keys may be waiting, and no change makes a publisher ready.
+        let is_change = matches!(recorded, Recorded::Event(Event::Message(_)))
+            || matches!(recorded, Recorded::State(StateLine::Put { .. } | StateLine::Delete { .. }));
+        if (std::mem::take(&mut self.contests.is_reordering_due) || !is_change) && self.has_begun {
+            self.restore_order();
+        }
+        Ok(())
     }
 
     pub fn narrate(&mut self, at: Duration, recorded: Recorded<'_>) -> Result<()> {
@@ -211,7 +222,11 @@ impl Director {
                 });
             }
             (Event::Retired(it), Some(id)) => self.retire_unless_kept(id, it.topic, false),
-            (Event::Behind(it), _) if it.topic != Loss::UNNAMED => {
+            (Event::Behind(it), _) if it.topic == Loss::UNNAMED => self.unnamed_doubt.0 = true,
+            (Event::Current(it), _) if it.topic == Loss::UNNAMED => {
+                std::mem::take(&mut self.unnamed_doubt).1.into_iter().for_each(|id| self.dismiss_stranger(id));
+            }
+            (Event::Behind(it), _) => {
                 self.behind.insert(it.topic.to_owned());
                 self.fall_behind(it.topic);
             }
@@ -226,8 +241,15 @@ impl Director {
 
     fn direct_state(&mut self, cue: Cue, id: Option<PartId>, line: &StateLine) -> Result<()> {
         self.picture.apply(line);
-        if let Some(step) = self.contests.note(cue.at, line)? {
-            self.with(self.narrator, |role| role.steps.push(step));
+        if let Some((id, Stream { publisher, topic, .. })) = id.zip(line.stream()) {
+            let how = Circumstances {
+                part: &self.script.parts[id],
+                is_first_state: self.holders.get(publisher).is_none_or(|it| !it.contains_key(topic)),
+                is_stalled: self.roles.get(&id).is_some_and(Role::is_stalled),
+            };
+            if let Some(step) = self.contests.note(cue.at, line, how)? {
+                self.with(self.narrator, |role| role.steps.push(step));
+            }
         }
         match (line, id) {
             (StateLine::Early { stream: Stream { topic, .. }, key, seq, value }, Some(id)) => {
@@ -281,6 +303,7 @@ impl Director {
                     if role.keeps(topic) {
                         role.change(topic, key, value);
                         role.set_doubt(Doubt::MembersDiffer, topic, false);
+                        role.set_overtaken(topic, key, false);
                     }
                 });
             }

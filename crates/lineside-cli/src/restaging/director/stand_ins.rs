@@ -48,9 +48,18 @@ impl Director {
             self.stranger = Some(id);
             self.with(id, Role::complete);
         } else if let Some(id) = self.stranger.take_if(|_| !holds) {
-            self.with(id, |role| role.steps.push(Step::Hear));
-            self.end(id, Ending::Close);
+            self.dismiss_stranger(id);
         }
+    }
+
+    /// Desks get `Behind` on `>` from a death only if they see it. For one among the lines that were skipped, a stranger stands in.
+    pub(super) fn carry_unnamed_doubt(&mut self) {
+        self.unnamed_doubt.1 = self.unnamed_doubt.0.then(|| self.add_stranger());
+    }
+
+    pub(super) fn dismiss_stranger(&mut self, id: PartId) {
+        self.with(id, |role| role.steps.push(Step::Hear));
+        self.end(id, Ending::Close);
     }
 
     /// Desks get the notice for `>` when a stranger crashes.

@@ -20,8 +20,9 @@ pub fn compare(recorded: &str, span: &RangeInclusive<Duration>, replayed: &str) 
     ensure!(desk.plain == recorder.plain, "messages and retirements {:?}, not {:?}", desk.plain, recorder.plain);
     ensure!(recorder.has_twins || !desk.has_twins, "a restart made twins");
     ensure_within(&recorder.lossy, &desk.lossy, "the desk had no loss notice for")?;
-    // Desks have the doubt that a death brings only for a window, and not of one before the span.
-    ensure!(desk.lacks_names || !recorder.lacks_names || !recorder.gone.is_empty(), "the desk is not behind on `>`");
+    // Desks have the doubt that a death within the span brings only for a window.
+    let may_have_lapsed = !recorder.gone.is_empty() && !recorder.has_lacked_names_throughout;
+    ensure!(desk.lacks_names || !recorder.lacks_names || may_have_lapsed, "the desk is not behind on `>`");
     ensure!(desk.has_lost_unnamed || !recorder.has_lost_unnamed, "the desk had no notice for `>`");
     ensure!(recorder.has_lost_unnamed || !desk.has_lost_a_stand_in, "only the desk had a notice for `>`");
     if *span.end() == Duration::MAX {
@@ -103,6 +104,7 @@ struct Seen {
     /// The rest is as of the end of the span.
     behind: BTreeSet<String>,
     lacks_names: bool,
+    has_lacked_names_throughout: bool,
     /// The publishers that are not heard, and whether each closed.
     gone: BTreeMap<String, bool>,
     /// The last life of each that the subscriber met, and that the watcher did.
@@ -144,7 +146,10 @@ impl Seen {
         let (topic, publisher) = (text("topic"), text("publisher").split('/').next().unwrap().to_owned());
         let is_plain = !topic.contains("state") && !text("stream").contains("state") && topic != ">";
         match &*text("event") {
-            event @ ("behind" | "current") if topic == ">" => self.lacks_names = event == "behind",
+            event @ ("behind" | "current") if topic == ">" => {
+                self.lacks_names = event == "behind";
+                self.has_lacked_names_throughout = self.lacks_names && !is_within;
+            }
             "loss" if text("stream") == ">" && is_within => {
                 self.has_lost_unnamed = true;
                 if publisher.starts_with("replay-") {

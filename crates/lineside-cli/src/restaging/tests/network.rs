@@ -246,6 +246,7 @@ impl Recorder {
             let count = watches.readable();
             self.transcript.note_state_losses(subscriber.counters().state_losses, count > 0);
             for line in watches.updates().take(count).filter_map(|update| self.patterns.line(update)) {
+                let line = line.dated(|publisher, topic, change| watches.age_of(now, publisher, topic, change));
                 self.transcript.note_update(line).unwrap();
             }
             watches.consume_updates(count);

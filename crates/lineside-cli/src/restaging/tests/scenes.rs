@@ -229,3 +229,21 @@ fn a_recorder_that_is_stopping_waits_for_the_changes_of_a_topic_that_its_feed_ha
     }
     assert!(network.stop_recorder().matches(r#""event":"retired""#).count() > 0, "it stopped with changes to come");
 }
+
+#[test]
+fn a_replay_from_after_a_crash_is_behind_on_unnamed_topics_for_as_long_as_the_recorder_was() {
+    let unnamed = |event, at_us| json!({"event": event, "topic": ">", "age_us": 300_000, "at_us": at_us});
+    let notice =
+        json!({"event": "loss", "topic": ">", "first": 1, "last": null, "cause": "publisher_gone", "at_us": 9_000_000});
+    let crash = [
+        json!({"event": "message", "seq": 1, "payload": ""}),
+        unnamed("behind", 2),
+        json!({"event": "silent", "at_us": 3}),
+    ];
+    let file = file_of(crash.into_iter().chain([notice, unnamed("current", 9_000_000)]));
+    for (until_s, last) in [(2, "behind"), (10, "current")] {
+        let told = super::replay(0, &file, &(Duration::from_secs(1)..=Duration::from_secs(until_s)), 1.0).unwrap();
+        let told = Vec::from_iter(told.lines().skip(1).map(|line| serde_json::from_str::<Value>(line).unwrap()));
+        assert_eq!(last_of(&told, &["behind", "current"]), Some(last), "{told:?}");
+    }
+}
