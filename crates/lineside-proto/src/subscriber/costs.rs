@@ -7,7 +7,7 @@ use super::loan::Loan;
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use crate::time::{ms, us};
-use crate::{Instant, Publisher, Settings, TopicId};
+use crate::{Destination, Instant, Publisher, Settings, TopicId};
 
 const TOPICS: u32 = 2000;
 
@@ -94,4 +94,35 @@ fn a_quick_application_with_a_max_age_does_not_have_its_queue_rewritten_at_each_
         bouts += usize::from(pair.desk.counters().messages_too_old > before);
     }
     assert!((1..10).contains(&bouts), "{bouts} of 100 polls rewrote a queue of 12,000 events");
+}
+
+#[test]
+fn one_busy_publisher_does_not_keep_the_quiet_ones_under_review() {
+    let (start, buffer) = (Instant::default(), &mut [0; 1472]);
+    let address = |index: usize| SocketAddrV4::new([192, 0, 2, index as u8 + 1].into(), 1000);
+    let open = |index: u8| Publisher::new(Settings::default(), &format!("feed{index}"), [index; 32], start).unwrap();
+    let mut publishers = Vec::from_iter((0..16).map(open));
+    let topics = Vec::from_iter(publishers.iter_mut().map(|it| it.declare(start, "t").unwrap()));
+    let mut desk = Subscriber::new(Settings::default(), [99; 32], start).unwrap();
+    desk.subscribe(start, "t", Duration::ZERO).unwrap();
+    let mut reviews_by_end_of = |millis: std::ops::Range<u64>| {
+        for now in millis.map(|millis| start + ms(millis)) {
+            publishers[0].publish(now, topics[0], &[0; 500]).unwrap();
+            for (index, publisher) in publishers.iter_mut().enumerate() {
+                while let Some(sent) = publisher.poll_transmit(now, buffer) {
+                    desk.handle_datagram(now, address(index), &buffer[..sent.len]);
+                }
+            }
+            desk.note_drained(now);
+            while let Some(sent) = desk.poll_transmit(now, buffer) {
+                let to = (0..publishers.len()).find(|&index| sent.to == Destination::Peer(address(index))).unwrap();
+                publishers[to].handle_datagram(now, address(99), &buffer[..sent.len]);
+            }
+            desk.consume_events(usize::MAX);
+        }
+        ["feed0", "feed1"].map(|name| desk.feeds.iter().flatten().find(|it| it.name == name).unwrap().reckonings)
+    };
+    let (before, after) = (reviews_by_end_of(0..4000), reviews_by_end_of(4000..5000));
+    let (busy, quiet) = (after[0] - before[0], after[1] - before[1]);
+    assert!(busy >= 40 && (10..=14).contains(&quiet), "{busy} reviews of the busy one, and {quiet} of a quiet one");
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
+use super::parts::Subscriber;
 use super::presence::{Freeze, Standing};
 use super::{freshness, members, unseen_freeze};
 use crate::Instant;
@@ -90,7 +90,7 @@ impl Subscriber {
         }
         if matches!(body, Body::Data(_) | Body::Replay(_)) {
             self.desk.ration.note_datagram(bytes.len());
-            (self.data_heard_at, self.data_packets) = (now, self.data_packets + 1);
+            self.data_heard_at = now;
         }
         self.dormancy.wake(slot);
         feed.path.size_check.note_datagram(now, &body, bytes.len());
@@ -117,8 +117,7 @@ impl Subscriber {
         }
         feed.handle(now, from, body, &mut self.desk);
         self.timers.set(slot, feed.deadline());
-        let ends_rest = !self.desk.rest.is_zero()
-            && (self.data_packets > MOST_PACKETS_IN_REST || feed.rests_until(now, &self.desk).is_none());
+        let ends_rest = self.rests.has(slot) && feed.rests_until(now).is_none();
         if let Some(freeze) = feed.contact.freeze.take() {
             self.share_freeze(now, freeze);
         } else if may_be_admitted && feed.contact.token().is_some() {
@@ -128,6 +127,7 @@ impl Subscriber {
             self.settle_names(now);
         }
         if ends_rest {
+            self.rests.end(slot);
             self.end_rest(now);
         }
     }

@@ -18,6 +18,7 @@ use super::names::{Departed, Epochs};
 use super::path::WidthMeter;
 use super::presence::{Blackouts, Hearsay, Hush, Ration, Reading, UnnamedState};
 use super::remote_epoch::RemoteEpoch;
+use super::rests::Rests;
 use super::streams::{Forgotten, Hold, Inbox, Merger, Promotion, Subscriptions, TooOld};
 use crate::other_formats::OtherFormats;
 use crate::peers::Peers;
@@ -28,7 +29,6 @@ use crate::{DeskName, Epoch, Error, Instant, Settings, SubscriberCounters};
 
 /// Topic names known at once, over all publishers. Those that do not fit are counted, and `name_scan` reads them.
 const MAX_KNOWN_TOPICS: usize = 1 << 18;
-pub(super) const MOST_PACKETS_IN_REST: usize = 256;
 
 /// The receiving side of the protocol.
 ///
@@ -46,11 +46,10 @@ pub struct Subscriber {
     pub(super) feeds: Vec<Option<RemoteEpoch>>,
     pub(super) slots: FxHashMap<Epoch, usize>,
     pub(super) dormancy: Dormancy,
+    pub(super) rests: Rests,
     /// Whether two epochs of one name were in play when names were last settled.
     pub(super) has_rivals: bool,
     pub(super) data_heard_at: Instant,
-    /// Since the last review.
-    pub(super) data_packets: usize,
     pub(super) forgotten: Forgotten,
     pub(super) orphans: Orphans,
     pub(super) timers: Timers,
@@ -95,9 +94,9 @@ impl Subscriber {
             feeds: Vec::new(),
             slots: FxHashMap::default(),
             dormancy: Dormancy::default(),
+            rests: Rests::default(),
             has_rivals: false,
             data_heard_at: now,
-            data_packets: 0,
             forgotten: Forgotten::default(),
             orphans: Orphans::default(),
             timers: Timers::default(),
@@ -199,6 +198,7 @@ impl Subscriber {
 
     pub(super) fn each_feed(&mut self, mut act: impl FnMut(&mut RemoteEpoch, &mut Desk)) {
         self.dormancy.wake_all();
+        self.rests.end_all();
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
             if let Some(feed) = feed {
                 act(feed, &mut self.desk);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::catch_up;
 use super::catch_up::Signs;
-use super::parts::{MOST_PACKETS_IN_REST, Subscriber};
+use super::parts::Subscriber;
 use super::path::{Room, Traffic};
 use super::presence::{Listened, Standing, Urgency};
 use super::remote_epoch::RemoteEpoch;
@@ -15,9 +15,6 @@ use crate::{Deafness, Instant, Transmit};
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
 const LONGEST_LISTEN: Duration = ms(200);
-
-/// A desk of many publishers, all thin and well, puts its review off by up to this, or until it has had so many packets of data.
-const LONGEST_REST: Duration = ms(70);
 
 /// One that has had no message for so long is idle, and may let about so many heartbeats gather.
 const IDLE_AFTER: Duration = ms(2000);
@@ -80,6 +77,7 @@ impl Subscriber {
         let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).max(STEP);
         let read = self.reading.take(now);
         self.dormancy.begin_review(now, listened, read);
+        self.rests.begin_review(now);
         self.forget_feeds(now);
         self.expire_events(now);
         self.desk.hold.review();
@@ -89,7 +87,8 @@ impl Subscriber {
         self.review_width(now, elapsed, read);
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
         let mut signs = Signs::default();
-        self.dormancy.active_mut(&mut self.feeds).for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
+        let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
+        awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
         signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(RemoteEpoch::queue));
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, &signs);
@@ -97,10 +96,12 @@ impl Subscriber {
         self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
             if !self.dormancy.has(slot)
+                && let Some((listened, since)) = self.rests.since_review_of(slot, listened, read)
                 && let Some(feed) = feed
             {
-                let (listened, read) = self.dormancy.since_review_of(slot, listened, read);
-                feed.review(now, listened, read, &mut self.desk);
+                let rest = self.desk.rest + (since.length - read.length);
+                let (listened, read) = self.dormancy.since_review_of(slot, listened, since);
+                feed.review(now, listened, read, rest, &mut self.desk);
                 self.timers.set(slot, feed.deadline());
             }
         }
@@ -127,11 +128,25 @@ impl Subscriber {
         reminders.iter_mut().for_each(|it| *it = it.naming_only(|host| self.is_kept_from(now, host)));
         self.desk.groups.remind_of_control(reminders);
 
-        let live = || {
-            self.dormancy
-                .active(&self.feeds)
-                .filter(|feed| feed.life.standing == Standing::Current && !feed.liveness.is_silent())
-        };
+        if self.rests.count() == 0 {
+            self.take_stock(now);
+        }
+        let live = self.dormancy.active(&self.feeds).filter(|it| it.is_live());
+        self.desk.inbox.notices.extend(self.hearing.review(live.map(|it| it.liveness.unheard).min(), read.length));
+        self.desk.counters.deaf =
+            self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
+        self.dormancy.end_review(now, &self.feeds);
+        self.desk.rest = self.plan_rests(now, &signs);
+        self.monitor.set_rest(now, self.desk.rest);
+        if !self.desk.rest.is_zero() {
+            // The two then share a wake-up.
+            self.monitor.survey_by(now);
+        }
+    }
+
+    /// Works out the sums over all epochs: the gauges, and this desk's share of the bus's limit on repeated requests.
+    fn take_stock(&mut self, now: Instant) {
+        let live = || self.dormancy.active(&self.feeds).filter(|it| it.is_live());
         let awaited =
             || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
         let audience = awaited().map(RemoteEpoch::proven_audience).max().unwrap_or(0);
@@ -150,31 +165,27 @@ impl Subscriber {
             live().filter(|feed| feed.contact.unanswered_hellos() > UNREACHABLE_AFTER_HELLOS).count() as u64;
         counters.other_groups = live().filter(|feed| feed.live.has_other_groups).count() as u64;
         counters.held_bytes = self.desk.hold.bytes() as u64;
-        self.desk.inbox.notices.extend(self.hearing.review(live().map(|it| it.liveness.unheard).min(), read.length));
-        counters.deaf = self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
-        self.dormancy.end_review(now, &self.feeds);
-        (self.desk.rest, self.data_packets) = (self.plan_rest(now).unwrap_or_default(), 0);
-        self.monitor.set_rest(now, self.desk.rest);
-        if !self.desk.rest.is_zero() {
-            // The two then share a wake-up.
-            self.monitor.survey_by(now);
-        }
     }
 
-    fn plan_rest(&self, now: Instant) -> Option<Duration> {
+    /// Lets the epochs rest that can. If all do, returns how much later than usual the next review may be.
+    fn plan_rests(&mut self, now: Instant, signs: &Signs) -> Duration {
         let is_in_doubt =
             self.hearsay.seeks_any() || self.blind_since.is_some() || self.is_discovering() || self.has_rivals;
-        if self.desk.counters.publishers < MANY_PUBLISHERS as u64
-            || self.data_packets > MOST_PACKETS_IN_REST
-            || is_in_doubt
-        {
-            return None;
+        // The rate of catch-up goes by what every epoch shows of the path.
+        if self.desk.counters.publishers < MANY_PUBLISHERS as u64 || is_in_doubt || signs.has_large_debt {
+            self.rests.end_all();
+            return Duration::ZERO;
         }
-        let usual = now + STEP;
-        let until = self
-            .active_feeds()
-            .try_fold(usual + LONGEST_REST, |at, it| Some(at.min(it.rests_until(now, &self.desk)?)))?;
-        Some(until - usual)
+        let mut are_all_resting = true;
+        for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
+            if !self.rests.has(slot) {
+                match feed.rests_until(now).filter(|&until| until > now + STEP) {
+                    Some(until) => self.rests.begin(now, slot, until),
+                    None => are_all_resting = false,
+                }
+            }
+        }
+        if are_all_resting { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO }
     }
 
     pub(super) fn end_rest(&mut self, now: Instant) {

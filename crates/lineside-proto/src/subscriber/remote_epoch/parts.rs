@@ -12,7 +12,7 @@ use super::live_reception::LiveReception;
 use super::recovery::Recovery;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::path::Path;
-use crate::subscriber::presence::{Contact, Directory, Liveness, RequestTimeout};
+use crate::subscriber::presence::{Contact, Directory, Liveness, RequestTimeout, Standing};
 use crate::subscriber::streams::{EpochNotices, Streams, Survey};
 use crate::wire::{Heartbeat, Tag};
 use crate::{Epoch, Instant, Source};
@@ -112,6 +112,11 @@ impl RemoteEpoch {
 
     pub fn is_over(&self) -> bool {
         self.life.is_over()
+    }
+
+    /// Whether it has its turn and is being heard.
+    pub fn is_live(&self) -> bool {
+        self.life.standing == Standing::Current && !self.liveness.is_silent()
     }
 
     pub fn lingers(&self, now: Instant) -> bool {

@@ -5,9 +5,8 @@ use std::time::Duration;
 use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
-use crate::tuning::{LEAST_FEED, STANDING_QUEUE};
+use crate::tuning::LEAST_FEED;
 
 /// Every wait that follows a death is over by then, if the window is.
 const DORMANT_AFTER: Duration = Duration::from_secs(3);
@@ -30,7 +29,8 @@ impl RemoteEpoch {
     }
 
     /// If it is thin and all is well with it, the time until which nothing but a datagram can change that.
-    pub fn rests_until(&self, now: Instant, desk: &Desk) -> Option<Instant> {
+    /// Late packets do not count against it, since a desk that is short of CPU must not do more work for that.
+    pub fn rests_until(&self, now: Instant) -> Option<Instant> {
         let is_asking = self.recovery.catch_up.is_fetching()
             || self.discovery.lookup.is_waiting()
             || self.discovery.locator.is_waiting()
@@ -42,8 +42,7 @@ impl RemoteEpoch {
         let is_well = self.life.standing == Standing::Current
             && !(is_asking || is_changing || self.survey.is_merged)
             && self.bytes_per_second() < LEAST_FEED
-            && self.recovery.catch_up.delay.queue() <= STANDING_QUEUE
-            && self.is_calm(desk);
+            && !(self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way());
         is_well.then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3)
     }
 }

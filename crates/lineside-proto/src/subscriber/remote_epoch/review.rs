@@ -10,8 +10,9 @@ use crate::subscriber::presence::{Listened, Standing};
 use crate::tuning::{STANDING_QUEUE, STEP};
 
 impl RemoteEpoch {
-    /// The regular look at silence and backlog. We have been listening for `listened` since the last.
-    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, desk: &mut Desk) {
+    /// The regular look at silence and backlog. We have been listening for `listened` since the last,
+    /// which was put off by `rest`.
+    pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, rest: Duration, desk: &mut Desk) {
         let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
         self.liveness.review(now, listened, read, &self.contact);
         (self.contact.reviewed_at, self.contact.read_until) = (now, read.until);
@@ -20,7 +21,7 @@ impl RemoteEpoch {
         }
         self.life.elders.review(now, read.until);
         // After a rest, the part of it since the last heartbeat already counts towards a knock.
-        let unheard = (read.until - self.liveness.beat_came_at).min(desk.rest).min(read.length);
+        let unheard = (read.until - self.liveness.beat_came_at).min(rest).min(read.length);
         self.review_path(now, read.length - unheard, desk);
         if !unheard.is_zero() {
             self.review_path(now, unheard, desk);
