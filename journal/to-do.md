@@ -2,7 +2,7 @@
 
 In order. [The known issues](../README.md#known-issues) have each open bug and its test.
 
-Any change to which packets go when gives the simulator's tests new draws. `lab/lineside-sim/compare-draws` runs a test on other draws for two builds.
+Any change to which packets go when gives the simulator's tests new draws. `lab/lineside-seeds/compare-draws` runs a test on other draws for two builds.
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first table of the known issues. Members come first: the worlds that still fail are not traced, and some of [the searches' allowances](changed-tests-after-9a082615.md) are too wide. That page also lists the promises that fixes have narrowed.

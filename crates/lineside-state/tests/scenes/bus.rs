@@ -114,7 +114,7 @@ impl Bus {
             jitter_ms: 0,
             stragglers: 0.0,
             socket_datagrams: 2000,
-            dice: fastrand::Rng::with_seed(seed),
+            dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)),
             nodes: Vec::new(),
             histories: Histories::new(),
             diaries: Diaries::new(),

@@ -68,6 +68,7 @@ impl Bus {
     }
 
     pub fn seeded(seed: u64) -> Self {
+        let seed = lineside_seeds::drawn(seed);
         Self {
             settings: Settings::default(),
             wall_clock: Duration::from_secs(1_800_000_000),
