@@ -24,3 +24,21 @@ CI failed once in a test of the languages, and three rounds of the real-clock pr
 The test passed only if it ended first. Now `b` publishes once more after the restart, and no notice is allowed, as before. With a pause of 1.5 s at each of six places it passed 48 of 48.
 
 `a_link_that_blocks_does_not_hold_up_the_other` failed once in four, at a load of 90, with `Expired` for the messages just before its flood. Its desk is not polled during the flood, which had probably outlasted the window. That is not traced, and the test is unchanged.
+
+## The five least steady tests, run again
+
+Each ran 30 times, just before wire format 10, on 18 cores with a load of 60 to 150.
+
+| Test | Failed |
+|---|---|
+| `a_link_that_blocks_does_not_hold_up_the_other` | 0 |
+| `either_lan_may_lose_30_percent` | 0 |
+| `multicast_reaches_members_only` | 0 |
+| `a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number` | 0 |
+| `every_promise_is_kept_under_every_fault` | 5 |
+
+Every failure of the last had the same form: a few dozen messages or fewer from about 5.3 s were lost, with notices, though the checker judged that they could have been saved.
+Two link faults end at 8 s, and the window is 4 s, so those messages expire 1.3 s later. In the failed runs, a desk waited for a core for 40% to 56% of the time, and the slower recovery took 1.6 to 1.9 s.
+On four cores of its own, with three copies at once, the same workload passed 18 times of 18, and recovery took 0.35 to 0.60 s.
+
+So the cause is the lack of CPU. `make test` used to run the simulator on the same cores, and now gives real-clock tests cores of their own. The tests are unchanged, and that one can still fail on a machine that other work overloads.
