@@ -1,8 +1,11 @@
 //! Desks with no fault, behind the same narrow link as desks that have one.
 
+mod rules;
+
 use std::sync::Arc;
 
 use lineside_check::{Report, judge};
+use lineside_seeds::KnownBug;
 use lineside_sim::swarm::{World, bystander_trial, harsh, held, site};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
@@ -114,10 +117,9 @@ fn a_desk_that_catches_up_on_several_feeds_does_not_freeze_its_rack() {
 
 /// The lanes fill all but two places of the smaller table, and the switch floods the crowd's shadows.
 #[test]
-#[should_panic(expected = "with a table of 14")]
 fn a_crowd_that_fills_its_switchs_table_costs_its_neighbours_nothing() {
-    for max_groups in [1024, 14] {
-        let report = judged(&format!(
+    let with_table = |max_groups: u32| {
+        judged(&format!(
             r#"
             duration_s = 5
             window_s = 3
@@ -127,9 +129,11 @@ fn a_crowd_that_fills_its_switchs_table_costs_its_neighbours_nothing() {
             desks = [{{ name = "dispatch", count = 52, racks = [1, 1], topics = 2, interest = "uniform" }}]
             fault = [{{ kind = "link", on = "desks", pick = [0, 47], loss = 1, at_s = 1, for_s = 1 }}]
             "#
-        ));
-        assert!(report.passed() && report.owed_lost == 0, "with a table of {max_groups}: {report}");
-    }
+        ))
+    };
+    rules::assert_passed_with_no_loss(&with_table(1024));
+    let bug = KnownBug::new("A switch with a full table floods a crowd's catch-up groups to its neighbours");
+    bug.breaks(rules::SAVABLE_LOSS, 1).in_one_seed(|| rules::assert_passed_with_no_loss(&with_table(14)));
 }
 
 /// One publisher's lanes took all of its large share, and left the shadows of twelve small ones no entries.
@@ -507,7 +511,6 @@ fn lossy_desks_before_a_link_with_very_little_room_cost_those_behind_it_nothing(
 
 /// Others' narrow ports strain the bus, and these ask often enough to be refused, so they must fetch.
 #[test]
-#[should_panic(expected = "they froze")]
 fn refusing_repairs_on_a_strained_bus_does_not_freeze_distant_desks_on_a_lossy_network() {
     let text = r#"
         duration_s = 7
@@ -524,11 +527,12 @@ fn refusing_repairs_on_a_strained_bus_does_not_freeze_distant_desks_on_a_lossy_n
             { kind = "link", on = "publishers", dir = "up", loss = 0.03 },
         ]
     "#;
-    for seed in 1..=8 {
+    let bug = KnownBug::new("Refused repairs on a strained bus freeze distant desks on a lossy network");
+    bug.breaks("they froze", 8).in_seeds(1..=8, |seed| {
         let report = judged(&format!("seed = {seed}\n{text}"));
         assert_spared(&report, "wide");
         assert!(report.desk_groups[1].freeze_ms.is_some_and(|freeze_ms| freeze_ms < 250.0), "they froze: {report}");
-    }
+    });
 }
 
 /// The link's queue holds three packets, which even merged lanes and their repairs can overflow.

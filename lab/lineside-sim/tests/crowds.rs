@@ -1,9 +1,12 @@
 //! Many desks in trouble at once, where what helps each of them would swamp what they share.
 
+mod rules;
+
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
 use lineside_check::{Report, Verdict, judge};
+use lineside_seeds::KnownBug;
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -15,7 +18,7 @@ fn judged(text: &str) -> Report {
 /// Runs a workload in which nothing may be lost.
 fn run(text: &str) -> Report {
     let report = judged(text);
-    assert!(report.passed() && report.owed_lost == 0, "{report}");
+    rules::assert_passed_with_no_loss(&report);
     report
 }
 
@@ -132,10 +135,12 @@ fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
 
 /// With so few groups, none is kept for a convoy.
 #[test]
-#[should_panic(expected = "froze for 50 ms or more")]
 fn when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed() {
-    let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
-    assert_freeze_below(&report, 50.0);
+    let bug = KnownBug::new("With few multicast groups, catching up a large crowd freezes healthy desks");
+    bug.breaks("froze for 50 ms or more", 1).in_one_seed(|| {
+        let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
+        assert_freeze_below(&report, 50.0);
+    });
 }
 
 /// Seven publishers share an uplink with room for their lanes nearly twice, but not for the feeds once a desk. None
@@ -210,9 +215,12 @@ fn desks_behind_a_nearly_full_link_get_over_a_stall() {
 
 /// A strained minority lengthens everybody's blocks, and a lost packet then waits for its parity.
 #[test]
-#[should_panic(expected = "froze for 50 ms or more")]
 fn desks_on_other_links_hardly_notice_that_stall() {
-    assert_freeze_below(&STALL_BEHIND_A_NEARLY_FULL_LINK, 50.0);
+    let bug = KnownBug::new("A stall behind a nearly full link freezes desks on other links");
+    bug.breaks("froze for 50 ms or more", 1).in_one_seed(|| {
+        rules::assert_promises(&STALL_BEHIND_A_NEARLY_FULL_LINK);
+        assert_freeze_below(&STALL_BEHIND_A_NEARLY_FULL_LINK, 50.0);
+    });
 }
 
 /// The publisher's link has little more room than its lanes need, and a queue that hides that for a quarter of a second.
@@ -299,9 +307,11 @@ const HEAVY_LOSS_EVERYWHERE: &str = r#"
 
 /// A crowd first gives way, in case it is behind a policer, and that takes most of so short a window.
 #[test]
-#[should_panic(expected = "PASSED, except where a fault excused it")]
 fn heavy_loss_everywhere_is_mended_within_a_short_window() {
-    run(HEAVY_LOSS_EVERYWHERE);
+    let bug = KnownBug::new("Heavy loss at every desk is not repaired within a short window");
+    bug.breaks(rules::ANY_LOSS, 1).in_one_seed(|| {
+        run(HEAVY_LOSS_EVERYWHERE);
+    });
 }
 
 #[test]

@@ -1,20 +1,24 @@
 //! Small seeds that lost messages. Each workload is run on many draws, since one seed can pass by luck.
 
-use std::ops::RangeInclusive;
+mod rules;
+
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use lineside_check::{Breach, Report};
+use lineside_check::Report;
+use lineside_seeds::{KnownBug, for_each_seed};
 use lineside_sim::swarm::{scenario, trial};
 use lineside_sim::{Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
-use rayon::prelude::*;
 
 fn draws(text: &str, seeds: RangeInclusive<u64>, held_kib: Option<usize>) -> impl Iterator<Item = (u64, Report)> {
+    seeds.map(move |seed| (seed, draw(text, seed, held_kib)))
+}
+
+fn draw(text: &str, seed: u64, held_kib: Option<usize>) -> Report {
     let options = Options { held_bytes: held_kib.map(|kib| kib << 10), ..Options::default() };
-    seeds.map(move |seed| {
-        let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
-        (seed, simulate(&plan, &options, |_| {}).unwrap().report(&plan))
-    })
+    let plan = Arc::new(Plan::new(&Workload { seed, ..Workload::parse(text).unwrap() }, Scale::default()));
+    simulate(&plan, &options, |_| {}).unwrap().report(&plan)
 }
 
 #[track_caller]
@@ -74,19 +78,22 @@ fn a_healthy_desk_with_the_default_hold_loses_no_large_message() {
 }
 
 #[test]
-#[should_panic(expected = " lost")]
 fn the_smallest_hold_loses_no_large_message() {
-    assert_of_draws(include_str!("found/large_messages_from_afar.toml"), 1..=40, Some(64), loses_nothing);
-    for (seed, report) in draws(include_str!("found/large_messages_and_a_short_window.toml"), 1..=40, Some(64)) {
-        assert!(report.kept_promises() && loses_nothing(&report), "--seed {seed}: {} lost", report.owed_lost);
-    }
+    let cases = (1..=40).flat_map(|seed| [(0, seed), (1, seed)]);
+    let bug = KnownBug::new("A desk with a 64 KiB reorder buffer loses large messages");
+    bug.breaks(rules::UNFAULTED_LOSS, 10).breaks(rules::ANY_LOSS, 5).in_seeds(cases, |(workload, seed)| {
+        let report = draw(LARGE_MESSAGES[workload], seed, Some(64));
+        if workload == 0 { rules::assert_passed_with_no_loss(&report) } else { rules::assert_no_loss(&report) }
+    });
 }
 
 #[test]
-#[should_panic(expected = ": 0 violations")]
 fn the_smallest_hold_freezes_no_screen_with_large_messages_and_a_short_window() {
     let text = include_str!("found/large_messages_and_a_short_window.toml");
-    (1..=400).for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), loses_nothing));
+    let bug = KnownBug::new("With a 64 KiB reorder buffer and a short window, large messages are late or lost");
+    bug.breaks(rules::FREEZE, 64)
+        .breaks(rules::UNFAULTED_LOSS, 41)
+        .in_seeds(1..=400, |seed| rules::assert_passed_with_no_loss(&draw(text, seed, Some(64))));
 }
 
 #[track_caller]
@@ -202,9 +209,11 @@ fn distant_desks_with_the_smallest_hold_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn desks_that_are_killed_with_delayed_messages_on_their_way_lose_nothing_while_healthy() {
-    try_draws(&scenario(9_800_710));
+    let text = scenario(9_800_710);
+    let bug =
+        KnownBug::new("A desk that is killed while delayed messages are on their way lacks some that were due before");
+    bug.breaks(rules::HEALTHY_LOSS, 12).in_seeds(TRIAL_SEEDS, |seed| try_draw(&text, seed));
 }
 
 #[test]
@@ -213,14 +222,16 @@ fn desks_with_the_smallest_hold_lose_nothing_in_any_draw_of_shared_loss_by_chanc
     assert!(draws.all(|(_, report)| loses_nothing(&report)), "they lost messages");
 }
 
-/// Stops at the first draw that fails.
+const TRIAL_SEEDS: Range<u64> = 200..2000;
+
+#[track_caller]
 fn try_draws(text: &str) {
+    for_each_seed(TRIAL_SEEDS, |seed| try_draw(text, seed));
+}
+
+fn try_draw(text: &str, seed: u64) {
     let lines = Vec::from_iter(text.lines().filter(|line| !line.starts_with("seed")));
-    let failure =
-        |seed| Some(format!("--seed {seed}: {}", trial(&format!("seed = {seed}\n{}", lines.join("\n"))).err()?));
-    if let Some(failure) = (200..2000).into_par_iter().by_exponential_blocks().find_map_first(failure) {
-        panic!("{failure}");
-    }
+    rules::assert_trial(&format!("seed = {seed}\n{}", lines.join("\n")));
 }
 
 #[test]
@@ -236,13 +247,11 @@ fn a_tunnel_that_also_loses_and_reorders_always_costs_under_a_second() {
 #[test]
 fn a_lossy_tunnel_costs_under_a_second_with_the_smallest_hold() {
     let text = include_str!("found/a_small_mtu_is_found_in_time_through_loss.toml");
-    let seeds = Vec::from_iter(1..=8000).into_par_iter().by_exponential_blocks().panic_fuse();
-    seeds.for_each(|seed| assert_of_draws(text, seed..=seed, Some(64), freezes_under_a_second));
+    for_each_seed(1..=8000, |seed| assert_of_draws(text, seed..=seed, Some(64), freezes_under_a_second));
 }
 
 /// As behind a queue that other traffic fills.
 #[test]
-#[should_panic(expected = "a notice was late")]
 fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
     let text = r#"
         duration_s = 10
@@ -254,24 +263,23 @@ fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
             { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 0.05 },
         ]
     "#;
-    for (seed, report) in draws(text, 1..=5, None) {
-        assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
-    }
+    let bug = KnownBug::new("Loss notices are late if heartbeats take over a second");
+    bug.breaks("broken promises: [Late]", 5).in_seeds(1..=5, |seed| rules::assert_promises(&draw(text, seed, None)));
 }
 
 #[test]
 fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fits() {
-    assert_no_late_notice_on_an_overfull_port(7_720_056..=7_720_063);
+    for_each_seed(7_720_056..=7_720_063, assert_no_late_notice_on_an_overfull_port);
 }
 
 /// One draw in ten fails.
 #[test]
-#[should_panic(expected = "a notice was late")]
 fn a_loss_notice_is_on_time_on_an_overfull_port_in_any_draw() {
-    assert_no_late_notice_on_an_overfull_port(1..=60);
+    let bug = KnownBug::new("A loss notice can be late on an overfull port after a publisher's pauses");
+    bug.breaks("broken promises: [Late]", 12).in_seeds(1..=60, assert_no_late_notice_on_an_overfull_port);
 }
 
-fn assert_no_late_notice_on_an_overfull_port(seeds: RangeInclusive<u64>) {
+fn assert_no_late_notice_on_an_overfull_port(seed: u64) {
     let text = r#"
         duration_s = 12.77
         feed = [{ name = "position", racks = [0, 0], publishers = 1, topics = 24, rate = 2000 }]
@@ -287,27 +295,33 @@ fn assert_no_late_notice_on_an_overfull_port(seeds: RangeInclusive<u64>) {
             { kind = "pause", on = "publishers", at_s = 6.393228, for_s = 0.039846, repeat = 44, every_s = 0.05 },
         ]
     "#;
-    for (seed, report) in draws(text, seeds, None) {
-        assert!(report.examples.iter().all(|it| it.breach != Breach::Late), "--seed {seed}: a notice was late");
-    }
+    rules::assert_promises(&draw(text, seed, None));
 }
 
 /// One draw in some hundreds loses, which is the tail of a delay that many show.
 #[test]
-#[should_panic(expected = "held up beside a tunnel")]
 fn desks_that_start_beside_a_tunnel_are_prompt_and_have_their_messages_before_they_are_killed() {
-    for (seed, report) in draws(&scenario(555_000_158_943), 200..=399, Some(64)) {
-        assert!(report.freeze_ms.is_some_and(|it| it <= 50.0), "--seed {seed}: held up beside a tunnel");
-    }
-    try_draws(&scenario(555_000_158_943));
+    let text = scenario(555_000_158_943);
+    let bug = KnownBug::new("Desks that start beside a tunnel are held up for over 50 ms");
+    bug.breaks("held up beside a tunnel", 18).in_seeds(TRIAL_SEEDS, |seed| {
+        try_draw(&text, seed);
+        if seed < 400 {
+            let report = draw(&text, seed, Some(64));
+            rules::assert_promises(&report);
+            assert!(report.freeze_ms.is_some_and(|it| it <= 50.0), "held up beside a tunnel: {report}");
+        }
+    });
 }
 
 #[track_caller]
 fn assert_nothing_savable_is_lost(text: &str, seeds: RangeInclusive<u64>) {
-    for (seed, report) in draws(text, seeds, None) {
-        assert!(report.kept_promises(), "--seed {seed}: a promise was broken");
-        assert!(report.needless_loss.is_none(), "--seed {seed}: savable messages were lost: {report}");
-    }
+    for_each_seed(seeds, |seed| assert_nothing_savable_is_lost_in_draw(text, seed));
+}
+
+fn assert_nothing_savable_is_lost_in_draw(text: &str, seed: u64) {
+    let report = draw(text, seed, None);
+    rules::assert_promises(&report);
+    assert!(report.needless_loss.is_none(), "{}: {report}", rules::SAVABLE_LOSS);
 }
 
 #[test]
@@ -336,9 +350,10 @@ fn a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers() {
 }
 
 #[test]
-#[should_panic(expected = "savable messages were lost")]
 fn a_site_behind_a_short_queue_gets_over_a_cut_of_its_publishers() {
-    assert_nothing_savable_is_lost(include_str!("found/publishers_cut_behind_a_short_queue.toml"), 1..=40);
+    let text = include_str!("found/publishers_cut_behind_a_short_queue.toml");
+    let bug = KnownBug::new("A site behind a short queue catches up too slowly after a cut of its publishers");
+    bug.breaks(rules::SAVABLE_LOSS, 5).in_seeds(1..=40, |seed| assert_nothing_savable_is_lost_in_draw(text, seed));
 }
 
 #[test]

@@ -1,5 +1,8 @@
 //! Failures that the swarm has found in worlds with retired topics. Each file says what went wrong.
 
+mod rules;
+
+use lineside_seeds::KnownBug;
 use lineside_sim::swarm::trial;
 
 #[test]
@@ -43,13 +46,13 @@ fn a_message_that_a_pause_put_off_until_a_break_is_not_awaited() {
 }
 
 #[test]
-#[should_panic(expected = "NotTooOld")]
 fn young_messages_are_not_named_too_old_if_every_hello_has_waited() {
-    if let Err(failure) =
-        trial(include_str!("found/young_messages_are_not_named_too_old_if_every_hello_has_waited.toml"))
-    {
-        panic!("{failure}");
-    }
+    let bug = KnownBug::new(
+        "If every hello was delayed, a desk misjudges the publisher's clock and drops young messages as too old",
+    );
+    bug.breaks("broken promises: [NotTooOld]", 1).in_one_seed(|| {
+        rules::assert_trial(include_str!("found/young_messages_are_not_named_too_old_if_every_hello_has_waited.toml"));
+    });
 }
 
 #[test]
@@ -60,20 +63,19 @@ fn young_messages_are_not_named_too_old_after_heavy_loss() {
 }
 
 #[test]
-#[should_panic(expected = "lost needlessly")]
 fn desks_catch_up_within_the_window_after_a_spell_of_heavy_loss() {
-    if let Err(failure) = trial(include_str!("found/desks_catch_up_within_the_window_after_a_spell_of_heavy_loss.toml"))
-    {
-        panic!("{failure}");
-    }
+    let bug = KnownBug::new("Desks catch up too slowly after a spell of heavy loss");
+    bug.breaks(rules::SAVABLE_LOSS, 1).in_one_seed(|| {
+        rules::assert_trial(include_str!("found/desks_catch_up_within_the_window_after_a_spell_of_heavy_loss.toml"));
+    });
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick() {
-    if let Err(failure) =
-        trial(include_str!("found/healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick.toml"))
-    {
-        panic!("{failure}");
-    }
+    let bug = KnownBug::new("Healthy desks with a tiny reorder buffer and a `max_age` lose part of a burst");
+    bug.breaks(rules::UNFAULTED_LOSS, 1).in_one_seed(|| {
+        rules::assert_trial(include_str!(
+            "found/healthy_desks_with_a_tiny_hold_and_a_max_age_lose_nothing_of_a_tick.toml"
+        ));
+    });
 }

@@ -1,8 +1,11 @@
 //! Small copies of control centres that collapsed on load which their networks could carry.
 
+mod rules;
+
 use std::sync::Arc;
 
-use lineside_check::{Breach, Report, Verdict, judge};
+use lineside_check::{Report, Verdict, judge};
+use lineside_seeds::KnownBug;
 use lineside_sim::{Charges, Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -18,11 +21,21 @@ fn judged_with(text: &str, options: Options) -> Report {
 /// Runs a workload in which nothing may be lost, and no healthy desk freeze.
 fn run(text: &str, held_bytes: Option<usize>) -> Report {
     let report = judged(text, held_bytes);
-    assert!(report.passed() && report.owed_lost == 0, "{report}");
+    rules::assert_passed_with_no_loss(&report);
     report
 }
 
 #[track_caller]
+fn draw(seed: u64, text: &str) -> Report {
+    judged(&format!("seed = {seed}\n{text}"), None)
+}
+
+fn assert_few_naks_for_each_shared_loss(report: &Report) {
+    rules::assert_passed(report);
+    let naks = report.naks_per_shared_loss.expect("losses were shared");
+    assert!(naks <= 5.0, "too many NAKs for each shared loss: {naks}");
+}
+
 fn assert_of_draws(text: &str, holds: fn(&Report) -> bool) {
     for seed in 1..=3 {
         let report = judged(&format!("seed = {seed}\n{text}"), None);
@@ -114,7 +127,6 @@ fn a_small_new_load_on_a_narrow_link_freezes_nobody() {
 
 /// It shows only after 32 messages of each publisher, and by then the queue has overflowed.
 #[test]
-#[should_panic(expected = "LATE: healthy desks froze")]
 fn a_small_new_load_behind_a_short_queue_with_little_room_freezes_nobody() {
     let text = r#"
         duration_s = 4
@@ -123,7 +135,8 @@ fn a_small_new_load_behind_a_short_queue_with_little_room_freezes_nobody() {
         desks = [{ name = "site", count = 12, racks = [1, 1], topics = 48 }, { name = "near", count = 4, racks = [0, 0], topics = 12 }]
         fault = [{ kind = "link", on = "desks", loss = 0.01 }]
     "#;
-    assert_of_draws(text, Report::passed);
+    let bug = KnownBug::new("A small new load overflows a short queue before desks can report it");
+    bug.breaks(rules::FREEZE, 3).in_seeds(1..=3, |seed| rules::assert_passed(&draw(seed, text)));
 }
 
 /// Large world 515 in small. Two hosts want everything, and are too few for a quorum.
@@ -302,9 +315,11 @@ fn two_hundred_desks_that_want_thin_streams_lose_nothing_on_half_full_ports() {
 
 /// The messages alone would fill 0.64 of a port.
 #[test]
-#[should_panic(expected = "their ports overflowed")]
 fn two_hundred_desks_whose_thin_streams_fill_two_thirds_of_their_ports_lose_nothing() {
-    assert_ports_cope(&TWO_HUNDRED_THIN_DESKS.replace("0.0012", "0.001"));
+    let bug = KnownBug::new("Overheads make thin streams overflow ports that their messages fill to two thirds");
+    bug.breaks("their ports overflowed", 1).in_one_seed(|| {
+        assert_ports_cope(&TWO_HUNDRED_THIN_DESKS.replace("0.0012", "0.001"));
+    });
 }
 
 /// That world in small. Desks whose ports overflowed became a crowd, and its shadows brought each the holes of all.
@@ -354,11 +369,9 @@ fn merged_lanes_cost_desks_behind_shapers_no_message() {
 
 /// A token bucket passes packets back to back, so they say that the whole bus would fit.
 #[test]
-#[should_panic(expected = "LATE: healthy desks froze")]
 fn merged_lanes_do_not_freeze_desks_behind_shapers() {
-    for report in (1..=12).map(|seed| behind_shapers(seed, 10_000)) {
-        assert!(report.passed(), "{report}");
-    }
+    let bug = KnownBug::new("Lanes are merged beyond what desks behind a token bucket can take");
+    bug.breaks(rules::FREEZE, 12).in_seeds(1..=12, |seed| rules::assert_passed(&behind_shapers(seed, 10_000)));
 }
 
 /// It runs for a moment four times a second, and so saw no queue and never said that it was strained.
@@ -409,18 +422,19 @@ fn a_surge_at_five_percent_loss_freezes_nobody_for_long() {
 
 /// The repair came after a burst of live data, and by then a good part of the audience had asked for it.
 #[test]
-#[should_panic(expected = "PASSED: every promise kept")]
 fn an_outage_that_all_share_draws_few_naks() {
-    let has_few_naks = |report: &Report| report.passed() && report.naks_per_shared_loss.is_some_and(|naks| naks <= 5.0);
-    assert_of_draws(include_str!("../../../workloads/strained/ticking-outages.toml"), has_few_naks);
+    let text = include_str!("../../../workloads/strained/ticking-outages.toml");
+    let bug = KnownBug::new("An outage that all desks share draws too many NAKs");
+    bug.breaks("too many NAKs for each shared loss", 3)
+        .in_seeds(1..=3, |seed| assert_few_naks_for_each_shared_loss(&draw(seed, text)));
 }
 
 #[test]
-#[should_panic(expected = "NAKs for each shared loss")]
 fn outages_that_take_their_own_repairs_draw_few_naks() {
     let text = include_str!("../../../workloads/strained/ticking-outages.toml");
-    let naks = run(&format!("seed = 7702\n{text}"), None).naks_per_shared_loss.unwrap();
-    assert!(naks <= 5.0, "{naks} NAKs for each shared loss");
+    let bug = KnownBug::new("An outage that also drops its own repairs draws too many NAKs");
+    bug.breaks("too many NAKs for each shared loss", 1)
+        .in_seeds([7702], |seed| assert_few_naks_for_each_shared_loss(&run(&format!("seed = {seed}\n{text}"), None)));
 }
 
 const SHORT_OUTAGES: &str = r#"
@@ -435,10 +449,10 @@ const SHORT_OUTAGES: &str = r#"
 
 /// It left each thin lane a gap like those of chance, for which the backoff had fallen to nothing.
 #[test]
-#[should_panic(expected = "PASSED: every promise kept")]
 fn a_short_outage_draws_few_naks_where_most_losses_are_not_shared() {
-    let text = SHORT_OUTAGES;
-    assert_of_draws(text, |report| report.passed() && report.naks_per_shared_loss.is_some_and(|naks| naks <= 5.0));
+    let bug = KnownBug::new("A short outage draws too many NAKs where most losses are not shared");
+    bug.breaks("too many NAKs for each shared loss", 3)
+        .in_seeds(1..=3, |seed| assert_few_naks_for_each_shared_loss(&draw(seed, SHORT_OUTAGES)));
 }
 
 /// About eight scouts ask for each loss at once. Five NAKs could be had only by making every lone loss wait for milliseconds.
@@ -467,10 +481,13 @@ fn an_outage_draws_few_naks_from_desks_that_wait_for_a_core_together() {
 
 /// Every desk asked each new lane for its last two packets, which were long forgotten, and so filled the way back.
 #[test]
-#[should_panic(expected = "PASSED: every promise kept")]
 fn streams_that_change_lanes_draw_no_rush_of_naks() {
-    let has_few_naks = |report: &Report| report.passed() && report.max_naks_per_s.is_some_and(|naks| naks < 400);
-    assert_of_draws(include_str!("../../../workloads/strained/parting.toml"), has_few_naks);
+    let bug = KnownBug::new("Streams that change lanes draw a rush of NAKs");
+    bug.breaks("a rush of NAKs", 3).in_seeds(1..=3, |seed| {
+        let report = draw(seed, include_str!("../../../workloads/strained/parting.toml"));
+        rules::assert_passed(&report);
+        assert!(report.max_naks_per_s.is_some_and(|naks| naks < 400), "a rush of NAKs: {report}");
+    });
 }
 
 /// It runs for 20 ms in every 200, and sent all that it owed in the first instant. That overflowed the uplink each time.
@@ -506,15 +523,19 @@ fn desks_with_few_shadows_get_over_a_cut_with_the_default_hold_and_window() {
 }
 
 #[test]
-#[should_panic(expected = "those that were cut off lost messages")]
 fn desks_with_small_holds_and_few_shadows_get_over_a_cut() {
-    assert_gets_over_its_cut(include_str!("../../../workloads/strained/few-shadows.toml"));
+    let bug = KnownBug::new("Desks with small reorder buffers and few catch-up groups lose messages after a cut");
+    bug.breaks("those that were cut off lost messages", 1).in_one_seed(|| {
+        assert_gets_over_its_cut(include_str!("../../../workloads/strained/few-shadows.toml"));
+    });
 }
 
 #[test]
-#[should_panic(expected = "those that were cut off lost messages")]
 fn racks_with_small_holds_and_full_ports_get_over_a_cut() {
-    assert_gets_over_its_cut(&format!("seed = 2\n{}", include_str!("../../../workloads/strained/full-ports.toml")));
+    let bug = KnownBug::new("Racks with small reorder buffers and full ports lose messages after a cut");
+    bug.breaks("those that were cut off lost messages", 1).in_one_seed(|| {
+        assert_gets_over_its_cut(&format!("seed = 2\n{}", include_str!("../../../workloads/strained/full-ports.toml")));
+    });
 }
 
 /// Four desks are cut off for 2 s of a window of 3, behind an uplink whose spare room is so many feeds.
@@ -541,18 +562,22 @@ fn after_a_cut_with(spare: f64, held_kib: usize) -> Report {
 
 /// They hold a ninth of a window. They stay a window behind, and lose three messages in four, for good.
 #[test]
-#[should_panic(expected = "they stayed at the edge")]
 fn desks_that_could_never_catch_up_are_current_again_some_day() {
-    let report = after_a_cut_with(0.25, 256);
-    assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
+    let bug = KnownBug::new("Desks that cannot catch up after a cut stay a window behind for good");
+    bug.breaks("they stayed at the edge", 1).in_one_seed(|| {
+        let report = after_a_cut_with(0.25, 256);
+        assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
+    });
 }
 
 /// Off the lanes they get nothing from their holds, and the link carries the lanes for their neighbours anyway.
 #[test]
-#[should_panic(expected = "they stayed at the edge")]
 fn desks_whose_holds_could_save_them_leave_the_windows_edge_after_a_cut() {
-    let report = after_a_cut_with(0.9, 1400);
-    assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
+    let bug = KnownBug::new("Desks stay a window behind after a cut, though their reorder buffers could save them");
+    bug.breaks("they stayed at the edge", 1).in_one_seed(|| {
+        let report = after_a_cut_with(0.9, 1400);
+        assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
+    });
 }
 
 /// Its stops are too short to renew the throttle, which went on measuring the backlog against the long one.
@@ -812,7 +837,6 @@ fn busy_desks_get_over_a_short_pause() {
 
 /// As when a thousand desks share eight cores. Forty publishers' heartbeats alone are more than a desk can read.
 #[test]
-#[should_panic(expected = "notices were late or missing")]
 fn desks_that_cannot_even_read_the_heartbeats_are_told_in_time() {
     let text = r#"
         duration_s = 10
@@ -820,8 +844,10 @@ fn desks_that_cannot_even_read_the_heartbeats_are_told_in_time() {
         feed = [{ name = "position", publishers = 40, racks = [0, 0], topics = 80, rate = 80 }]
         desks = [{ name = "desk", count = 4, racks = [1, 1], topics = 80 }]
     "#;
-    let charges = Charges { receive_ns: 2e6, send_ns: 3e6, ..Charges::default() };
-    let report = judged_with(text, Options { charges, ..Options::default() });
-    let is_untold = |breach| matches!(breach, Breach::Late | Breach::Unsettled);
-    assert!(!report.examples.iter().any(|it| is_untold(it.breach)), "notices were late or missing");
+    let bug = KnownBug::new("Desks that cannot even read the heartbeats get their notices late or never");
+    bug.breaks("broken promises: [Unsettled, Late]", 1).in_one_seed(|| {
+        let charges = Charges { receive_ns: 2e6, send_ns: 3e6, ..Charges::default() };
+        let report = judged_with(text, Options { charges, ..Options::default() });
+        rules::assert_promises(&report);
+    });
 }

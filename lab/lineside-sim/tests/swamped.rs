@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lineside_check::{Breach, Report, judge};
+use lineside_seeds::KnownBug;
 use lineside_sim::{Charges, Moment, Options, simulate};
 use lineside_workload::{Plan, SECOND, Scale, Workload};
 
@@ -49,28 +50,26 @@ fn desks_that_were_swamped_together_go_back_to_their_lanes() {
 }
 
 /// Each tick is spread over 100 ms, and takes 120 to read.
-fn assert_ticks_freeze_for_under(limit_ms: f64) {
+fn assert_ticks_freeze_for_under(seed: u64, limit_ms: f64) {
     let text = r#"
         duration_s = 7
         feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 96, rate = 60000, tick_ms = 1000, duty = 0.001 }]
         desks = [{ name = "desk", count = 3, racks = [1, 1], topics = 96 }]
     "#;
-    for seed in 1..=3 {
-        let report = judged((seed, 8000.0), text, drop);
-        assert!(report.kept_promises(), "{report}");
-        assert!(report.freeze_ms.is_some_and(|ms| ms < limit_ms), "a tick froze a desk: {report}");
-    }
+    let report = judged((seed, 8000.0), text, drop);
+    assert!(report.kept_promises(), "{report}");
+    assert!(report.freeze_ms.is_some_and(|ms| ms < limit_ms), "a tick froze a desk: {report}");
 }
 
 #[test]
 fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read() {
-    assert_ticks_freeze_for_under(400.0);
+    (1..=3).for_each(|seed| assert_ticks_freeze_for_under(seed, 400.0));
 }
 
 #[test]
-#[should_panic(expected = "a tick froze a desk")]
 fn ticks_that_overflow_a_stock_buffer_freeze_no_desk() {
-    assert_ticks_freeze_for_under(250.0);
+    let bug = KnownBug::new("A burst that overflows a stock socket buffer freezes the desk for over 250 ms");
+    bug.breaks("a tick froze a desk", 3).in_seeds(1..=3, |seed| assert_ticks_freeze_for_under(seed, 250.0));
 }
 
 /// Forty publishers' heartbeats alone are more than these can read, for the whole run. That may only cost them time.

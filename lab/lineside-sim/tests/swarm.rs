@@ -1,5 +1,11 @@
 //! A fixed set of the swarm's seeds, and the failures that it has found.
 
+mod rules;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use lineside_check::Report;
+use lineside_seeds::{KnownBug, for_each_seed};
 use lineside_sim::swarm::{
     Demands, FIRST_SEED_WITH_ANY_PEERS, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_RETIREMENTS, FIRST_SEED_WITH_STATE,
     FIRST_SEED_WITH_SWITCHES, scenario, trial, trial_of,
@@ -8,40 +14,40 @@ use lineside_sim::swarm::{
 /// Recovery does not yet pass [`Demands::Stability`] on every seed.
 const DEMANDS: Demands = Demands::Promises;
 
+fn trial_of_seed(seed: u64) -> Report {
+    trial_of(&scenario(seed), DEMANDS).unwrap_or_else(|it| panic!("lineside-lab swarm --replay {seed}  # {it}"))
+}
+
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let failure =
-        |seed| Some(format!("lineside-lab swarm --replay {seed}  # {}", trial_of(&scenario(seed), DEMANDS).err()?));
     let later = [FIRST_SEED_WITH_SWITCHES, FIRST_SEED_WITH_PATHS, FIRST_SEED_WITH_ANY_PEERS]
         .into_iter()
         .flat_map(|first| first..first + 400);
-    let failures: Vec<_> = (0..1500).chain(later).filter_map(failure).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for_each_seed((0..1500).chain(later), |seed| _ = trial_of_seed(seed));
 }
 
 #[test]
 fn the_first_seeds_with_state_keep_every_promise_and_reach_snapshots_restarts_and_conflation() {
-    let (mut with_snapshots, mut with_all_three) = (0, 0);
-    for seed in (FIRST_SEED_WITH_STATE..).take(400) {
-        let text = scenario(seed);
-        let report = trial_of(&text, DEMANDS).unwrap_or_else(|it| panic!("lineside-lab swarm --replay {seed}  # {it}"));
+    let (with_snapshots, with_all_three) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    for_each_seed((FIRST_SEED_WITH_STATE..).take(400), |seed| {
+        let (text, report) = (scenario(seed), trial_of_seed(seed));
         let has_snapshots =
             report.publishers.counters["snapshot_messages"] > 0 && report.state.unwrap().maps_checked > 0;
-        with_snapshots += usize::from(has_snapshots);
-        with_all_three +=
-            usize::from(has_snapshots && text.contains("conflate") && text.contains("'crash'\non = 'publishers'"));
-    }
+        let has_all_three = has_snapshots && text.contains("conflate") && text.contains("'crash'\non = 'publishers'");
+        with_snapshots.fetch_add(has_snapshots.into(), Relaxed);
+        with_all_three.fetch_add(has_all_three.into(), Relaxed);
+    });
+    let (with_snapshots, with_all_three) = (with_snapshots.into_inner(), with_all_three.into_inner());
     assert!(with_snapshots > 200 && with_all_three > 5, "{with_snapshots} and {with_all_three}");
 }
 
 #[test]
 fn the_first_seeds_with_retirements_keep_every_promise() {
-    let mut with_too_old = 0;
-    for seed in (FIRST_SEED_WITH_RETIREMENTS..).take(300) {
-        let report = trial_of(&scenario(seed), DEMANDS)
-            .unwrap_or_else(|it| panic!("lineside-lab swarm --replay {seed}  # {it}"));
-        with_too_old += usize::from(report.desks.counters["messages_too_old"] > 0);
-    }
+    let with_too_old = AtomicUsize::new(0);
+    for_each_seed((FIRST_SEED_WITH_RETIREMENTS..).take(300), |seed| {
+        with_too_old.fetch_add((trial_of_seed(seed).desks.counters["messages_too_old"] > 0).into(), Relaxed);
+    });
+    let with_too_old = with_too_old.into_inner();
     assert!(with_too_old > 20, "{with_too_old}");
 }
 
@@ -91,12 +97,15 @@ found! {
 }
 
 /// Tries a file with its own seed, and then with others that have the same hold and timers.
+#[track_caller]
 fn try_draws(text: &str, draws: u64) {
+    for_each_seed(0..draws, |draw| try_draw(text, draw));
+}
+
+fn try_draw(text: &str, draw: u64) {
     let line = text.lines().find(|line| line.starts_with("seed = ")).expect("it has a seed");
     let first: u64 = line["seed = ".len()..].parse().expect("a number");
-    for seed in (0..draws).map(|draw| first + 40 * draw) {
-        trial(&text.replace(line, &format!("seed = {seed}"))).unwrap_or_else(|it| panic!("--seed {seed}: {it}"));
-    }
+    rules::assert_trial(&text.replace(line, &format!("seed = {}", first + 40 * draw)));
 }
 
 #[test]
@@ -177,9 +186,10 @@ fn a_backlog_of_large_messages_is_always_paid_in_time_through_loss_once_uplinks_
 }
 
 #[test]
-#[should_panic(expected = "could have been saved")]
 fn a_lease_leaves_its_allowance_in_time_for_a_short_window() {
-    try_draws(include_str!("found/a_publisher_is_met_after_heavy_loss.toml"), 4000);
+    let text = include_str!("found/a_publisher_is_met_after_heavy_loss.toml");
+    let bug = KnownBug::new("A desk that meets a publisher after heavy loss catches up too slowly for a short window");
+    bug.breaks(rules::SAVABLE_LOSS, 18).in_seeds(0..4000, |draw| try_draw(text, draw));
 }
 
 #[test]
@@ -188,9 +198,10 @@ fn the_lease_of_a_new_desk_without_multicast_grows_in_time_while_the_delay_chang
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn the_lease_of_a_desk_without_multicast_grows_in_time_on_a_path_that_reorders() {
-    try_draws(include_str!("found/peers_on_a_reordering_path.toml"), 10);
+    let text = include_str!("found/peers_on_a_reordering_path.toml");
+    let bug = KnownBug::new("A desk without multicast on a path that reorders speeds up too slowly");
+    bug.breaks(rules::UNFAULTED_LOSS, 10).in_seeds(0..10, |draw| try_draw(text, draw));
 }
 
 #[test]
@@ -214,9 +225,10 @@ fn desks_without_multicast_are_all_served_though_their_whole_lanes_would_not_fit
 }
 
 #[test]
-#[should_panic(expected = "healthy desks lost")]
 fn desks_without_multicast_lose_nothing_when_a_publisher_restarts_several_times_under_load() {
-    try_draws(include_str!("found/quick_restarts_without_multicast.toml"), 100);
+    let text = include_str!("found/quick_restarts_without_multicast.toml");
+    let bug = KnownBug::new("Desks without multicast lose messages when a busy publisher restarts several times");
+    bug.breaks(rules::UNFAULTED_LOSS, 100).in_seeds(0..100, |draw| try_draw(text, draw));
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Full ports, full cores and crashes, where losses and late notices are hardest to avoid.
 
+mod rules;
+
 use std::sync::Arc;
 
 use lineside_check::Report;
-use lineside_sim::swarm::{scenario, trial};
+use lineside_seeds::KnownBug;
+use lineside_sim::swarm::scenario;
 use lineside_sim::{Charges, Options, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 use rayon::prelude::*;
@@ -15,9 +18,7 @@ fn judged(text: &str, charges: Charges) -> Report {
 
 #[track_caller]
 fn assert_nothing_is_lost(text: &str, charges: Charges) {
-    let report = judged(text, charges);
-    assert!(report.kept_promises(), "a promise was broken");
-    assert!(report.owed_lost == 0, "it lost {} messages", report.owed_lost);
+    rules::assert_no_loss(&judged(text, charges));
 }
 
 /// A desk can date only what a heartbeat has listed, and here seconds pass between those of one publisher.
@@ -42,7 +43,6 @@ fn no_notice_is_late_in_any_draw_of_a_port_too_narrow_for_the_heartbeats() {
 }
 
 #[test]
-#[should_panic(expected = "it lost")]
 fn two_narrow_ports_do_not_keep_a_long_stops_backlog_unsent_until_its_publisher_crashes() {
     let text = r#"
         duration_s = 13
@@ -54,8 +54,12 @@ fn two_narrow_ports_do_not_keep_a_long_stops_backlog_unsent_until_its_publisher_
             { kind = "pause", on = "publishers", at_s = 2, for_s = 7 },
         ]
     "#;
-    let report = judged(text, Charges::default());
-    assert!(report.faults[2].catch_up_s.is_some_and(|it| it < 3.0), "it lost what it had held back");
+    let bug = KnownBug::new("Two narrow ports keep a publisher's backlog unsent for everybody");
+    bug.breaks("it lost what it had held back", 1).in_one_seed(|| {
+        let report = judged(text, Charges::default());
+        rules::assert_promises(&report);
+        assert!(report.faults[2].catch_up_s.is_some_and(|it| it < 3.0), "it lost what it had held back");
+    });
 }
 
 #[test]
@@ -72,7 +76,6 @@ fn a_desk_gets_over_a_cut_though_its_publishers_core_is_full() {
 
 /// They fetch the whole feed until their speeds have climbed, and only then get copies.
 #[test]
-#[should_panic(expected = "it lost")]
 fn desks_without_multicast_on_a_path_that_jitters_get_all_of_a_publisher_that_crashes_after_a_second() {
     let text = r#"
         duration_s = 2
@@ -85,23 +88,29 @@ fn desks_without_multicast_on_a_path_that_jitters_get_all_of_a_publisher_that_cr
             { kind = "crash", on = "publishers", at_s = 1.8 },
         ]
     "#;
-    assert_nothing_is_lost(text, Charges::default());
+    let bug =
+        KnownBug::new("Desks without multicast on a path that jitters start too slowly to get all of a short epoch");
+    bug.breaks(rules::UNFAULTED_LOSS, 1).in_one_seed(|| {
+        assert_nothing_is_lost(text, Charges::default());
+    });
 }
 
 #[test]
-#[should_panic(expected = "lost")]
 fn small_worlds_whose_losses_were_never_traced_lose_nothing() {
-    for seed in [1_000_000_000_016_059, 1_000_000_000_017_055, 713_464, 81_428_000_038_032, 1_081_428_000_025_494] {
-        for draw in 0..10 {
-            let text = scenario(seed).replace(&format!("seed = {seed}"), &format!("seed = {}", seed + 40 * draw));
-            trial(&text).unwrap_or_else(|failure| panic!("seed {seed}, draw {draw}: {failure}"));
-        }
-    }
+    let seeds = [1_000_000_000_016_059, 1_000_000_000_017_055, 713_464, 81_428_000_038_032, 1_081_428_000_025_494];
+    let cases = seeds.into_iter().flat_map(|seed| (0..10).map(move |draw| (seed, draw)));
+    let bug = KnownBug::new("These small workloads lose messages, for causes that have not been traced");
+    bug.breaks(rules::SAVABLE_LOSS, 22).in_seeds(cases, |(seed, draw)| {
+        rules::assert_trial(
+            &scenario(seed).replace(&format!("seed = {seed}"), &format!("seed = {}", seed + 40 * draw)),
+        );
+    });
 }
 
 #[test]
-#[should_panic(expected = "it lost")]
 fn two_hundred_desks_lose_nothing_though_their_thin_publishers_are_behind_a_policer() {
     let text = include_str!("../../../workloads/hard/policed-thin-publishers.toml");
-    (1..=9).for_each(|seed| assert_nothing_is_lost(&format!("seed = {seed}\n{text}"), Charges::default()));
+    let bug = KnownBug::new("Two hundred desks lose messages when their thin publishers are behind a policer");
+    bug.breaks(rules::ANY_LOSS, 7)
+        .in_seeds(1..=9, |seed| assert_nothing_is_lost(&format!("seed = {seed}\n{text}"), Charges::default()));
 }

@@ -3,6 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use lineside_seeds::KnownBug;
 use lineside_testnet::{Direction, Link, Namespace, Network, Process};
 
 use crate::shell::{counter, eventually, finish, listening, parse_lines, run, start};
@@ -89,25 +90,29 @@ fn get_needs_only_one_address_of_a_peer_on_two_lans() {
 }
 
 #[test]
-#[should_panic(expected = "gave 0 without the seventeenth")]
 fn ls_with_peers_has_a_hosts_seventeenth_publisher() {
-    let network = Network::with_hosts(2).unwrap();
-    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
-    let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
-    for _ in 0..10 {
-        let (code, out) = run(network.host(1), &format!("ls --json --peers {}", network.host(0).address()));
-        assert!(code != 0 || out.lines().count() == 17, "gave 0 without the seventeenth");
-    }
+    let bug = KnownBug::new("`ls --peers` succeeds without a host's seventeenth publisher");
+    bug.breaks("gave 0 without the seventeenth", 1).in_script(|| {
+        let network = Network::with_hosts(2).unwrap();
+        network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+        let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
+        for _ in 0..10 {
+            let (code, out) = run(network.host(1), &format!("ls --json --peers {}", network.host(0).address()));
+            assert!(code != 0 || out.lines().count() == 17, "gave 0 without the seventeenth");
+        }
+    });
 }
 
 #[test]
-#[should_panic(expected = "a sound desk failed")]
 fn doctor_passes_a_desk_on_two_lans_beside_publishers_on_one_and_on_two() {
-    let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
-    let _spare = network.second_lan().unwrap();
-    let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
-    for _ in 0..10 {
-        let (code, out) = run(network.host(2), &format!("doctor {both}"));
-        assert!(code == 0, "a sound desk failed: {out}");
-    }
+    let bug = KnownBug::new("`doctor` fails a sound desk on two LANs if some publishers use only one");
+    bug.breaks("a sound desk failed", 1).in_script(|| {
+        let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
+        let _spare = network.second_lan().unwrap();
+        let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
+        for _ in 0..10 {
+            let (code, out) = run(network.host(2), &format!("doctor {both}"));
+            assert!(code == 0, "a sound desk failed: {out}");
+        }
+    });
 }

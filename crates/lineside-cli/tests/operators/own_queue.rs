@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::process::Stdio;
 
+use lineside_seeds::KnownBug;
 use lineside_testnet::{Namespace, Network, Process};
 
 use crate::own_link::{bytes_sent, code_and_log};
@@ -394,9 +395,11 @@ fn pub_fails_if_a_desk_misses_what_its_bridges_uplink_has_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "the uplink was overrun")]
 fn pub_sends_all_of_a_file_through_the_uplink_of_a_bridge_that_has_a_guest() {
-    assert_eq!(flood_a_bridges_uplink(), (Some(0), true), "the uplink was overrun");
+    let bug = KnownBug::new("A publisher overruns the slow uplink of a bridge that has a guest");
+    bug.breaks("the uplink was overrun", 1).in_script(|| {
+        assert_eq!(flood_a_bridges_uplink(), (Some(0), true), "the uplink was overrun");
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lineside_proto::wire::{Body, Packet};
 use lineside_proto::{Loss, MAX_TOPICS, Purpose};
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Fate, NOW, Node, ms};
@@ -154,10 +155,12 @@ fn a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_r
 
 /// They were still in the window when the desk's first request arrived.
 #[test]
-#[should_panic(expected = "its first messages expired")]
 fn a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing() {
-    let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+    let bug = KnownBug::new("A new desk loses the first messages of a publisher that takes 6 s to answer");
+    bug.breaks("its first messages expired", 1).in_script(|| {
+        let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
+        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+    });
 }
 
 /// They all go when the address is resolved, and the next hello or lookup is lost.

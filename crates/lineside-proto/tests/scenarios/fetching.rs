@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lineside_proto::wire::Body;
 use lineside_proto::{MAX_MESSAGE_BYTES, Purpose};
+use lineside_seeds::KnownBug;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -209,7 +210,7 @@ fn lag_of_pair(
 
 fn catches_up_in_fits(seed: u64, every: [u64; 2], loss: f64) {
     let lag = loses_nothing_in_fits(seed, every, loss);
-    assert!(lag < 3000, "it is still {lag} messages behind, with seed {seed}");
+    assert!(lag < 3000, "it is still behind: {lag} messages, with seed {seed}");
 }
 
 /// Answers wait in its socket for its next turn, which is no sign of a queue.
@@ -234,10 +235,10 @@ fn a_desk_that_runs_five_times_a_second_catches_up_if_its_socket_holds_a_third_o
 
 /// Its socket holds 768 messages, and 600 more are published between its runs.
 #[test]
-#[should_panic(expected = "messages behind, with seed 0")]
 fn a_desk_that_polls_five_times_a_second_catches_up() {
-    catches_up_in_fits(0, [1, 200], 0.02);
-    (10..14).for_each(|seed| catches_up_in_fits(seed, [80, 160], 0.1));
+    let cases = [(0, [1, 200], 0.02)].into_iter().chain((10..14).map(|seed| (seed, [80, 160], 0.1)));
+    let bug = KnownBug::new("A desk that polls five times a second never catches up after a cut");
+    bug.breaks("it is still behind", 2).in_seeds(cases, |(seed, every, loss)| catches_up_in_fits(seed, every, loss));
 }
 
 /// Each fetch had credit for 75 ms, and the window's edge reached its debt first.
@@ -249,9 +250,9 @@ fn a_desk_that_polls_once_or_twice_a_second_loses_nothing() {
 
 /// It cannot stay for an answer, as the `sleepers` do. So a lost packet costs it one more poll, and a lost repair another.
 #[test]
-#[should_panic(expected = ", with seed")]
 fn a_desk_that_polls_once_a_second_catches_up() {
-    (10..40).for_each(|seed| catches_up_in_fits(seed, [1, 1000], 0.02));
+    let bug = KnownBug::new("A desk that polls once a second stays behind after a cut");
+    bug.breaks("it is still behind", 7).in_seeds(10..40, |seed| catches_up_in_fits(seed, [1, 1000], 0.02));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use lineside_proto::Event;
 use lineside_proto::wire::{Body, Packet};
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Node, ms};
@@ -103,11 +104,13 @@ fn a_cut_loses_no_message_of_a_successor_that_waits_for_longer_than_its_window()
 
 /// To go first, they would have to mix with the earlier epoch's messages, or give those up.
 #[test]
-#[should_panic(expected = "the successor still waits")]
 fn a_successors_messages_do_not_wait_for_a_closed_publishers_unsent_backlog() {
-    let (mut bus, feed, desk) = after_a_burst();
-    let successor = restart(&mut bus, feed);
-    assert!(!bus.story_of(desk, successor).is_empty(), "the successor still waits");
+    let bug = KnownBug::new("A successor's messages wait for the unsent backlog of the publisher that closed");
+    bug.breaks("the successor still waits", 1).in_script(|| {
+        let (mut bus, feed, desk) = after_a_burst();
+        let successor = restart(&mut bus, feed);
+        assert!(!bus.story_of(desk, successor).is_empty(), "the successor still waits");
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::lans::Reach;
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::Silent;
 use crate::harness::{Bus, Node, ms};
@@ -155,11 +156,13 @@ fn lacking_long_after_a_pause(desks_with_peers: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "beside copies it lacks")]
 fn copies_do_not_keep_a_desk_with_multicast_behind_after_its_publishers_long_pause() {
-    let [alone, beside_copies] = [0, 3].map(lacking_long_after_a_pause);
-    assert!(alone < 1400 / 4, "alone it lacks {alone}");
-    assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
+    let bug = KnownBug::new("Unicast fallback keeps a multicast desk behind after its publisher's long pause");
+    bug.breaks("beside copies it lacks", 1).in_script(|| {
+        let [alone, beside_copies] = [0, 3].map(lacking_long_after_a_pause);
+        assert!(alone < 1400 / 4, "alone it lacks {alone}");
+        assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
+    });
 }
 
 /// The feed takes 45% of the link, and so do its copies.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, Node, ms, unnamed};
@@ -418,22 +419,24 @@ fn under_a_key_a_deaf_publisher_whose_slow_clock_dates_it_before_a_desks_start_i
 
 /// The desk gets the same bytes at the same times as from a publisher with a slow clock, whose crash must have its notice.
 #[test]
-#[should_panic(expected = "taken for a life")]
 fn under_a_key_an_old_recording_that_is_played_while_a_desk_is_paused_brings_no_notice() {
-    let mut bus = Bus::new();
-    bus.settings.is_keyed = true;
-    let (witness, dead) = (bus.start_subscriber("a"), bus.start_publisher("dead"));
-    let tape = bus.net.record(move |it| it.to == witness);
-    bus.run(ms(1000));
-    bus.crash(dead);
-    bus.run(ms(62_000));
-    let desk = bus.start_subscriber("a");
-    bus.run(ms(100));
-    bus.pause(desk);
-    play(&mut bus, &tape.take(), desk);
-    bus.resume(desk);
-    bus.run(ms(5000));
-    assert_eq!(bus.story(desk), [], "it was taken for a life");
+    let bug = KnownBug::new("An old recording that is played while a desk is paused brings a false loss notice");
+    bug.breaks("it was taken for a life", 1).in_script(|| {
+        let mut bus = Bus::new();
+        bus.settings.is_keyed = true;
+        let (witness, dead) = (bus.start_subscriber("a"), bus.start_publisher("dead"));
+        let tape = bus.net.record(move |it| it.to == witness);
+        bus.run(ms(1000));
+        bus.crash(dead);
+        bus.run(ms(62_000));
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(100));
+        bus.pause(desk);
+        play(&mut bus, &tape.take(), desk);
+        bus.resume(desk);
+        bus.run(ms(5000));
+        assert_eq!(bus.story(desk), [], "it was taken for a life");
+    });
 }
 
 #[test]
@@ -498,7 +501,9 @@ fn a_publisher_behind_a_queue_that_is_suddenly_seconds_long_is_not_mistaken_for_
 }
 
 #[test]
-#[should_panic(expected = "before the first late answer")]
 fn a_queue_that_is_suddenly_over_half_a_window_long_loses_nothing() {
-    assert_nothing_is_lost_behind_a_sudden_queue(ms(6000));
+    let bug = KnownBug::new("A path that is suddenly over half a window long loses messages");
+    bug.breaks("what came before the first late answer was lost", 1).in_script(|| {
+        assert_nothing_is_lost_behind_a_sudden_queue(ms(6000));
+    });
 }

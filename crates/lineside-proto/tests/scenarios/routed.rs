@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lineside_proto::wire::Body;
 use lineside_proto::{Group, Purpose};
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, FAR, NOW, Node, Router, Sign, ms};
@@ -126,7 +127,10 @@ fn forty_start_with(mut bus: Bus, bytes: usize, every: Duration, has_desk_beside
     assert_eq!(desks.map(|desk| bus.subscriber(desk).0.counters().messages_lost), [0; 4], "Expired, at each desk");
     for (index, desk) in desks.into_iter().enumerate() {
         let wanted = streams.iter().filter(|stream| wants(index, stream.1));
-        wanted.for_each(|(feed, _, topic)| bus.assert_got_all(desk, *feed, topic));
+        for &(feed, _, ref topic) in wanted {
+            assert_eq!(bus.settled(desk, feed, topic), bus.published(feed, topic), "messages have yet to come");
+            bus.assert_got_all(desk, feed, topic);
+        }
         assert_eq!(bus.subscriber(desk).0.counters().without_multicast, 0);
         assert!(
             bus.worst_latency(desk) < ms(if is_busy { 8000 } else { 5000 }),
@@ -198,11 +202,13 @@ fn desks_without_multicast_do_not_keep_a_crowds_lanes_shut_even_as_most_of_its_l
 /// Their slow heartbeats alone then keep the routers busy for longer than the window. Nothing expires, but what was held
 /// back has yet to come at the end.
 #[test]
-#[should_panic(expected = "left: [Got(")]
 fn busy_publishers_that_start_together_behind_very_slow_routers_lose_nothing() {
-    let mut bus = Bus::new();
-    bus.net.router = Some(Router::slower_by(ms(3)));
-    forty_start_together(bus, ms(50), false);
+    let bug = KnownBug::new("Forty publishers that start together behind very slow routers are over a window late");
+    bug.breaks("messages have yet to come", 1).in_script(|| {
+        let mut bus = Bus::new();
+        bus.net.router = Some(Router::slower_by(ms(3)));
+        forty_start_together(bus, ms(50), false);
+    });
 }
 
 fn with_a_short_window() -> Bus {

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lineside_seeds::KnownBug;
+
 use crate::harness::{Bus, Fate, Node, Told, ms};
 
 const TOPICS: [&str; 4] = ["a", "b", "c", "d"];
@@ -100,11 +102,13 @@ fn sleepers_lose_nothing_with_a_round_trip_of_300_ms() {
 }
 
 #[test]
-#[should_panic(expected = "it lost messages")]
 fn desks_that_cannot_stay_for_an_answer_lose_nothing() {
-    let mut room = Room::new(2, Duration::ZERO);
-    room.run_in_fits(16);
-    room.assert_nothing_is_lost();
+    let bug = KnownBug::new("A desk that never runs long enough to receive an answer loses messages");
+    bug.breaks("it lost messages", 1).in_script(|| {
+        let mut room = Room::new(2, Duration::ZERO);
+        room.run_in_fits(16);
+        room.assert_nothing_is_lost();
+    });
 }
 
 /// Their debts put the bus on long blocks, and each drew more than the feed into a socket that was full.

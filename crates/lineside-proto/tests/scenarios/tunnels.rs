@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lineside_proto::Purpose;
 use lineside_proto::wire::Body;
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, Node, ms};
@@ -81,39 +82,39 @@ fn a_tunnel_before_several_desks_or_a_hundred_loses_nothing() {
 
 #[test]
 fn a_tunnel_whose_delay_swings_leaves_no_desk_behind() {
-    assert_current_through_swinging_tunnel(Bus::new().settings.max_datagram);
+    (0..8).for_each(|seed| assert_current_through_swinging_tunnel(seed, Bus::new().settings.max_datagram));
 }
 
 /// Heavy loss beside a queue is taken for a full link, so the desk fetches at its least speed.
 #[test]
-#[should_panic(expected = "the desk was left behind")]
 fn a_tunnel_whose_delay_swings_leaves_no_desk_behind_though_max_datagram_is_too_long_for_it() {
-    assert_current_through_swinging_tunnel(ETHERNET);
+    let bug = KnownBug::new("A desk stays behind a tunnel whose delay swings, if `max_datagram` is too long for it");
+    bug.breaks("the desk was left behind", 8)
+        .in_seeds(0..8, |seed| assert_current_through_swinging_tunnel(seed, ETHERNET));
 }
 
-fn assert_current_through_swinging_tunnel(max_datagram: usize) {
-    for seed in 0..8 {
-        let mut bus = Bus::seeded(seed);
-        bus.settings.max_datagram = max_datagram;
-        let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
-        let (desk, delay) = (desks[0], Rc::new(Cell::new(Duration::ZERO)));
-        let late_by = delay.clone();
-        bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1400 - 28);
-        bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
-        bus.keep_publishing(feed, "a", 200, ms(20));
-        bus.keep_publishing(feed, "a", 2500, ms(20));
-        // A queue fills and drains.
-        let steps = 10 + 5 * seed;
-        for step in 0..800 {
-            delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
-            bus.run(ms(10));
-        }
-        bus.run(ms(2000));
-        bus.stop_publishing();
-        bus.run(ms(500));
-        assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"), "the desk was left behind");
-        desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+fn assert_current_through_swinging_tunnel(seed: u64, max_datagram: usize) {
+    let mut bus = Bus::seeded(seed);
+    bus.settings.max_datagram = max_datagram;
+    let (feed, desks) = (bus.start_publisher("feed"), [(); 3].map(|()| bus.start_subscriber(">")));
+    let (desk, delay) = (desks[0], Rc::new(Cell::new(Duration::ZERO)));
+    let late_by = delay.clone();
+    bus.net.lose(move |it| it.to == desk && it.bytes.len() > 1400 - 28);
+    bus.net.filter(move |it, _| if it.to == desk { Fate::Late(late_by.get()) } else { Fate::Arrives });
+    bus.keep_publishing(feed, "a", 200, ms(20));
+    bus.keep_publishing(feed, "a", 2500, ms(20));
+    // A queue fills and drains.
+    let steps = 10 + 5 * seed;
+    for step in 0..800 {
+        delay.set(ms((step % (2 * steps)).min(2 * steps - step % (2 * steps)) * 3));
+        bus.run(ms(10));
     }
+    bus.run(ms(2000));
+    bus.stop_publishing();
+    bus.run(ms(500));
+    desks[1..].iter().for_each(|&desk| bus.assert_got_all(desk, feed, "a"));
+    assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"), "the desk was left behind");
+    bus.assert_got_all(desk, feed, "a");
 }
 
 #[test]

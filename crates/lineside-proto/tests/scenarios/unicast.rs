@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lineside_proto::wire::{Body, Hello, Knock, List, Needs, Report, Rest, SizeProbe, Tag};
 use lineside_proto::{Group, Purpose};
+use lineside_seeds::KnownBug;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -315,9 +316,9 @@ fn the_smallest_tunnel_before_one_desk_or_all_costs_them_nothing() {
 
 /// With no tunnel the oldest message of their rewinds takes 2.8 s.
 #[test]
-#[should_panic(expected = "the tunnel cost them")]
 fn a_long_lossy_tunnel_costs_desks_that_start_behind_it_half_a_second() {
-    let worst = Vec::from_iter((0..4).map(|seed| {
+    let bug = KnownBug::new("A long lossy tunnel costs new desks over half a second");
+    bug.breaks("the tunnel cost them more", 4).in_seeds(0..4, |seed| {
         let mut bus = Bus::seeded(seed);
         let (feed, near) = (bus.start_publisher("feed"), bus.start_subscriber(">"));
         bus.net.filter(move |it, rng| match it {
@@ -335,9 +336,9 @@ fn a_long_lossy_tunnel_costs_desks_that_start_behind_it_half_a_second() {
             desk
         });
         bus.run(ms(6000));
-        desks.map(|it| bus.worst_latency(it)).into_iter().max().unwrap()
-    }));
-    assert!(worst.iter().all(|&it| it < ms(3300)), "the tunnel cost them more: {worst:?}");
+        let worst = desks.map(|it| bus.worst_latency(it));
+        assert!(worst.iter().all(|&it| it < ms(3300)), "the tunnel cost them more: {worst:?}");
+    });
 }
 
 #[test]

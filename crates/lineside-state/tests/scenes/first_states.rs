@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Source;
+use lineside_seeds::KnownBug;
 use lineside_state::{Change, Pace};
 
 use crate::bus::Bus;
@@ -42,12 +43,13 @@ fn a_load_hides_nothing_though_it_sets_a_key_twice() {
 }
 
 #[test]
-#[should_panic(expected = "a load passes for a sum")]
 fn a_lone_members_load_hides_nothing_whatever_its_number() {
-    for number in [Some(1), Some(900)] {
-        assert!(!is_a_sum(number, &["N17", "N18", "N17"], &[]), "a load passes for a sum");
-        assert!(!is_a_sum(number, &["N17"], &["N18"]), "a load passes for a sum");
-    }
+    let loads: [[&[&str]; 2]; 2] = [[&["N17", "N18", "N17"], &[]], [&["N17"], &["N18"]]];
+    let cases = [1, 900].into_iter().flat_map(|number| loads.map(|load| (number, load)));
+    let bug = KnownBug::new("A lone member's first load is reported as if it hid earlier changes");
+    bug.breaks("a load passes for a sum", 3).in_cases(cases, |(number, load)| {
+        assert!(!is_a_sum(Some(number), load[0], load[1]), "a load passes for a sum");
+    });
 }
 
 #[test]

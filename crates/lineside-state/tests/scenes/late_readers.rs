@@ -1,5 +1,6 @@
 //! An application that is late by just about `behind_after`, where each of its streams turns stale at another moment.
 
+use lineside_seeds::KnownBug;
 use lineside_state::{Pace, Update, WatchId};
 
 use crate::bus::{Bus, Desk};
@@ -53,23 +54,25 @@ fn a_late_reader_is_not_told_stale_of_a_stream_that_has_over_25_ms_left() {
 
 /// Each change comes with a `Stale` and a `Fresh`, since the next change of its topic waits in the same late queue.
 #[test]
-#[should_panic(expected = "updates still wait")]
 fn a_watcher_with_twice_the_feeds_speed_catches_up_on_many_quiet_topics() {
-    let mut bus = Bus::with_defaults(1);
-    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
-    let topics = Vec::from_iter((0..1000).map(|n| format!("train.{n}")));
-    topics.iter().for_each(|topic| bus.put(feed, topic, "km", "0"));
-    bus.complete(feed);
-    bus.watch(desk, "train.>", &["box"]);
-    bus.run(2000);
-    bus.desk(desk).update_us = 500;
-    for (millis, topic) in (0..7000).zip(topics.iter().cycle()) {
-        bus.desk(desk).portion = if millis < 1000 { 0 } else { 2 };
-        bus.put(feed, topic, "km", &millis.to_string());
-        bus.run(1);
-    }
-    let waiting = bus.desk(desk).watches.updates().len();
-    assert!(waiting < 100, "{waiting} updates still wait");
+    let bug = KnownBug::new("A watcher of many quiet topics that falls behind never catches up");
+    bug.breaks("updates still wait", 1).in_script(|| {
+        let mut bus = Bus::with_defaults(1);
+        let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
+        let topics = Vec::from_iter((0..1000).map(|n| format!("train.{n}")));
+        topics.iter().for_each(|topic| bus.put(feed, topic, "km", "0"));
+        bus.complete(feed);
+        bus.watch(desk, "train.>", &["box"]);
+        bus.run(2000);
+        bus.desk(desk).update_us = 500;
+        for (millis, topic) in (0..7000).zip(topics.iter().cycle()) {
+            bus.desk(desk).portion = if millis < 1000 { 0 } else { 2 };
+            bus.put(feed, topic, "km", &millis.to_string());
+            bus.run(1);
+        }
+        let waiting = bus.desk(desk).watches.updates().len();
+        assert!(waiting < 100, "updates still wait: {waiting}");
+    });
 }
 
 /// An application that takes 20 ms over each update of a thousand a second. Returns the two publishers, the desk and its watch.

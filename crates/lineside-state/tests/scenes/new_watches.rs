@@ -1,5 +1,6 @@
 //! A new watch that names no publishers is not complete without one that it can know of.
 
+use lineside_seeds::KnownBug;
 use lineside_state::{Pace, WatchId};
 
 use crate::bus::Bus;
@@ -215,21 +216,23 @@ fn a_running_watch_stays_fresh_while_publishers_of_other_state_close_and_start()
 
 /// As when `put` is stopped and run again under its default name. A watch that began after the linger would not wait.
 #[test]
-#[should_panic(expected = "it waits for [\"put-1\"]")]
 fn a_watch_begun_while_a_closed_publisher_lingers_is_soon_complete_with_its_replacement() {
-    let mut bus = Bus::with_defaults(1);
-    let start_put = |bus: &mut Bus, name| {
-        let feed = bus.start_feed(name);
-        bus.put(feed, "signal.north", "17", name);
-        bus.complete(feed);
-        bus.run(500);
-        feed
-    };
-    let old = start_put(&mut bus, "put-1");
-    bus.close(old);
-    start_put(&mut bus, "put-2");
-    let (desk, watch) = start_watch(&mut bus, "signal.>");
-    let covered = first_synced(&mut bus, (desk, watch), 5000);
-    assert_eq!(bus.get(desk, "signal.north", "17"), Some(("put-2".into(), true)));
-    assert_eq!(covered.as_deref(), Some("put-2"), "it waits for {:?}", bus.status(desk, watch).waiting_for);
+    let bug = KnownBug::new("A watch that begins while a closed publisher lingers keeps waiting for it");
+    bug.breaks("it waits for [\"put-1\"]", 1).in_script(|| {
+        let mut bus = Bus::with_defaults(1);
+        let start_put = |bus: &mut Bus, name| {
+            let feed = bus.start_feed(name);
+            bus.put(feed, "signal.north", "17", name);
+            bus.complete(feed);
+            bus.run(500);
+            feed
+        };
+        let old = start_put(&mut bus, "put-1");
+        bus.close(old);
+        start_put(&mut bus, "put-2");
+        let (desk, watch) = start_watch(&mut bus, "signal.>");
+        let covered = first_synced(&mut bus, (desk, watch), 5000);
+        assert_eq!(bus.get(desk, "signal.north", "17"), Some(("put-2".into(), true)));
+        assert_eq!(covered.as_deref(), Some("put-2"), "it waits for {:?}", bus.status(desk, watch).waiting_for);
+    });
 }

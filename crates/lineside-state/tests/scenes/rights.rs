@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use lineside_proto::{Grant, Rights};
+use lineside_seeds::KnownBug;
 use lineside_state::Pace;
 
 use crate::bus::Bus;
@@ -122,20 +123,23 @@ fn a_new_list_removes_the_keys_of_a_stray_that_closed_long_before() {
 }
 
 #[test]
-#[should_panic(expected = "it stays stale")]
 fn a_publisher_that_restarts_with_fewer_rights_keeps_up_the_topic_that_it_may_publish() {
-    let mut bus = Bus::new(1);
-    let (elder, desk) = (start(&mut bus, "box", 0, "danger"), bus.start_desk(Pace::Every));
-    bus.put(elder, "free", "K", "old");
-    allow(&mut bus, desk, "signal.>", &[0]);
-    bus.watch(desk, ">", &["box"]);
-    bus.run(1000);
-    bus.kill(elder);
-    let feed = start(&mut bus, "box", 7, "clear");
-    bus.put(feed, "free", "K", "new");
-    bus.run(5000);
-    assert_eq!(bus.get(desk, "free", "K"), Some(("new".into(), true)), "it stays stale");
-    assert_danger_for(&mut bus, desk, 1, false);
+    let bug = KnownBug::new("A publisher that restarts with fewer rights leaves even its allowed topic stale");
+    bug.breaks("it stays stale", 1).in_script(|| {
+        let mut bus = Bus::new(1);
+        let (elder, desk) = (start(&mut bus, "box", 0, "danger"), bus.start_desk(Pace::Every));
+        bus.put(elder, "free", "K", "old");
+        allow(&mut bus, desk, "signal.>", &[0]);
+        bus.watch(desk, ">", &["box"]);
+        bus.run(1000);
+        bus.kill(elder);
+        let feed = start(&mut bus, "box", 7, "clear");
+        bus.put(feed, "free", "K", "new");
+        bus.run(5000);
+        let shown = bus.get(desk, "free", "K");
+        assert_danger_for(&mut bus, desk, 1, false);
+        assert_eq!(shown, Some(("new".into(), true)), "it stays stale");
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Several publishers of one key, at a desk that misses changes: a lookup never goes back, and is live only if no live or later value differs.
 
+use lineside_seeds::KnownBug;
 use lineside_state::{Pace, Watches};
 
 use crate::bus::Bus;
@@ -112,18 +113,20 @@ fn a_hung_publishers_value_is_never_live_after_a_cut_in_which_a_standby_began() 
 }
 
 #[test]
-#[should_panic(expected = "it stays disputed")]
 fn a_key_that_passes_to_another_publisher_before_many_other_deletes_is_live_after_a_long_cut() {
-    let (mut bus, [giver, taker], desk) = pair(1, NAMES[0]);
-    bus.nodes[desk].is_cut = true;
-    bus.delete(giver, TOPIC, "N17");
-    bus.run(100);
-    bus.put(taker, TOPIC, "N17", "danger");
-    for key in 0..100 {
-        bus.put(giver, TOPIC, &key.to_string(), "clear");
-        bus.delete(giver, TOPIC, &key.to_string());
-    }
-    assert_eq!(looks_through_a_cut(&mut bus, desk, 5000).last().unwrap(), "danger live", "it stays disputed");
+    let bug = KnownBug::new("A key that changed hands during a long cut, before many other deletes, stays disputed");
+    bug.breaks("it stays disputed", 1).in_script(|| {
+        let (mut bus, [giver, taker], desk) = pair(1, NAMES[0]);
+        bus.nodes[desk].is_cut = true;
+        bus.delete(giver, TOPIC, "N17");
+        bus.run(100);
+        bus.put(taker, TOPIC, "N17", "danger");
+        for key in 0..100 {
+            bus.put(giver, TOPIC, &key.to_string(), "clear");
+            bus.delete(giver, TOPIC, &key.to_string());
+        }
+        assert_eq!(looks_through_a_cut(&mut bus, desk, 5000).last().unwrap(), "danger live", "it stays disputed");
+    });
 }
 
 #[test]

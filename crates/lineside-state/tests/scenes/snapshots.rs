@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lineside_proto::StreamId;
 use lineside_proto::wire::{Body, List, Snapshot, SnapshotOffer};
+use lineside_seeds::KnownBug;
 use lineside_state::Pace;
 
 use crate::bus::{Bus, address};
@@ -78,13 +79,15 @@ fn desks_that_start_later_do_not_keep_the_first_from_a_snapshot_that_they_share(
 }
 
 #[test]
-#[should_panic(expected = "latecomers waited")]
 fn latecomers_that_cannot_hold_the_end_of_a_shared_snapshot_do_not_wait_long() {
-    let mut bus = Bus::with_defaults(1);
-    bus.settings.held_bytes = 256 << 10;
-    let waits_ms = waits_for_a_quiet_topic_ms(bus);
-    assert!(waits_ms[0] < 3500, "the first waited: {waits_ms:?}");
-    assert!(waits_ms.iter().all(|&it| it < 5000), "latecomers waited: {waits_ms:?}");
+    let bug = KnownBug::new("Desks with a small reorder buffer that join a shared snapshot late wait over 5 s");
+    bug.breaks("latecomers waited", 1).in_script(|| {
+        let mut bus = Bus::with_defaults(1);
+        bus.settings.held_bytes = 256 << 10;
+        let waits_ms = waits_for_a_quiet_topic_ms(bus);
+        assert!(waits_ms[0] < 3500, "the first waited: {waits_ms:?}");
+        assert!(waits_ms.iter().all(|&it| it < 5000), "latecomers waited: {waits_ms:?}");
+    });
 }
 
 /// Twice a second they all miss 100 ms of changes, which would make a crowd of them.

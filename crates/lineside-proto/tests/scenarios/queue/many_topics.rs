@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lineside_proto::{Event, Loan, Purpose, TopicId};
+use lineside_seeds::KnownBug;
 
 use crate::harness::{Bus, Node, ms};
 
@@ -208,12 +209,14 @@ fn messages_that_go_ahead_of_a_backlog_keep_the_order_of_their_streams_names_and
 
 /// No message can go ahead of another, so each comes with a `Behind` and a `Current`.
 #[test]
-#[should_panic(expected = "topics are still behind")]
 fn an_application_with_twice_the_feeds_speed_catches_up_on_very_many_topics_of_one_stream() {
-    let mut scene = Scene::in_stream(Some("all"));
-    scene.run(1000, 0);
-    scene.run(6000, 2 * TOPICS / 1000);
-    assert_eq!(scene.topics_behind(), 0, "topics are still behind");
+    let bug = KnownBug::new("An application that is behind on very many topics of one stream never catches up");
+    bug.breaks("topics are still behind", 1).in_script(|| {
+        let mut scene = Scene::in_stream(Some("all"));
+        scene.run(1000, 0);
+        scene.run(6000, 2 * TOPICS / 1000);
+        assert_eq!(scene.topics_behind(), 0, "topics are still behind");
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lineside_proto::{Cause, Event};
+use lineside_seeds::KnownBug;
 
 use super::changeovers::start_subscriber;
 use crate::bus::Bus;
@@ -190,20 +191,22 @@ fn a_rewind_tells_of_a_run_that_has_closed() {
 }
 
 #[test]
-#[should_panic(expected = "an open notice with no fault")]
 fn a_rewind_after_a_rolling_restart_brings_no_open_notice() {
-    let (mut story, mut members) = Story::with_two_members();
-    story.subscribe("weather", 0);
-    story.publish(&members, "new", 1..=20);
-    for (index, name, first) in [(0, "feed/a", 21), (1, "feed/b", 31)] {
-        story.close(members[index]);
-        story.run(300);
-        members[index] = story.start(name);
-        story.run(1000);
-        story.publish(&members, "new", first..=first + 9);
-        story.run(500);
-    }
-    story.subscribe("train.>", 9000);
-    story.assert_is_told("new", 1..=40);
-    assert!(story.losses.iter().all(|it| it.1.is_some()), "an open notice with no fault: {:?}", story.losses);
+    let bug = KnownBug::new("A rewind past a rolling restart brings an open loss notice, though nothing was lost");
+    bug.breaks("an open notice with no fault", 1).in_script(|| {
+        let (mut story, mut members) = Story::with_two_members();
+        story.subscribe("weather", 0);
+        story.publish(&members, "new", 1..=20);
+        for (index, name, first) in [(0, "feed/a", 21), (1, "feed/b", 31)] {
+            story.close(members[index]);
+            story.run(300);
+            members[index] = story.start(name);
+            story.run(1000);
+            story.publish(&members, "new", first..=first + 9);
+            story.run(500);
+        }
+        story.subscribe("train.>", 9000);
+        story.assert_is_told("new", 1..=40);
+        assert!(story.losses.iter().all(|it| it.1.is_some()), "an open notice with no fault: {:?}", story.losses);
+    });
 }

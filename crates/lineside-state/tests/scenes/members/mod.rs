@@ -16,11 +16,16 @@ use lineside_state::Pace;
 
 use self::world::{MESSAGES, STATE, WITHIN_MS, World};
 
-pub fn for_seeds(default: Range<u64>, try_world: fn(u64)) {
+/// The seeds in `MEMBER_SEEDS`, such as `0..5000`, or else the default ones.
+pub fn seeds(default: Range<u64>) -> Range<u64> {
     let given = std::env::var("MEMBER_SEEDS").ok();
     let given = given.as_ref().and_then(|it| it.split_once("..")).map(|(a, b)| a.parse().unwrap()..b.parse().unwrap());
-    let failed = given.unwrap_or(default).filter(|&seed| std::panic::catch_unwind(|| try_world(seed)).is_err());
-    assert_eq!(Vec::from_iter(failed), [0; 0], "these seeds failed");
+    given.unwrap_or(default)
+}
+
+#[track_caller]
+pub fn for_seeds(default: Range<u64>, try_world: fn(u64)) {
+    lineside_seeds::for_each_seed(seeds(default), try_world);
 }
 
 /// Once the source has stopped, every desk has all of it, and says that it is live.

@@ -1,14 +1,16 @@
 //! A feed's state after all its members have restarted.
 
+use lineside_seeds::KnownBug;
+
 use super::changeovers::{assert_shown, put, start_desk, start_member};
 use crate::rights::allow;
 
 #[test]
-#[should_panic(expected = "the old picture stays")]
 fn numbers_may_begin_again_after_a_close_that_the_desk_was_cut_off_for() {
-    for (pause_ms, cut_ms, value) in
-        [(10, 700, "new"), (600, 100, "new"), (2200, 100, "new"), (2200, 100, "old"), (2200, 6000, "new")]
-    {
+    let cases = [(10, 700, "new"), (600, 100, "new"), (2200, 100, "new"), (2200, 100, "old"), (2200, 6000, "new")];
+    let bug =
+        KnownBug::new("A desk that missed a feed's close keeps the old state when the feed's numbers begin again");
+    bug.breaks("the old picture stays", 5).in_cases(cases, |(pause_ms, cut_ms, value)| {
         let (mut bus, desk, watch) = start_desk();
         let names = ["feed/a", "feed/b"];
         let elders = names.map(|name| start_member(&mut bus, name, 100, "old"));
@@ -28,9 +30,9 @@ fn numbers_may_begin_again_after_a_close_that_the_desk_was_cut_off_for() {
         assert_eq!(bus.get(desk, "s.x", "k"), Some((value.into(), true)), "the old picture stays");
         members.into_iter().for_each(|it| put(&mut bus, it, "s.x", 2, "next"));
         bus.run(50);
-        assert_shown(&bus, desk, "s.x", "next", true);
+        assert_eq!(bus.get(desk, "s.x", "k"), Some(("next".into(), true)), "the old picture stays after a change");
         assert!(bus.status(desk, watch).is_complete);
-    }
+    });
 }
 
 #[test]
@@ -55,16 +57,18 @@ fn a_quiet_feed_does_not_go_back_after_a_crash() {
 }
 
 #[test]
-#[should_panic(expected = "it stays stale")]
 fn a_member_that_restarts_with_fewer_rights_keeps_up_the_topic_that_it_may_publish() {
-    let (mut bus, desk, _) = start_desk();
-    allow(&mut bus, desk, "s.y", &[0]);
-    let elder = start_member(&mut bus, "feed/a", 1, "old");
-    bus.run(1000);
-    bus.kill(elder);
-    let member = start_member(&mut bus, "feed/a", 2, "new");
-    bus.nodes[member].host = 7;
-    bus.run(5000);
-    assert_eq!(bus.get(desk, "s.x", "k"), Some(("new".into(), true)), "it stays stale");
-    assert_shown(&bus, desk, "s.y", "old", false);
+    let bug = KnownBug::new("A member that restarts with fewer rights leaves even its allowed topic stale");
+    bug.breaks("it stays stale", 1).in_script(|| {
+        let (mut bus, desk, _) = start_desk();
+        allow(&mut bus, desk, "s.y", &[0]);
+        let elder = start_member(&mut bus, "feed/a", 1, "old");
+        bus.run(1000);
+        bus.kill(elder);
+        let member = start_member(&mut bus, "feed/a", 2, "new");
+        bus.nodes[member].host = 7;
+        bus.run(5000);
+        assert_shown(&bus, desk, "s.y", "old", false);
+        assert_eq!(bus.get(desk, "s.x", "k"), Some(("new".into(), true)), "it stays stale");
+    });
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use lineside_proto::{Epoch, Event};
+use lineside_seeds::KnownBug;
 use lineside_state::Pace;
 
 use super::changeovers::start_loading;
-use super::for_seeds;
+use super::seeds;
 use crate::bus::Bus;
 
 /// A topic, a number and a text.
@@ -44,7 +45,7 @@ impl Story {
                     assert_eq!(it.source.epoch, *epoch);
                     messages.push((it.topic.into(), it.seq.0, String::from_utf8_lossy(it.payload).into()));
                 }
-                Event::Loss(it) => panic!("all is within the window: {it:?}"),
+                Event::Loss(it) => panic!("a loss notice came within the window: {it:?}"),
                 _ => {}
             }
         }
@@ -93,7 +94,14 @@ fn assert_each_run_is_an_epoch(seed: u64, runs: &[Vec<Message>]) {
     it.run(1500);
     it.epochs.iter_mut().for_each(|it| it.1.sort_by(|a, b| a.0.cmp(&b.0)));
     let counts = Vec::from_iter(it.epochs.iter().map(|it| it.1.len()));
-    assert!(it.epochs.iter().map(|it| &it.1).eq(runs), "seed {seed}: the epochs have {counts:?} messages");
+    let (got, published) = (it.epochs.iter().flat_map(|it| &it.1), runs.concat());
+    for message in got.clone() {
+        let [got, published] =
+            [got.clone().filter(|&it| it == message).count(), published.iter().filter(|&it| it == message).count()];
+        assert!(got <= published, "a message came too often: {message:?}");
+    }
+    assert!(got.count() == published.len(), "messages are missing: the epochs have {counts:?}");
+    assert!(it.epochs.iter().map(|it| &it.1).eq(runs), "messages are in the wrong epoch: the epochs have {counts:?}");
 }
 
 fn messages(topic: &str, count: u64, text: &str) -> Vec<Message> {
@@ -101,16 +109,26 @@ fn messages(topic: &str, count: u64, text: &str) -> Vec<Message> {
 }
 
 #[test]
-#[should_panic(expected = "these seeds failed")]
 fn runs_that_are_alike_all_come_to_a_desk_that_was_away() {
-    for_seeds(0..120, |seed| assert_each_run_is_an_epoch(seed, &vec![messages("t.x", 12, "timetable"); 3]));
+    let bug = KnownBug::new("A desk that was away takes runs with the same messages for one run");
+    bug.breaks("messages are missing", 77).breaks("a loss notice came within the window", 10).in_seeds(
+        seeds(0..120),
+        |seed| {
+            assert_each_run_is_an_epoch(seed, &vec![messages("t.x", 12, "timetable"); 3]);
+        },
+    );
 }
 
 #[test]
-#[should_panic(expected = "these seeds failed")]
 fn a_later_runs_own_topic_comes_in_its_own_epoch() {
-    for_seeds(0..120, |seed| {
-        let runs = ["1", "2", "3"].map(|it| [messages(&format!("t.{it}"), 5, it), messages("t.x", 10, it)].concat());
-        (2..=3).for_each(|count| assert_each_run_is_an_epoch(seed, &runs[..count]));
-    });
+    let cases = seeds(0..120).flat_map(|seed| [(seed, 2), (seed, 3)]);
+    let bug = KnownBug::new("A topic that only a later run has is delivered in an earlier run's epoch");
+    bug.breaks("messages are in the wrong epoch", 75)
+        .breaks("a loss notice came within the window", 12)
+        .breaks("messages are missing", 5)
+        .in_seeds(cases, |(seed, count)| {
+            let runs =
+                ["1", "2", "3"].map(|it| [messages(&format!("t.{it}"), 5, it), messages("t.x", 10, it)].concat());
+            assert_each_run_is_an_epoch(seed, &runs[..count]);
+        });
 }

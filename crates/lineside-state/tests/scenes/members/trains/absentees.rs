@@ -1,6 +1,6 @@
 //! Stories in which a member that the desk no longer hears, or never has, publishes what no other does.
 
-use super::cases::{MESSAGES, tell};
+use super::cases::{MESSAGES, SEEDS, tell, tell_with_seed};
 use super::railway::Railway;
 
 impl Railway {
@@ -22,8 +22,8 @@ impl Railway {
 }
 
 /// Unless the last member `has_heard` the dead one, nothing tells a new desk that this is no new run.
-pub fn replay_after_a_close(has_heard: bool) {
-    tell(2, |it| {
+pub fn replay_after_a_close(seed: u64, has_heard: bool) {
+    tell_with_seed(seed, 2, |it| {
         it.kill(0);
         if !has_heard {
             it.restart(1);
@@ -40,7 +40,7 @@ pub fn replay_after_a_close(has_heard: bool) {
 
 #[test]
 fn a_desk_that_never_heard_a_dead_member_is_not_given_its_replay_after_the_other_has_closed() {
-    replay_after_a_close(true);
+    SEEDS.for_each(|seed| replay_after_a_close(seed, true));
 }
 
 #[test]

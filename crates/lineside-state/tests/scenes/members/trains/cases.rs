@@ -10,12 +10,17 @@ pub const STATE: &str = "s.1A01";
 
 /// Which member is heard first differs from one seed to the next.
 pub fn tell(members: usize, story: impl Fn(&mut Railway)) {
-    for seed in 0..4 {
-        let mut railway = Railway::with_members(seed, members);
-        story(&mut railway);
-        railway.run(4000);
-        railway.assert_all_is_well();
-    }
+    SEEDS.for_each(|seed| tell_with_seed(seed, members, &story));
+}
+
+/// The seeds on which each story is told.
+pub const SEEDS: std::ops::Range<u64> = 0..4;
+
+pub fn tell_with_seed(seed: u64, members: usize, story: impl Fn(&mut Railway)) {
+    let mut railway = Railway::with_members(seed, members);
+    story(&mut railway);
+    railway.run(4000);
+    railway.assert_all_is_well();
 }
 
 impl Railway {

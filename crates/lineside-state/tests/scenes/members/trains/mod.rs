@@ -22,12 +22,12 @@ mod source;
 mod unmended;
 mod viewer;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use lineside_seeds::KnownBug;
 
 use self::railway::Railway;
 use self::source::Step;
 use self::viewer::MOST_SKEW_MS;
-use super::for_seeds;
+use super::{for_seeds, seeds};
 use crate::bus::SHOWS_ALL;
 
 /// A railway whose source makes its own trains.
@@ -203,26 +203,11 @@ fn fail_one_member_at_a_time(seed: u64) {
     assert!(world.railway.readers.iter().all(|it| it.epochs <= 1), "a false epoch");
 }
 
-/// Fails at the first world that breaks a rule, or with `MEMBER_SEEDS` once it has tried all of those.
-fn search(try_world: fn(u64)) {
-    for_seeds(0..0, try_world);
-    let (next, is_broken) = (AtomicU64::new(0), AtomicBool::new(false));
-    let count = if std::env::var_os("MEMBER_SEEDS").is_some() { 0 } else { 2000 };
-    let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|&it| it < count && !is_broken.load(Relaxed)) {
-            is_broken.fetch_or(std::panic::catch_unwind(|| try_world(seed)).is_err(), Relaxed);
-        }
-    };
-    let threads = std::thread::available_parallelism().unwrap().get();
-    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
-    assert!(!is_broken.into_inner(), "a rule is broken");
-}
-
 /// A few worlds in a thousand have a false alarm.
 #[test]
-#[should_panic(expected = "a rule is broken")]
 fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails() {
-    search(fail_one_member_at_a_time);
+    let bug = KnownBug::new("A desk has a false alarm, though one member was always well");
+    bug.breaks("trouble though a member was well", 12).in_seeds(seeds(0..2000), fail_one_member_at_a_time);
 }
 
 fn fail_anything(seed: u64, mut world: World) {
@@ -262,21 +247,29 @@ fn fail_anything(seed: u64, mut world: World) {
 
 /// It also asks for more than a desk can know.
 #[test]
-#[should_panic(expected = "a rule is broken")]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    search(|seed| fail_anything(seed, World::new(seed)));
+    let bug = KnownBug::new("The merge of members breaks these rules when several faults overlap");
+    bug.breaks("behind for good", 7)
+        .breaks("current without a message", 7)
+        .breaks("a running train is retired", 3)
+        .in_seeds(seeds(0..2000), |seed| fail_anything(seed, World::new(seed)));
 }
 
 #[test]
-#[should_panic(expected = "a rule is broken")]
 fn a_replay_comes_once_though_nobody_ever_heard_its_member() {
-    assert!(std::panic::catch_unwind(|| absentees::replay_after_a_close(false)).is_ok(), "a rule is broken");
+    let bug = KnownBug::new("A replay comes twice if nobody ever heard the member that first published it");
+    bug.breaks("twice or out of order", 4).in_seeds(cases::SEEDS, |seed| absentees::replay_after_a_close(seed, false));
 }
 
 #[test]
-#[should_panic(expected = "a rule is broken")]
 fn worlds_of_trains_that_were_never_traced_keep_every_rule() {
-    search(|seed| fail_anything(100_000 + seed, World::asking_the_possible(100_000 + seed, false)));
+    let bug = KnownBug::new("The merge of members breaks these rules for causes that have not been traced");
+    bug.breaks("current without a message", 7).breaks("a running train is retired", 5).in_seeds(
+        seeds(0..2000),
+        |seed| {
+            fail_anything(100_000 + seed, World::asking_the_possible(100_000 + seed, false));
+        },
+    );
 }
 
 #[test]
