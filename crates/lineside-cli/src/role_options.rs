@@ -43,7 +43,7 @@ impl RoleOptions {
         self.is_source_gone.set(self.is_member() && line == b"-");
         match line {
             _ if !self.is_member() => Ok(Some((None, line))),
-            b"" => Ok(None),
+            _ if lineside_seal::is_blank(line) => Ok(None),
             b"-" => Ok(publisher.source_gone().map(|()| None)?),
             _ => {
                 let mut parts = line.splitn(2, |&byte| byte == b' ' || byte == b'\t');

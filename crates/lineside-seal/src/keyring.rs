@@ -58,6 +58,17 @@ pub enum KeyError {
     NothingToRetire,
 }
 
+/// Besides white space: zero-width spaces, byte-order marks, and the Ctrl-Z with which DOS ends a file.
+fn shows_nothing(character: char) -> bool {
+    character.is_whitespace() || matches!(character, '\u{200b}' | '\u{feff}' | '\u{1a}')
+}
+
+/// Whether a line shows nothing in an editor. Key files and all other files that people edit agree on this.
+#[doc(hidden)]
+pub fn is_blank(line: &[u8]) -> bool {
+    line.utf8_chunks().all(|it| it.invalid().is_empty() && it.valid().chars().all(shows_nothing))
+}
+
 impl Keyring {
     /// A ring of one fresh random key.
     pub fn generate() -> Self {
@@ -66,15 +77,20 @@ impl Keyring {
 
     /// Reads a key file.
     pub fn read(file: &Path) -> Result<Self, KeyError> {
-        let bytes = Zeroizing::new(fs::read(file).map_err(|error| KeyError::Unreadable(error.kind()))?);
+        let mut bytes = Zeroizing::new(fs::read(file).map_err(|error| KeyError::Unreadable(error.kind()))?);
+        // A comment may be in any encoding.
+        for line in bytes.split_mut(|&byte| byte == b'\n') {
+            line.iter_mut().skip_while(|byte| **byte != b'#').for_each(|byte| *byte = b'#');
+        }
         Self::parse(str::from_utf8(&bytes).map_err(|_| KeyError::NotUtf8)?)
     }
 
     /// Reads the text of a key file.
     pub fn parse(text: &str) -> Result<Self, KeyError> {
         let (mut ring, mut sealing_keys) = (Self { keys: Vec::new(), sealing: 0 }, 0);
-        for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-            let words: Vec<_> = line.split('#').next().unwrap_or_default().split_whitespace().collect();
+        for (line, number) in text.lines().zip(1..) {
+            let line = line.split('#').next().unwrap_or_default();
+            let words: Vec<_> = line.split(shows_nothing).filter(|it| !it.is_empty()).collect();
             let (role, digits) = match words[..] {
                 [] => continue,
                 [role @ ("seal" | "open"), digits] => (role, digits),

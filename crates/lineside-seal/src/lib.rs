@@ -27,7 +27,7 @@ mod replay;
 mod sealer;
 
 pub use envelope::{ANYWHERE, Identity, MAX_LABEL_BYTES, OVERHEAD_BYTES, Route, is_sealed, is_sealed_unicast};
-pub use keyring::{KeyError, KeyId, Keyring};
+pub use keyring::{KeyError, KeyId, Keyring, is_blank};
 pub use opener::{Opener, Refusal};
 pub use redaction::{holds_a_key, without_keys};
 pub use sealer::Sealer;

@@ -103,7 +103,7 @@ fn read(path: &Path) -> Reading {
     if !path.metadata().map_err(|error| error.to_string())?.is_file() {
         return Err("it is not a regular file".to_owned());
     }
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let text = crate::config::text_file::read_toml(path)?;
     let rights = parse(&text).map_err(|problem| without_keys(&problem))?;
     Ok((text, Arc::new(rights)))
 }

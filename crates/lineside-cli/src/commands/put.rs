@@ -141,9 +141,9 @@ struct Edit {
 }
 
 impl Edit {
-    /// An empty line is none.
+    /// A blank line is none.
     fn parse(line: &[u8]) -> Result<Option<Self>> {
-        if line.is_empty() {
+        if lineside_seal::is_blank(line) {
             return Ok(None);
         }
         let mut parts = line.splitn(2, |&byte| byte == b'=');

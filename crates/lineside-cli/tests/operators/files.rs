@@ -54,6 +54,34 @@ fn put_reads_lines_that_end_in_two_crs_as_clean_ones() {
     assert_eq!(run(&host, "get a --timeout 60s --interface lo"), (0, "a N17=clear\n".into()));
 }
 
+/// Lines that show nothing: spaces, a tab, a no-break space, and the end of a DOS file.
+const BLANKS: &str = "   \n\t\r\n\u{a0}\n\u{1a}";
+
+#[test]
+fn put_passes_over_blank_lines_in_a_file_and_a_pipe() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let file = save(directory.path(), "state", format!("N17=clear\n{BLANKS}\nN19=danger\n{BLANKS}"));
+    for (topic, role, number) in [("a", "", ""), ("b", "--name box --member one --alive-within 60s", "1 ")] {
+        let mut publisher = start(&host, &format!("put {topic} --load {file} --follow --interface lo {role}"));
+        feed(&mut publisher, format!("{BLANKS}\n{number}N21=caution\n"));
+        let state = ["N17=clear", "N19=danger", "N21=caution"].map(|it| format!("{topic} {it}\n")).concat();
+        let get = || run(&host, &format!("get {topic} --timeout 60s --interface lo"));
+        eventually("it has all three keys", || (get() == (0, state.clone())).then_some(()));
+    }
+}
+
+#[test]
+fn keys_and_settings_may_have_blank_lines_and_comments_in_latin_1() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let odd = |text: &str| [b"# K\xf6ln\n", &from_windows(text)[..], BLANKS.as_bytes()].concat();
+    let keys = save(directory.path(), "keys", odd(KEYS));
+    assert_eq!(*lineside_seal::Keyring::read(keys.as_ref()).unwrap().to_secret_text(), KEYS);
+    let rights = save(directory.path(), "rights", odd("rules = [{ pattern = '>', names = ['box'] }]\n"));
+    let settings = format!("interface = 'lo'\nkey_file = '{keys}'\npublishers_file = '{rights}'\n");
+    let settings = save(directory.path(), "settings", odd(&settings));
+    assert_eq!(run(&host, &format!("pub a clear --name box --config {settings}")).0, 0);
+}
+
 #[test]
 fn pub_reads_lines_from_windows_as_clean_ones() {
     let host = Namespace::new().unwrap();

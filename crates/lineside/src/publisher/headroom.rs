@@ -65,7 +65,7 @@ impl Pool {
     fn look(&self, at: Instant) -> Look {
         let (held, claimed) = (self.held_bytes.load(Relaxed), self.claimed_bytes.load(Relaxed));
         let each = (self.read_limits)().into_iter().map(|it| {
-            let (margin, free) = (margin_of(it.bytes), it.bytes.saturating_sub(it.used_bytes));
+            let (margin, free) = (margin_of(it.bytes), it.free_bytes());
             // With half of the margin gone, the allocator has shown that it has nothing put by.
             let had = if free > margin / 2 { self.most_claimed_bytes.load(Relaxed) } else { 0 };
             (held.saturating_add(free).saturating_sub(margin).max(had), margin / 4, it.set_by)
@@ -203,7 +203,9 @@ mod tests {
     thread_local!(static USED_BYTES: Cell<usize> = const { Cell::new(0) });
 
     fn pool() -> &'static Pool {
-        let limits = || vec![MemoryLimit { bytes: LIMIT_BYTES, used_bytes: USED_BYTES.get(), set_by: "the test" }];
+        let limits = || {
+            vec![MemoryLimit { bytes: LIMIT_BYTES, used_bytes: USED_BYTES.get(), set_by: "the test", is_shared: false }]
+        };
         Box::leak(Box::new(Pool::new(limits)))
     }
 

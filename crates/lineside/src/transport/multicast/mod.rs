@@ -31,7 +31,7 @@ use self::fresh_port::FreshPort;
 use self::relay::Relay;
 use self::room::Gauge;
 use self::scout::Scout;
-use self::sockets::{arrival_index, open_group_sender, open_known_port, open_receiver, size_buffers};
+use self::sockets::{arrival_index, buffer_bytes_for, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
 use super::clog::Clog;
 use super::egress::Egress;
@@ -151,7 +151,8 @@ impl Multicast {
             let problem = format!("{} has an MTU of {mtu}; set it to {room} or less on the whole bus", interface.name);
             return Err(Error::bad_setting("max_datagram", config.max_datagram, problem));
         }
-        let granted = size_buffers([&from_groups, &peers, &to_groups], config.socket_buffer_bytes);
+        let buffer_bytes = buffer_bytes_for(config);
+        let granted = size_buffers([&from_groups, &peers, &to_groups], buffer_bytes);
         let mut sockets = Self {
             counters: SocketCounters {
                 receive_buffer_bytes: granted.doing("size the socket buffers")? as u64,
@@ -161,7 +162,7 @@ impl Multicast {
             clog: Clog::default(),
             has_carrier: sys::is_interface_running(&peers, interface.index).unwrap_or(true),
             may_bypass: ports.is_none() && !config.peers.is_empty(),
-            buffer_bytes: config.socket_buffer_bytes,
+            buffer_bytes,
             worth_reading: [true; 2],
             overflow: Default::default(),
             joiner: Joiner::new(Memberships::new(&interface, &config.sources)),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
+use crate::config::DEFAULT_SOCKET_BUFFER_BYTES;
 use crate::error::Doing;
 use crate::ports::is_leaving;
 use crate::sys::Uninherited;
@@ -107,6 +108,15 @@ pub(super) fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Re
     socket.set_reuse_address(true)?;
     socket.bind(&group_and_port.into())?;
     Ok(socket)
+}
+
+/// The kernel charges up to twice as much for a full buffer, and the desks of one cgroup may all stall together.
+pub(super) fn buffer_bytes_for(config: &Config) -> usize {
+    let shared = || sys::memory_limits().into_iter().filter(|it| it.is_shared).map(|it| it.bytes / 64);
+    match config.socket_buffer_bytes {
+        DEFAULT_SOCKET_BUFFER_BYTES => shared().fold(DEFAULT_SOCKET_BUFFER_BYTES, usize::min),
+        chosen => chosen,
+    }
 }
 
 /// Returns the size granted for receiving.
