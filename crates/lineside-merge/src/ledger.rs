@@ -221,7 +221,7 @@ impl Ledger {
         let later = self.history.partition_point(|mark| mark.uptime <= uptime);
         let mark = self.history[later.checked_sub(1)?];
         // The mark may be from long before, if the process was paused.
-        Some(Located { position: Position::new(self.run, mark.through), was_level: uptime < mark.lease_until })
+        Some(Located { through: mark.through, was_level: uptime < mark.lease_until })
     }
 
     #[inline]

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use crate::Position;
-
 /// A pledge has at most this many spans. A member that has had more states the latest.
 pub const MAX_SPANS: usize = 8;
 
@@ -63,8 +61,8 @@ impl Pledge {
 /// A member's answer to the question of how far it had read at some time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Located {
-    /// The source had reached at least this position by then.
-    pub position: Position,
+    /// The member's `through` at that time, or a little before it.
+    pub through: u64,
     /// Whether the member's lease held at that time.
     pub was_level: bool,
 }

@@ -2,33 +2,8 @@
 
 mod common;
 
-use common::{A, B, SUBSCRIPTION, config, follow, ms, pledge, record, started};
-use lineside_merge::{
-    Config, Event, Kind, LimitReached, MemberId, Merge, NotTaken, Position, Rights, Sink, Span, TopicKey,
-};
-
-/// The numbers that were delivered with their first bytes, and the disagreements.
-#[derive(Default)]
-struct Seen {
-    delivered: Vec<(u64, u8)>,
-    disputed: Vec<(MemberId, u64)>,
-}
-
-impl Sink for Seen {
-    fn push(&mut self, event: Event<'_>) {
-        match event {
-            Event::Delivered { position, payload, .. } => self.delivered.push((position.number, payload.unwrap()[0])),
-            Event::Disagreement { member, position, .. } => self.disputed.push((member, position.number)),
-            _ => {}
-        }
-    }
-
-    fn unread_after(&self, _: TopicKey) -> Option<Position> {
-        None
-    }
-
-    fn withdraw(&mut self, _: TopicKey) {}
-}
+use common::{A, B, SUBSCRIPTION, Seen, config, follow, ms, pledge, record, started};
+use lineside_merge::{Config, Kind, LimitReached, MemberId, Merge, NotTaken, Position, Rights, Span, TopicKey};
 
 fn scene(config: Config) -> (Merge, TopicKey, Seen) {
     let mut seen = Seen::default();
@@ -86,8 +61,11 @@ fn a_member_whose_numbers_begin_again_vouches_for_nothing() {
 }
 
 #[test]
-fn malformed_records_and_pledges_change_nothing() {
+fn malformed_runs_records_and_pledges_change_nothing() {
     let (mut merge, key, mut seen) = scene(config());
+    merge.leave(B, &mut seen);
+    merge.join(B, 0, Rights::WholeFeed).unwrap();
+    assert_eq!(merge.declare(B, "a", Kind::Messages, &mut seen), Ok(None));
     for (after, number) in [(0, 0), (5, 5), (6, 5), (0, Position::END)] {
         assert_eq!(merge.record(ms(0), A, key, &record(after, number, &[1]), &mut seen), Err(NotTaken::Malformed));
     }

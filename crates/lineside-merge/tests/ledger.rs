@@ -132,7 +132,7 @@ fn a_member_was_not_level_late_in_a_pause() {
     ledger.note_time(ms(100));
     ledger.skip_to(90).unwrap();
     ledger.note_time(ms(5000));
-    let located = |was_level| Some(Located { position: Position::new(7, 3), was_level });
+    let located = |was_level| Some(Located { through: 3, was_level });
     assert_eq!([99, 599, 600].map(|at| ledger.locate(ms(at))), [None, located(true), located(false)]);
 }
 
@@ -143,5 +143,5 @@ fn the_history_reaches_back_one_window() {
         ledger.skip_to(number).unwrap();
         ledger.note_time(ms(number * 10));
     }
-    assert_eq!([19_999, 20_000].map(|at| ledger.locate(ms(at)).map(|it| it.position.number)), [None, Some(2000)]);
+    assert_eq!([19_999, 20_000].map(|at| ledger.locate(ms(at)).map(|it| it.through)), [None, Some(2000)]);
 }

@@ -12,9 +12,10 @@ use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
 use crate::{Basis, Event, Kind, MemberId, Pledge, Position, Record, Sink, TopicKey};
 
 impl Merge {
-    /// Adds a member's epoch, unless it is known. The merge ignores a member until it has joined.
+    /// Adds a member's epoch, unless it is known. The merge ignores a member until it has joined, and one that gives the
+    /// run 0, which no ledger has.
     pub fn join(&mut self, id: MemberId, run: u64, rights: Rights) -> Result<(), LimitReached> {
-        if self.member(id).is_none() {
+        if run > 0 && self.member(id).is_none() {
             if self.members.len() >= self.config.max_members {
                 return Err(LimitReached::Members);
             }

@@ -94,9 +94,7 @@ impl Member {
         let (last, earlier) = self.pledge.spans.split_last()?;
         // The last span grows for as long as the member is open.
         let last = Span { through: if self.pledge.is_closed { last.through } else { Position::END }, ..*last };
-        let span = earlier.iter().chain([&last]).find(|span| from < self.position(span.through));
-        // A member that began at the very end of its run still shows that the run is over.
-        let span = span.or((last.after == Position::END && cursor < self.position(last.after)).then_some(&last))?;
+        let span = earlier.iter().chain([&last]).find(|span| from < self.position(span.through))?;
         Some(from.max(self.position(span.after)))
     }
 }

@@ -139,7 +139,7 @@ impl Merge {
 
     /// Takes a member's answer, from [`Ledger::locate`](crate::Ledger::locate). The next review acts on it.
     pub fn answer(&mut self, now: Duration, member: MemberId, id: SubscriptionId, answer: Option<Located>) {
-        if self.member(member).is_some_and(Member::speaks_for_feed)
+        if let Some(member) = self.members.iter().find(|it| it.id == member && it.speaks_for_feed())
             && let Some(subscription) = self.subscriptions.iter_mut().find(|it| it.id == id)
             && let Phase::Locating(locating) = &mut subscription.phase
         {

@@ -50,12 +50,12 @@ impl Locating {
         Self { since, answered: SmallVec::new(), first_answer_at: None, highest: None, has_level_answer: false }
     }
 
-    pub fn hear(&mut self, now: Duration, member: MemberId, answer: Option<Located>) {
-        if !self.answered.contains(&member) {
-            self.answered.push(member);
+    pub fn hear(&mut self, now: Duration, member: &Member, answer: Option<Located>) {
+        if !self.answered.contains(&member.id) {
+            self.answered.push(member.id);
         }
         self.first_answer_at.get_or_insert(now);
-        self.highest = self.highest.max(answer.map(|it| it.position));
+        self.highest = self.highest.max(answer.map(|it| member.position(it.through)));
         self.has_level_answer |= answer.is_some_and(|it| it.was_level);
     }
 

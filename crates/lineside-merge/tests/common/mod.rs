@@ -1,10 +1,12 @@
 //! A merge that is driven by hand.
 
+#![allow(dead_code, reason = "each test program uses a part of this")]
+
 use std::time::Duration;
 
 use lineside_merge::{
-    Config, Kind, Lease, Located, MemberId, Merge, Pledge, Position, Record, Rights, Sink, Span, SubscriptionId,
-    TopicKey,
+    Cause, Config, Event, Kind, Lease, Located, MemberId, Merge, Pledge, Position, Record, Rights, Sink, Span, Subject,
+    SubscriptionId, TopicKey,
 };
 
 pub const A: MemberId = MemberId(1);
@@ -34,7 +36,7 @@ pub fn started(config: Config, sink: &mut impl Sink) -> Merge {
     let mut merge = Merge::new(config);
     [A, B].into_iter().for_each(|member| merge.join(member, 1, Rights::WholeFeed).unwrap());
     merge.subscribe(ms(0), SUBSCRIPTION, "", ms(0), None);
-    merge.answer(ms(0), A, SUBSCRIPTION, Some(Located { position: Position::start_of(1), was_level: true }));
+    merge.answer(ms(0), A, SUBSCRIPTION, Some(Located { through: 0, was_level: true }));
     merge.review(ms(0), sink);
     [A, B].into_iter().for_each(|member| merge.restart_catalog(member));
     merge
@@ -57,4 +59,36 @@ pub fn record(after: u64, number: u64, payload: &[u8]) -> Record<'_> {
 pub fn pledge(uptime: Duration, through: u64) -> Pledge {
     let lease = Some(Lease { level_at: uptime, until: uptime + ms(500) });
     Pledge { uptime, spans: [Span { after: 0, through }].into_iter().collect(), lease, ..Pledge::default() }
+}
+
+/// What a merge has given.
+#[derive(Default)]
+pub struct Seen {
+    /// Each number, with the first byte of its payload.
+    pub delivered: Vec<(u64, u8)>,
+    pub disputed: Vec<(MemberId, u64)>,
+    /// Each with its `after`, and its `through` unless it is open.
+    pub notices: Vec<(Subject, u64, Option<u64>, Cause)>,
+    pub dropped: usize,
+}
+
+impl Sink for Seen {
+    fn push(&mut self, event: Event<'_>) {
+        match event {
+            Event::Delivered { position, payload, .. } => self.delivered.push((position.number, payload.unwrap()[0])),
+            Event::Disagreement { member, position, .. } => self.disputed.push((member, position.number)),
+            Event::Loss { subject, after, through, cause } => {
+                self.notices.push((subject, after.number, Some(through.number), cause));
+            }
+            Event::OpenLoss { subject, after, cause } => self.notices.push((subject, after.number, None, cause)),
+            Event::Dropped(_) => self.dropped += 1,
+            _ => {}
+        }
+    }
+
+    fn unread_after(&self, _: TopicKey) -> Option<Position> {
+        None
+    }
+
+    fn withdraw(&mut self, _: TopicKey) {}
 }

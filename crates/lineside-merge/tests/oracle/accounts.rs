@@ -23,7 +23,7 @@ pub enum Rule {
     SilentRewind,
     /// A notice is empty, or names positions that the source has not reached.
     NoticeOfNothing,
-    /// A rewind is refused positions although nothing later had been told.
+    /// A rewind is refused positions although nothing later had been told, or that a running subscription already has.
     FalseOvertaken,
     /// Something comes outside its run's `NewRun` and `Closed`.
     RunsMixed,
@@ -237,8 +237,9 @@ impl Accounts {
         let is_in_run = after.run == self.run && through.run == self.run && !self.is_closed;
         match (about, cause) {
             (About::Topic(name), Cause::Overtaken) => {
-                let account = &mut self.names[name];
+                let account = &self.names[name];
                 require!(through <= account.told.max(account.withdrawn), FalseOvertaken, item);
+                require!(account.owed_from.is_none_or(|from| through <= from), FalseOvertaken, item);
             }
             (About::Pattern(_), Cause::Overtaken) => {
                 let run_floor = if self.is_closed { Position::end_of(self.run) } else { Position::start_of(self.run) };
