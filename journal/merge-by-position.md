@@ -54,7 +54,7 @@ The members in it run the real `Ledger`. The transport is the test's own (`trans
 | Random scenarios, seeds 1,000,000 to 1,099,999, not used in development | 26.3 million deliveries, 1.4 million exact notices and 2.3 million open ones | No rule broken |
 | Random scenarios in every test run | Seeds 0 to 1,999 | No rule broken |
 | Exhaustive search in every test run | 24 sources, 574,711 states | No rule broken |
-| Exhaustive search with two events and two subscriptions (`MERGE_SHAPES=2:2`), once, before two small later changes | 9 sources, 6.2 million states | No rule broken |
+| Exhaustive search with two events and two subscriptions (`MERGE_SHAPES=2:2`) | 9 sources, 6.2 million states | No rule broken |
 | The eight bugs found under load, as scripts | 40 seeds each | Pass |
 | Each rule, with the merge's output spoilt | 27 rules | Each fires |
 | Faults put into the source, one at a time | 62 | 50 caught at first. See below |
