@@ -1,4 +1,4 @@
-# Two prices and one latch
+# Two prices and one latch (superseded by [linger steps](linger-steps.md), except for full links)
 
 Everything here is simulated, in one draw. *Old* is f6e956b.
 

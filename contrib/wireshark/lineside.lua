@@ -38,7 +38,7 @@ local layouts = {
             [13] = "keepers number", [14] = "neighbour address", [15] = "neighbour_uptime time",
             [16] = "message_bytes number", [17] = "linger time", [18] = "audience number",
             [19] = "typical_loss_ppm number", [20] = "askers number", [21] = "replayed number",
-            [22] = "shadow_speed number", [23] = "is_cheapest flag", [24] = "is_merged flag", [25] = "is_hurried flag",
+            [22] = "shadow_speed number", [23] = "linger_step number", [24] = "is_merged flag", [25] = "is_hurried flag",
         },
     },
     Boot = { "boot_id tag", "born_after time" },
@@ -59,7 +59,7 @@ local layouts = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
         "gets_only_short flag", "is_rationed flag", "pause time",
-        sections = { [1] = "desk_name text" },
+        sections = { [1] = "desk_name text", [2] = "wanted_step number" },
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = {

@@ -117,7 +117,7 @@ impl Publisher {
                 }
                 if hello.token == token {
                     self.audience.take_report(now, from, &hello);
-                    if self.lanes.count_vote(now, self.audience.voter(from), hello.report.verdict) {
+                    if self.lanes.count_vote(now, self.audience.voter(from), &hello.report) {
                         self.heartbeat_timer.hurry();
                     }
                     self.roster.take_report(now, from, &hello);

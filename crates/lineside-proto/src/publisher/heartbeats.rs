@@ -209,7 +209,7 @@ impl Publisher {
             replayed: self.catch_up.sharers,
             audience: self.audience.size_with_newcomers(),
             shadow_speed: self.catch_up.speed,
-            is_cheapest: self.lanes.is_cheapest(),
+            linger_step: self.lanes.linger_step(),
             is_merged: self.map.is_merged,
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
             foreigner: self.other_formats.first(),

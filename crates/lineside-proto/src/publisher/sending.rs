@@ -6,10 +6,14 @@ use super::parts::{Life, Publisher};
 use super::scheduler::{LaneState, Turn};
 use crate::lans::Reach;
 use crate::time::ms;
+use crate::wire::LingerStep;
 use crate::{Destination, Instant, Transmit};
 
 /// A heartbeat this late means that the process was not running.
 const STOPPED: Duration = ms(100);
+
+/// Messages that have gathered in a driver leave in one burst, so no more than so many bytes may gather.
+const GATHERED_BYTES: f64 = 6000.0;
 
 impl Publisher {
     /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
@@ -46,6 +50,18 @@ impl Publisher {
     /// or for the lanes to open. A driver may then hold its application back, and in doing so waits for no subscriber.
     pub fn is_overrun(&self, now: Instant) -> bool {
         self.lanes.is_overrun(now)
+    }
+
+    /// How long a driver may let new messages gather before it passes them on, since their packets would wait anyway.
+    pub fn messages_may_wait(&self) -> Duration {
+        let bytes_per_second = self.published.per_second() * f64::from(self.mean_message_bytes());
+        let for_burst = Duration::from_secs_f64(GATHERED_BYTES / bytes_per_second.max(1.0));
+        self.lanes.linger_step().round().min(for_burst).min(LingerStep::new(1).round())
+    }
+
+    /// Under a steady load, the driver's thread ran this long after its sleep should have ended.
+    pub fn note_wake_up(&mut self, now: Instant, late_by: Duration) {
+        self.lanes.note_wake_up(now, late_by);
     }
 
     /// The driver has had to wait for room on its link, and so was not late for want of a core.

@@ -6,8 +6,8 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::{
-    Field, Foreigner, LastEnd, Layout, List, Malformed, Pledge, Reader, Sighting, Speed, StateSummary, Tag, Turnover,
-    Writer, layout,
+    Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Pledge, Reader, Sighting, Speed, StateSummary, Tag,
+    Turnover, Writer, layout,
 };
 use crate::{Group, StreamId};
 
@@ -82,8 +82,8 @@ layout! {
         21 => pub replayed: u16,
         /// That of its shadows, or 0 if they are not in use.
         22 => pub shadow_speed: Speed,
-        /// Its lanes are at their cheapest price, since some link has little room.
-        23 => pub is_cheapest: bool,
+        /// How long its packets wait to fill, since desks are short of CPU or some link has little room.
+        23 => pub linger_step: LingerStep,
         /// Some of its lanes have been merged, and bring their listeners more that they do not want.
         24 => pub is_merged: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.

@@ -98,7 +98,7 @@ fn one_host_that_poses_as_many_desks_does_not_decide_the_price_of_all() {
             siege.bus.run(ms(100));
         }
         let prices = siege.sent.take().into_iter().filter_map(|it| match it.body() {
-            Body::Heartbeat(beat) => Some(beat.is_cheapest),
+            Body::Heartbeat(beat) => Some(beat.linger_step.is_longest()),
             _ => None,
         });
         prices.max().unwrap()

@@ -21,6 +21,7 @@ mod isolation;
 mod join_points;
 mod late_sends;
 mod limits;
+mod linger_steps;
 mod long_lists;
 mod many_desks;
 mod max_age;

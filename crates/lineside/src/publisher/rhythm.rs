@@ -31,6 +31,8 @@ pub(super) struct Rhythm {
     expects_flush: bool,
     /// Each message earns one round, so a lone one causes no extra wake-up and a steady flow bridges its pauses.
     rounds_earned: u32,
+    /// How long the protocol lets messages gather, since their packets would wait for a turn anyway.
+    pub(super) messages_may_wait: Duration,
 }
 
 /// How the background thread is to sleep.
@@ -38,11 +40,19 @@ pub(super) struct Sleep {
     pub(super) until: Instant,
     /// False if the sleep is so short that datagrams can wait for its end.
     pub(super) listens: bool,
+    /// Messages keep coming, so the thread's own wake-ups are part of the machine's load.
+    pub(super) is_busy: bool,
 }
 
 impl Rhythm {
     pub(super) fn new(now: Instant) -> Self {
-        Self { wake_at: now, alarm_is_set: false, expects_flush: false, rounds_earned: 0 }
+        Self {
+            wake_at: now,
+            alarm_is_set: false,
+            expects_flush: false,
+            rounds_earned: 0,
+            messages_may_wait: Duration::ZERO,
+        }
     }
 
     pub(super) fn published(&mut self, now: Instant, alarm: &Alarm) {
@@ -84,10 +94,10 @@ impl Rhythm {
         if std::mem::take(&mut self.alarm_is_set) {
             alarm.clear();
         }
-        Sleep { until: self.wake_at, listens: self.expects_flush || !is_busy }
+        Sleep { until: self.wake_at, listens: !is_busy || self.patience() > BUSY_PATIENCE, is_busy }
     }
 
     fn patience(&self) -> Duration {
-        if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE }
+        if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE.max(self.messages_may_wait) }
     }
 }

@@ -1,11 +1,11 @@
-//! What a desk tells a publisher of its price: that it needs the cheapest, or that the cheapest has not helped.
+//! What a desk asks of a publisher's linger: the next step, the longest, or nothing since the longest has not helped.
 
 use std::time::Duration;
 
 use crate::Instant;
 use crate::time::ms;
 use crate::tuning::{CURED_WITHIN, STEP};
-use crate::wire::Verdict;
+use crate::wire::{LingerStep, Verdict};
 
 /// An uncured desk has its say again after this long, or once its loss has fallen to this part of its worst.
 const SILENCED_FOR: Duration = ms(30_000);
@@ -14,11 +14,13 @@ const IMPROVED: f64 = 0.75;
 /// What a step has shown.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Symptoms {
-    pub is_cheapest: bool,
+    pub step: LingerStep,
     /// The publisher is sending a backlog, ever faster while nobody complains.
     pub is_making_up: bool,
     /// The lanes fill the path by themselves.
     pub is_congested: bool,
+    /// Only short waits show that, which a shortage of CPU at either end would explain.
+    pub is_mild: bool,
     /// They leave too little of it to catch up in time.
     pub is_starved: bool,
     pub has_backlog: bool,
@@ -32,6 +34,7 @@ pub struct Symptoms {
 #[derive(Debug, Default)]
 pub struct Vote {
     verdict: Verdict,
+    wanted_step: LingerStep,
     /// What it has said of the backlog that the publisher is sending.
     of_backlog: Verdict,
     needs_room: bool,
@@ -51,9 +54,26 @@ impl Vote {
         self.verdict
     }
 
+    /// The step that it asks for while its trouble is mild. Its verdict is what asks for the longest.
+    pub fn wanted_step(&self) -> LingerStep {
+        self.wanted_step
+    }
+
     /// Says whether the publisher should hear of it now.
     pub fn review(&mut self, now: Instant, symptoms: Symptoms) -> bool {
-        let Symptoms { is_cheapest, is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, .. } = symptoms;
+        let Symptoms { step, is_congested, is_mild, .. } = symptoms;
+        let wanted = match step.next() {
+            _ if !(is_congested && is_mild) => LingerStep::SHORTEST,
+            LingerStep::LONGEST => step,
+            next => next,
+        };
+        let wants_more = std::mem::replace(&mut self.wanted_step, wanted) != wanted && wanted > step;
+        self.review_verdict(now, Symptoms { is_congested: is_congested && !is_mild, ..symptoms }) || wants_more
+    }
+
+    fn review_verdict(&mut self, now: Instant, symptoms: Symptoms) -> bool {
+        let Symptoms { is_congested, is_starved, has_backlog, loss, is_lossy, is_hopeless, .. } = symptoms;
+        let is_cheapest = symptoms.step.is_longest();
         if !is_cheapest || !is_hopeless {
             self.had_hope_at = now;
         }

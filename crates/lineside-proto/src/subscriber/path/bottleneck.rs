@@ -44,6 +44,11 @@ impl Bottleneck {
         }
     }
 
+    /// The bytes a second of all publishers' messages, wanted or not.
+    pub fn bus(&self) -> f64 {
+        self.bus
+    }
+
     #[inline]
     pub(super) fn note_datagram(&mut self, came_at: Instant, bytes: usize) {
         (self.bytes, self.sample) = (self.bytes + bytes, None);

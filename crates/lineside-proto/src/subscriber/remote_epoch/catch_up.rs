@@ -134,7 +134,7 @@ impl RemoteEpoch {
         self.live.shadows.leave_by(now, &mut desk.groups);
         let has_verdict = self.live.review_price(now, &self.recovery, desk);
         let has_news = self.live.lanes.leave_by(now, &mut desk.groups)
-            || (self.live.is_cheapest && desk.width.get() != self.live.width);
+            || (self.live.is_cheapest() && desk.width.get() != self.live.width);
         if has_verdict || (has_news && !self.contact.reports_seldom()) {
             self.contact.report_soon(now);
         }
@@ -174,7 +174,7 @@ impl RemoteEpoch {
         // A request takes a round trip of the window, and any change of speed another.
         let round_trip = self.contact.last_trip;
         let is_new = !was_fetching || self.recovery.catch_up.fetching_for(now) + STEP * 4 < round_trip;
-        if is_new && !lacking.is_empty() && !self.live.is_cheapest {
+        if is_new && !lacking.is_empty() && !self.live.is_cheapest() {
             self.reckon_debt(now);
             let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
             if self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE {
@@ -188,7 +188,7 @@ impl RemoteEpoch {
                 self.contact.measure_afresh(now);
             }
         }
-        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.live.is_cheapest {
+        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.live.is_cheapest() {
             desk.controller.make_up_for_stops(now, self.recovery.catch_up.delay.mean_wait);
         }
         let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
@@ -202,7 +202,7 @@ impl RemoteEpoch {
         }
         let mut fetch = self.recovery.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
-        fetch.is_congested |= self.live.is_cheapest && self.live.calm.has_had_queue(now, true);
+        fetch.is_congested |= self.live.is_cheapest() && self.live.calm.has_had_queue(now, true);
         fetch.is_congested &= self.recovery.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {
             (fetch.can_share, fetch.interval) = (false, self.recovery.catch_up.interval_in_fits);

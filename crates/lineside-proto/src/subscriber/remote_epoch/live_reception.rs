@@ -12,14 +12,26 @@ use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Symptoms, Vote, W
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, LARGE_AUDIENCE, LONGEST_OUTAGE, STARVED_SPEED};
-use crate::wire::{Body, Heartbeat, LaneHeader, Width};
+use crate::tuning::{CAUTIOUS_BACKOFF, CHEAPEST_ROUND, LARGE_AUDIENCE, LONGEST_OUTAGE, SMALL_BUS, STARVED_SPEED};
+use crate::wire::{Body, Heartbeat, LaneHeader, LingerStep, Width};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
 
 /// A desk is starved if it cannot pay its debt in one part in so many of the window.
 const PAID_IN_PART_OF_WINDOW: f64 = 3.0;
+
+/// A longer linger has this long to drain the queues before a desk asks for the next step.
+const STEP_SHOWS_AFTER: Duration = ms(200);
+
+/// A longer queue than this is about to overflow, and cannot wait for each step to be tried.
+const LONGEST_MILD_WAIT: Duration = ms(150);
+
+/// While trouble is mild, NAKs are spread over no more than this.
+const MILD_BACKOFF: Duration = ms(2);
+
+/// Unicast repair for all of a lane's listeners cannot be what fills a path while it is under this share of the lane.
+const SLIGHT_REPAIR: f64 = 0.25;
 
 /// What a packet on a lane calls for.
 pub(super) struct LaneNews {
@@ -41,8 +53,11 @@ pub(in crate::subscriber) struct LiveReception {
     pub(super) is_merged: bool,
     /// Its last heartbeat waited in a long queue before it reached the socket.
     pub(super) came_late: bool,
-    /// Its lanes are at their cheapest price.
-    pub(super) is_cheapest: bool,
+    /// How long its packets wait to fill, and when the last rise in that has had time to drain the queues.
+    step: LingerStep,
+    step_shows_at: Instant,
+    /// Nothing but short waits speaks of a full path, as of the last review.
+    is_mild: bool,
     /// The publisher is sending the backlog of a stop.
     pub(super) is_making_up: bool,
     pub(super) vote: Vote,
@@ -70,7 +85,9 @@ impl LiveReception {
             is_hurried: false,
             is_merged: false,
             came_late: false,
-            is_cheapest: false,
+            step: LingerStep::SHORTEST,
+            step_shows_at: now,
+            is_mild: false,
             is_making_up: false,
             vote: Vote::default(),
             width: Width::default(),
@@ -94,8 +111,33 @@ impl LiveReception {
         self.shadows.leave_all(groups);
     }
 
-    /// Says whether its verdict on the lanes' price is news.
+    pub(super) fn is_cheapest(&self) -> bool {
+        self.step.is_longest()
+    }
+
+    pub(super) fn hear_linger_step(&mut self, now: Instant, step: LingerStep) {
+        if std::mem::replace(&mut self.step, step) < step {
+            self.step_shows_at = now + STEP_SHOWS_AFTER;
+        }
+    }
+
+    /// Whether a shortage of CPU at either end would explain all signs of a full path.
+    ///
+    /// CPU is spent by the packet and by the wake-up, so a few milliseconds of linger save most of what the longest
+    /// would. A full link needs every byte saved at once, since it is losing packets meanwhile.
+    fn is_trouble_mild(&self, now: Instant, recovery: &Recovery, desk: &Desk) -> bool {
+        let longest_wait = if self.step.next().is_longest() { CHEAPEST_ROUND } else { LONGEST_MILD_WAIT };
+        // A small bus has slow ports sooner than full cores.
+        let is_small = desk.width.bottleneck.bus() <= SMALL_BUS;
+        let is_narrow = is_small || desk.width.get() == Width::Filled || desk.width.bottleneck.room().is_some();
+        let is_losing = !desk.controller.loss.is_usual() || desk.swamp.has_overflowed_lately(now);
+        !(self.is_cheapest() || self.is_making_up || is_narrow || is_losing)
+            && recovery.catch_up.delay.queue() < longest_wait
+    }
+
+    /// Says whether what it asks of the publisher's linger is news.
     pub(super) fn review_price(&mut self, now: Instant, recovery: &Recovery, desk: &mut Desk) -> bool {
+        self.is_mild = self.is_trouble_mild(now, recovery, desk);
         let controller = &desk.controller;
         if self.is_being_heard(now) && (recovery.has_queue() || controller.loss.is_proven_heavy()) {
             self.calm.note_full(now);
@@ -103,12 +145,12 @@ impl LiveReception {
         if recovery.has_queue() {
             self.calm.note_queue(now);
         }
-        if controller.loss.is_heavy() || (self.is_cheapest && controller.is_in_policed_crowd(now)) {
+        if controller.loss.is_heavy() || (self.step.is_longest() && controller.is_in_policed_crowd(now)) {
             self.calm.note_trouble(now, &mut desk.rng);
         }
         // Catch-up gives way to a queue, so one that outlasts it is the lanes' own.
         let is_slight = controller.greatest_speed() <= STARVED_SPEED;
-        if !is_slight {
+        if !is_slight || (self.is_mild && now < self.step_shows_at) {
             self.calm.end_spell();
         }
         let needed = recovery.catch_up.needed_speed(recovery.backlog_bytes()) * PAID_IN_PART_OF_WINDOW;
@@ -116,7 +158,8 @@ impl LiveReception {
         // Quick lanes would leave a crowd that keeps meeting a policer no room at all.
         let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);
         let symptoms = Symptoms {
-            is_cheapest: self.is_cheapest,
+            step: self.step,
+            is_mild: self.is_mild,
             is_making_up: self.is_making_up,
             is_congested: self.calm.is_congested(now),
             is_starved: is_starved || is_policed,
@@ -224,7 +267,7 @@ impl LiveReception {
             self.backoff.delay = self.calm.hear(desk.came_at, header.sent_at, is_new_gap, bench.rng);
             // Unicast repair is elastic too. Once a path has been full, its room is left to the shadows until they have done.
             // Where even the cheapest lanes are a tight fit, symbols mend all who are behind it for less.
-            let is_scarce = self.calm.is_tight(now, self.is_cheapest) || controller.are_shadows_in_use();
+            let is_scarce = self.calm.is_tight(now, self.step.is_longest()) || controller.are_shadows_in_use();
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
@@ -232,14 +275,20 @@ impl LiveReception {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
             } else if controller.loss.is_heavy_by_nature()
                 && !controller.is_in_policed_crowd(now)
-                && !self.calm.has_had_queue(now, self.is_cheapest)
+                && !self.calm.has_had_queue(now, self.step.is_longest())
             {
                 self.backoff.caution = Duration::ZERO;
             } else if !self.backoff.is_clear() {
                 self.backoff.delay += contact.way_back.queue();
-                if self.is_cheapest {
+                if self.step.is_longest() {
                     self.backoff.caution = CAUTIOUS_BACKOFF;
                 }
+            }
+            self.backoff.is_mild = self.is_mild && !controller.is_fetching();
+            if self.backoff.is_mild {
+                let is_repair_slight = f64::from(header.listeners) * controller.loss.recent() < SLIGHT_REPAIR;
+                self.backoff.caution =
+                    self.backoff.caution.min(if is_repair_slight { Duration::ZERO } else { MILD_BACKOFF });
             }
         }
         if let Some(missed) = missed.filter(|_| !was_away) {

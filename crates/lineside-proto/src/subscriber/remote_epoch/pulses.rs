@@ -79,7 +79,8 @@ impl RemoteEpoch {
         self.streams.lateness.hear(beat);
         if !self.is_over() {
             self.live.lanes.linger = beat.linger.min(ms(100));
-            (self.live.is_merged, self.live.is_cheapest) = (beat.is_merged, beat.is_cheapest);
+            self.live.is_merged = beat.is_merged;
+            self.live.hear_linger_step(now, beat.linger_step);
             self.live.is_making_up = beat.unsent_for > GENTLE_WAIT;
             self.live.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
@@ -87,7 +88,7 @@ impl RemoteEpoch {
                 self.contact.pulse.hear_beat(beat.stopped_for);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(
-                    beat.is_cheapest,
+                    beat.linger_step.is_longest(),
                     (beat.audience, publishers),
                     self.recovery.catch_up.whole_rate,
                 );

@@ -236,7 +236,7 @@ impl RemoteEpoch {
             && self.live.vote.get() == Verdict::Content
             && self.live.silent_lanes.count() == 0
             && self.recovery.catch_up.delay.delay < STEP
-            && !(self.live.is_cheapest || self.recovery.catch_up.has_large_debt || self.is_stale())
+            && !(self.live.is_cheapest() || self.recovery.catch_up.has_large_debt || self.is_stale())
     }
 
     pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
@@ -252,6 +252,7 @@ impl RemoteEpoch {
             round_trip: self.contact.round_trip(),
             backlog: self.recovery.backlog,
             verdict: self.live.vote.get(),
+            wanted_step: self.live.vote.wanted_step(),
             width: self.live.width,
             behind_by: desk.behind_by,
             silent_lanes: self.silent_lane_count() as u16,

@@ -1,0 +1,127 @@
+//! The linger follows the trouble: short waits cost desks milliseconds, and only a full link brings the longest step.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lineside_proto::Purpose;
+use lineside_proto::wire::Body;
+
+use crate::harness::{Bus, Fate, Node, ms};
+
+/// Three desks, and a publisher of 5 MB a second, which is too much for a small bus. Topic `t.thin` is for desk 0.
+fn busy_bus() -> (Bus, Node, [Node; 3]) {
+    let mut bus = Bus::new();
+    let desks = ["t.>", "t.busy", "t.busy"].map(|pattern| bus.start_subscriber(pattern));
+    desks.iter().for_each(|&desk| bus.enlarge_socket(desk));
+    let feed = bus.start_publisher("feed");
+    ["t.busy", "t.thin"].into_iter().for_each(|topic| bus.declare(feed, topic, &[topic]));
+    bus.keep_publishing(feed, "t.busy", 1000, Duration::from_micros(200));
+    bus.keep_publishing(feed, "t.thin", 100, ms(7));
+    bus.run(ms(500));
+    (bus, feed, desks)
+}
+
+/// The linger steps that heartbeats state in this time, without repeats.
+fn steps_during(bus: &mut Bus, time: Duration) -> Vec<usize> {
+    let sent = bus.net.record(|it| matches!(it.body(), Body::Heartbeat(_)));
+    bus.run(time);
+    let step = |body| if let Body::Heartbeat(beat) = body { beat.linger_step.index() } else { unreachable!() };
+    let mut steps = Vec::from_iter(sent.borrow().iter().map(|it| step(it.body())));
+    steps.dedup();
+    steps
+}
+
+/// Until the result is cleared, all that is sent to these desks is 10 to 15 ms late, and comes in clumps, as it does
+/// where the kernel waits for a core.
+fn crowd_hosts(bus: &mut Bus, desks: [Node; 2]) -> Rc<Cell<bool>> {
+    let (is_crowded, mut uptime) = (Rc::new(Cell::new(true)), Duration::ZERO);
+    let is_still_crowded = is_crowded.clone();
+    bus.net.filter(move |datagram, _| {
+        if let Body::Data(data) = datagram.body() {
+            uptime = data.lane.sent_at;
+        }
+        let wait = ms(15) - Duration::from_micros(uptime.as_micros() as u64 % 5000);
+        if is_still_crowded.get() && desks.contains(&datagram.to) { Fate::Late(wait) } else { Fate::Arrives }
+    });
+    is_crowded
+}
+
+#[test]
+fn a_short_wait_for_cores_at_two_hosts_costs_other_desks_under_3_ms() {
+    let (mut bus, feed, [healthy, crowded @ ..]) = busy_bus();
+    let at_start = bus.worst_latency(healthy);
+    let is_crowded = crowd_hosts(&mut bus, crowded);
+    assert_eq!(steps_during(&mut bus, ms(150)), [0, 1]);
+    is_crowded.set(false);
+    assert_eq!(steps_during(&mut bus, ms(2000)), [1]);
+    assert_eq!(bus.worst_latency(healthy), at_start);
+
+    bus.stop_publishing();
+    bus.run(ms(100));
+    bus.publish(feed, "t.thin", 1);
+    bus.run(ms(3));
+    bus.assert_got_all(healthy, feed, "t.thin");
+}
+
+#[test]
+fn heavy_loss_at_two_hosts_brings_the_longest_step_without_the_others() {
+    let (mut bus, _, [_, lossy @ ..]) = busy_bus();
+    let mut sent = [0; 2];
+    bus.net.lose(move |it| {
+        lossy.iter().position(|&desk| desk == it.to).filter(|_| it.purpose == Purpose::Data).is_some_and(|desk| {
+            sent[desk] += 1;
+            sent[desk] % 3 == 0
+        })
+    });
+    assert_eq!(steps_during(&mut bus, ms(400)), [0, 4]);
+}
+
+#[test]
+fn a_crowded_publisher_sends_the_packets_of_all_its_lanes_together() {
+    let mut bus = Bus::new();
+    let desks = Vec::from_iter((0..5).map(|topic| bus.start_subscriber(&format!("t.{topic}"))));
+    let feed = bus.start_publisher("feed");
+    (0..5).for_each(|n| bus.keep_publishing(feed, &format!("t.{n}"), 200, Duration::from_micros(700 + 90 * n)));
+    bus.run(ms(3000));
+    let sending_times = |bus: &mut Bus| {
+        let sent = bus.net.record(|it| matches!(it.purpose, Purpose::Data | Purpose::Probe));
+        bus.run(ms(300));
+        let mut times = Vec::from_iter(sent.borrow().iter().map(|it| match it.body() {
+            Body::Data(data) => data.lane.sent_at,
+            Body::Probe(lane) => lane.sent_at,
+            _ => unreachable!(),
+        }));
+        times.dedup();
+        times.len()
+    };
+    assert!(sending_times(&mut bus) > 1000);
+
+    let (publisher, now) = bus.publisher(feed);
+    (0..20).for_each(|_| publisher.note_wake_up(now, ms(1)));
+    bus.run(ms(100));
+    assert_eq!(sending_times(&mut bus), 200);
+    assert_eq!(bus.publisher(feed).0.counters().cheapest, 0);
+    bus.stop_publishing();
+    bus.run(ms(2));
+    desks.iter().enumerate().for_each(|(topic, &desk)| bus.assert_got_all(desk, feed, &format!("t.{topic}")));
+}
+
+/// A desk whose packets have lately waited loses one, and its first NAK too.
+#[test]
+fn a_lost_nak_is_repeated_within_milliseconds_after_short_waits() {
+    let (mut bus, feed, [_, crowded @ ..]) = busy_bus();
+    let is_crowded = crowd_hosts(&mut bus, crowded);
+    bus.run(ms(100));
+    is_crowded.set(false);
+    bus.run(ms(60));
+    let mut left = 0..1;
+    bus.net.lose(move |it| it.purpose == Purpose::Data && it.to == crowded[0] && left.next().is_some());
+    bus.net.lose_next(1, Purpose::Nak);
+    let mended = bus.subscriber(crowded[0]).0.counters().packets_mended;
+    bus.run(ms(8));
+    bus.stop_publishing();
+    bus.run(ms(2));
+    assert_eq!(bus.subscriber(crowded[0]).0.counters().packets_mended, mended + 1);
+    bus.assert_got_all(crowded[0], feed, "t.busy");
+}
