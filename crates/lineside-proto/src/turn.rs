@@ -10,6 +10,21 @@ use crate::{Instant, Membership, Subscriber};
 /// How long an application is away before its driver stands in for it. The driver may take as long again to begin.
 pub const STANDBY_AFTER: Duration = Duration::from_millis(1);
 
+/// How far a driver that has fallen behind reads ahead, into a spool of datagrams that wait to be handled.
+#[derive(Debug)]
+pub struct Spooling;
+
+impl Spooling {
+    /// The spool may take one part in so many of `held_bytes`.
+    pub const PART_OF_HELD_BYTES: usize = 4;
+
+    /// It reads no further while the oldest datagram has waited this long, since the gaps among them must still be mended.
+    pub const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+    /// A flood must leave time to handle something, so one turn reads ahead by no more batches than this.
+    pub const MOST_BATCHES: usize = 16;
+}
+
 /// What one read of the sockets found.
 #[derive(Debug, Clone, Copy)]
 pub struct Received {

@@ -8,6 +8,7 @@ use lineside_proto::lans::Role;
 use lineside_proto::{self as proto, Instant, Membership, PathNotices, Received, Sockets};
 
 use super::allowance::Allowance;
+use super::spool::Spool;
 use crate::config::DEFAULT_HELD_BYTES;
 use crate::counter_page::CounterPage;
 use crate::error::Doing;
@@ -30,6 +31,7 @@ pub(crate) const MOST_LATE_READS: usize = 64;
 pub(crate) struct Engine {
     pub(crate) protocol: proto::Subscriber,
     link: Link,
+    spool: Spool,
     /// The setting, or its present share.
     pub(crate) held_bytes: usize,
     /// Unless `held_bytes` is set.
@@ -84,6 +86,7 @@ impl Engine {
         Ok(Self {
             protocol,
             link,
+            spool: Spool::new(config.max_datagram),
             held_bytes,
             allowance,
             consumed: 0,
@@ -130,7 +133,11 @@ impl Engine {
     }
 
     pub(crate) fn next_turn(&self, now: Instant) -> Instant {
-        let next_read = if self.protocol.has_room() { self.link.lans.next_deadline() } else { Instant::NEVER };
+        let next_read = match self.protocol.has_room() {
+            true if self.spool.is_empty() => self.link.lans.next_deadline(),
+            true => now,
+            false => Instant::NEVER,
+        };
         // On a crowded machine, requests wait for the end of a nap too.
         let timers_at =
             self.protocol.next_turn().max(self.load.yields_until().min(self.protocol.freshness_holds_until()));
@@ -207,11 +214,11 @@ impl Engine {
             self.protocol.list_peers(peers);
         }
         if let Some(allowance) = &mut self.allowance {
-            allowance.note_held(self.protocol.held_bytes());
+            allowance.note_held(self.protocol.held_bytes() + self.spool.bytes());
             self.held_bytes = allowance.bytes();
-            self.protocol.set_held_bytes(self.held_bytes);
         }
-        let mut turn = Turn::new(&mut self.link, began_at, looked_at);
+        self.protocol.set_held_bytes(self.spool.share(self.held_bytes, self.protocol.held_bytes()));
+        let mut turn = Turn::new(&mut self.link, &mut self.spool, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;
         self.first_came_at = turn.first_came_at;
         let (now, received) = turn.finish();
@@ -249,7 +256,7 @@ impl Engine {
 
     /// Makes the changes that the protocol asks for, outside a turn.
     pub(super) fn update_memberships(&mut self, now: Instant) {
-        let mut turn = Turn::new(&mut self.link, now, now);
+        let mut turn = Turn::new(&mut self.link, &mut self.spool, now, now);
         std::iter::from_fn(|| self.protocol.poll_membership()).for_each(|change| turn.change(change));
         turn.finish();
     }
@@ -264,6 +271,7 @@ impl Engine {
 /// The link, as the protocol sees it during one turn.
 struct Turn<'a> {
     link: &'a mut Link,
+    spool: &'a mut Spool,
     now: Instant,
     looked_at: Instant,
     received: usize,
@@ -273,9 +281,10 @@ struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    fn new(link: &'a mut Link, now: Instant, looked_at: Instant) -> Self {
+    fn new(link: &'a mut Link, spool: &'a mut Spool, now: Instant, looked_at: Instant) -> Self {
         Self {
             link,
+            spool,
             now,
             looked_at,
             received: 0,
@@ -309,7 +318,7 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        self.received = self.link.receive_through_queue(|now, waited, from, bytes| {
+        self.received = self.spool.receive(self.link, |now, waited, from, bytes| {
             self.first_came_at = self.first_came_at.min(now - waited);
             protocol.handle_waiting_datagram(now, waited, from, bytes);
             protocol.has_room()

@@ -7,6 +7,7 @@ mod allowance;
 mod batch;
 mod descriptor;
 mod engine;
+mod spool;
 mod standby;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};

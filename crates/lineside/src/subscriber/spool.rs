@@ -1,0 +1,286 @@
+//! Datagrams that have been read from the sockets, and wait to be handled.
+//!
+//! Reading a datagram costs far less than handling it, and either costs far less than having it sent again. So a
+//! subscriber that has fallen behind empties its sockets first. A burst, or a spell without a core, then costs it time but
+//! no packets, and it asks nothing more of its publishers.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use lineside_proto::wire::{Body, Packet};
+use lineside_proto::{Instant, Spooling};
+
+use crate::clock;
+use crate::link::Link;
+use crate::transport::BATCH;
+
+/// Any datagram fits in one.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// Emptied chunks that are kept for reuse, so that a subscriber that is only a little behind does not allocate.
+const MOST_SPARE_CHUNKS: usize = 8;
+
+#[derive(Clone, Copy)]
+struct Entry {
+    came_at: Instant,
+    from: SocketAddrV4,
+    len: usize,
+}
+
+/// Datagrams in order of arrival, stored end to end. None spans two chunks.
+#[derive(Default)]
+struct Queue {
+    entries: VecDeque<Entry>,
+    chunks: VecDeque<Vec<u8>>,
+    /// Where the first entry begins in the first chunk.
+    start: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Spool {
+    /// What all subscribers are sent, and the answers to this one's requests. An answer does not wait behind live data, just
+    /// as it does not in the sockets. Otherwise its request would be repeated, and its round trip would seem long.
+    queues: [Queue; 2],
+    spare: Vec<Vec<u8>>,
+    /// The most that one read can add: a batch from each of two sockets on each of two LANs.
+    read_bytes: usize,
+    limit_bytes: usize,
+}
+
+impl Spool {
+    pub(super) fn new(max_datagram: usize) -> Self {
+        Self { read_bytes: 4 * BATCH * max_datagram, ..Self::default() }
+    }
+
+    /// Takes its part of `held_bytes`, of which the protocol is using some. Returns what the protocol may use.
+    pub(super) fn share(&mut self, held_bytes: usize, used_bytes: usize) -> usize {
+        self.limit_bytes = (held_bytes / Spooling::PART_OF_HELD_BYTES).min(held_bytes.saturating_sub(used_bytes));
+        held_bytes.saturating_sub(self.bytes())
+    }
+
+    /// Hands the oldest datagrams to `handle`, as [`Link::receive_through_queue`] does, and keeps any others that are
+    /// in the sockets. Returns less than [`BATCH`] only if nothing is left, either there or here.
+    pub(super) fn receive(
+        &mut self,
+        link: &mut Link,
+        mut handle: impl FnMut(Instant, Duration, SocketAddrV4, &[u8]) -> bool,
+    ) -> io::Result<usize> {
+        if self.is_empty() {
+            let count = link.receive_through_queue(handle)?;
+            if count >= BATCH {
+                self.read_ahead(link)?;
+            }
+            return Ok(count);
+        }
+        let (are_sockets_empty, now) = (self.read_ahead(link)?, clock::now());
+        let count = self.take_batch(|came_at, from, bytes| _ = handle(now, now - came_at, from, bytes));
+        Ok(if are_sockets_empty && self.is_empty() { count.min(BATCH - 1) } else { BATCH })
+    }
+
+    /// Says whether it emptied the sockets.
+    fn read_ahead(&mut self, link: &mut Link) -> io::Result<bool> {
+        for _ in 0..Spooling::MOST_BATCHES {
+            if !self.has_room(clock::now()) {
+                break;
+            }
+            if link.receive(|now, waited, from, bytes| self.push(now - waited, from, bytes))? < BATCH {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.entries.is_empty())
+    }
+
+    /// The memory that waiting datagrams occupy.
+    pub(super) fn bytes(&self) -> usize {
+        self.queues.iter().map(|it| it.chunks.len() * CHUNK_BYTES + it.entries.len() * size_of::<Entry>()).sum()
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        let mut oldest = self.queues.iter().filter_map(|queue| queue.entries.front());
+        self.bytes() + self.read_bytes <= self.limit_bytes
+            && oldest.all(|entry| now - entry.came_at < Spooling::LONGEST_WAIT)
+    }
+
+    fn push(&mut self, came_at: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        let queue = &mut self.queues[usize::from(is_answer(bytes))];
+        if queue.chunks.back().is_none_or(|last| last.len() + bytes.len() > CHUNK_BYTES) {
+            queue.chunks.push_back(self.spare.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)));
+        }
+        queue.chunks.back_mut().expect("there is a chunk with room").extend_from_slice(bytes);
+        queue.entries.push_back(Entry { came_at, from, len: bytes.len() });
+    }
+
+    /// Hands over the oldest batch of each queue, each datagram with when it came. Returns how many there were.
+    fn take_batch(&mut self, mut handle: impl FnMut(Instant, SocketAddrV4, &[u8])) -> usize {
+        let count = self.queues.iter().map(|queue| queue.entries.len().min(BATCH)).sum();
+        for queue in &mut self.queues {
+            for Entry { came_at, from, len } in std::iter::from_fn(|| queue.entries.pop_front()).take(BATCH) {
+                if queue.start + len > queue.chunks[0].len() {
+                    recycle(queue.chunks.pop_front(), &mut self.spare);
+                    queue.start = 0;
+                }
+                handle(came_at, from, &queue.chunks[0][queue.start..][..len]);
+                queue.start += len;
+            }
+            if queue.entries.is_empty() {
+                recycle(queue.chunks.pop_front(), &mut self.spare);
+                queue.entries.shrink_to(MOST_SPARE_CHUNKS * BATCH);
+                queue.start = 0;
+            }
+        }
+        count
+    }
+}
+
+fn recycle(chunk: Option<Vec<u8>>, spare: &mut Vec<Vec<u8>>) {
+    if let Some(mut chunk) = chunk.filter(|_| spare.len() < MOST_SPARE_CHUNKS) {
+        chunk.clear();
+        spare.push(chunk);
+    }
+}
+
+/// Whether the datagram is of a kind that only one subscriber is sent, and that says nothing of how far the lanes have got.
+fn is_answer(datagram: &[u8]) -> bool {
+    match Packet::parse(datagram).map(|packet| packet.body) {
+        Ok(Body::Resend(data)) => data.is_private,
+        Ok(Body::Replay(_) | Body::Welcome(_) | Body::Located(_) | Body::SnapshotOffer(_) | Body::Filler(_)) => true,
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::fd::{AsFd, BorrowedFd};
+    use std::sync::mpsc;
+
+    use lineside_proto::lans::Role;
+    use lineside_proto::wire::{List, Replay};
+    use lineside_proto::{Epoch, Group};
+
+    use super::*;
+    use crate::Config;
+    use crate::transport::{Datagram, Transport};
+
+    const PUBLISHER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 1), 1000);
+
+    /// Holds whatever the test sends it, and says that each datagram has waited so long.
+    struct Socket(mpsc::Receiver<Vec<u8>>, Duration, File);
+
+    impl AsFd for Socket {
+        fn as_fd(&self) -> BorrowedFd<'_> {
+            self.2.as_fd()
+        }
+    }
+
+    impl Transport for Socket {
+        fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
+            self.receive_timed(&mut |from, bytes, _| deliver(from, bytes))
+        }
+
+        fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
+            Ok(self.0.try_iter().take(BATCH).inspect(|bytes| deliver(PUBLISHER, bytes, self.1)).count())
+        }
+
+        fn local_address(&self) -> SocketAddrV4 {
+            SocketAddrV4::new([192, 0, 2, 2].into(), 1000)
+        }
+
+        fn send(&mut self, _: &[Datagram<'_>]) {}
+
+        fn join(&mut self, _: Group) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn leave(&mut self, _: Group) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    struct Desk {
+        spool: Spool,
+        link: Link,
+        handled: Vec<Vec<u8>>,
+    }
+
+    impl Desk {
+        fn with_waiting(datagrams: &[Vec<u8>], waited: Duration, held_bytes: usize) -> Self {
+            let (sender, receiver) = mpsc::channel();
+            datagrams.iter().for_each(|it| sender.send(it.clone()).unwrap());
+            let (socket, config) = (Socket(receiver, waited, File::open("/dev/null").unwrap()), Config::default());
+            let (link, _) = Link::new(&config, Role::Subscriber, Box::new(socket)).unwrap();
+            let mut spool = Spool::new(config.max_datagram);
+            spool.share(held_bytes, 0);
+            Self { spool, link, handled: Vec::new() }
+        }
+
+        /// Says whether nothing is left.
+        fn take_turn(&mut self) -> bool {
+            let handle = |_, _, _, bytes: &[u8]| {
+                self.handled.push(bytes.to_vec());
+                true
+            };
+            self.spool.receive(&mut self.link, handle).unwrap() < BATCH
+        }
+
+        fn spooled(&self) -> usize {
+            self.spool.queues.iter().map(|queue| queue.entries.len()).sum()
+        }
+    }
+
+    /// They differ in their lengths and in their bytes.
+    fn numbered(count: usize) -> Vec<Vec<u8>> {
+        (0..count).map(|number| vec![(number % 50) as u8; 1 + number * 37 % 1400]).collect()
+    }
+
+    #[test]
+    fn a_burst_leaves_the_socket_in_one_turn_and_is_handled_whole_and_in_order() {
+        let datagrams = numbered(1000);
+        let mut desk = Desk::with_waiting(&datagrams, Duration::ZERO, 1 << 30);
+        assert!(!desk.take_turn());
+        assert_eq!((desk.handled.len(), desk.spooled()), (BATCH, 1000 - BATCH));
+        while !desk.take_turn() {}
+        assert_eq!(desk.handled, datagrams);
+        assert_eq!(desk.spool.bytes(), 0);
+    }
+
+    #[test]
+    fn a_flood_keeps_to_a_quarter_of_held_bytes_and_none_of_it_is_dropped() {
+        for held_bytes in [64 << 10, 4 << 20] {
+            let datagrams = numbered(10_000);
+            let mut desk = Desk::with_waiting(&datagrams, Duration::ZERO, held_bytes);
+            while !desk.take_turn() {
+                assert!(desk.spool.bytes() <= held_bytes / 4);
+                assert_eq!(desk.spool.share(held_bytes, 0) + desk.spool.bytes(), held_bytes);
+            }
+            assert_eq!(desk.handled, datagrams);
+        }
+    }
+
+    #[test]
+    fn a_subscriber_that_is_seconds_behind_reads_only_one_batch_ahead() {
+        let datagrams = numbered(10_000);
+        let mut desk = Desk::with_waiting(&datagrams, Spooling::LONGEST_WAIT, 1 << 30);
+        while !desk.take_turn() {
+            assert!(desk.spooled() <= BATCH);
+        }
+        assert_eq!(desk.handled, datagrams);
+    }
+
+    #[test]
+    fn an_answer_does_not_wait_behind_live_data() {
+        let mut replay = vec![0; 100];
+        let body = Replay { sent_at: Duration::ZERO, number: 1, is_apart: false, records: List::default() };
+        let len = Body::Replay(body).start(Epoch(1), &mut replay).finish();
+        replay.truncate(len);
+        let mut desk = Desk::with_waiting(&[numbered(900), vec![replay.clone()]].concat(), Duration::ZERO, 1 << 30);
+        (0..2).for_each(|_| assert!(!desk.take_turn()));
+        assert_eq!(desk.handled.last(), Some(&replay));
+    }
+}
