@@ -50,7 +50,7 @@ impl Subscriber {
             let feed = self.feeds[slot].insert(RemoteEpoch::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
             feed.life.was_found_late = now - self.reading.until() > SILENT_AFTER;
-            feed.forecast_verdict(&self.desk);
+            feed.review_concern(now, &self.desk);
             self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));
             self.slots.insert(epoch, slot);
             return Some(slot);
@@ -121,7 +121,7 @@ impl Subscriber {
             if self.dormancy.has(slot) {
                 continue;
             }
-            self.feeds[slot].iter_mut().for_each(|feed| feed.forecast_verdict(&self.desk));
+            self.feeds[slot].iter_mut().for_each(|feed| feed.review_concern(now, &self.desk));
             let Some(feed) = &self.feeds[slot] else { continue };
             let is_useless = if feed.contact.token().is_none() {
                 let is_hurried = is_besieged && now > feed.life.found_at + STEP;

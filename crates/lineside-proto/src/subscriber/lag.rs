@@ -19,6 +19,11 @@ impl Subscriber {
         self.hearsay.missed_since()
     }
 
+    /// Whether an epoch may have, or come to have, a topic that this pattern selects. One that is not known may have any.
+    pub fn may_publish(&self, epoch: Epoch, pattern: &str) -> bool {
+        self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref()).is_none_or(|it| it.may_publish(pattern))
+    }
+
     /// Since when a publisher may have begun unheard, because the desk may have been cut off and has not been told all of that time.
     pub fn cut_off_since(&self, now: Instant) -> Option<Instant> {
         let awaited = self.needed_feeds().filter(|it| it.should_be_heard(now) && !it.liveness.has_expired(now));
@@ -150,7 +155,10 @@ impl Subscriber {
         let is_wanted = topic::has_wildcard(pattern) || self.desk.subscriptions.join_point(pattern).is_some();
         let lags = self.feeds.iter().flatten().filter(|it| !it.survey.is_merged).flat_map(|feed| {
             let unnamed = feed.lag_of_unnamed(now, |lag| self.monitor.is_near(lag), &self.desk.subscriptions);
-            [feed.lag_of(now, pattern), unnamed.filter(|&lag| is_wanted && self.monitor.is_too_much(lag))]
+            [
+                feed.lag_of(now, pattern),
+                unnamed.filter(|&lag| is_wanted && self.monitor.is_too_much(lag) && feed.may_publish(pattern)),
+            ]
         });
         let orphans = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
         let orphans = orphans.filter(|&(it, _)| topic::matches(pattern, it) || (is_wanted && it == Loss::UNNAMED));

@@ -99,7 +99,7 @@ fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
             None => feed.survey.listed_until(feed.streams()),
         },
         lag_of_unnamed: feed.lag_of_unnamed(now, |_| true, &desk.subscriptions),
-        may_have_more: desk.subscriptions.select_more_than(feed.directory(), now),
+        may_have_more: feed.may_declare_wanted(&desk.subscriptions, now),
         is_unnamed_waiting: feed.survey.is_unnamed_waiting,
         window: feed.liveness.window(),
     }

@@ -39,6 +39,7 @@ mod retiring;
 mod right_of_way;
 mod rights;
 mod routed;
+mod scopes;
 mod silence;
 mod sleepers;
 mod subscriptions;

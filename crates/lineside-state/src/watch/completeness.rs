@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lineside_proto::{Instant, Source, StateSource, Subscriber, member};
+use lineside_proto::{Epoch, Instant, Source, StateSource, Subscriber, member};
 
 use super::freshness::{is_fresh, vouchers};
 use super::outbox::Queued;
@@ -31,7 +31,9 @@ impl Watches {
         let lags = streams.iter().filter_map(|it| vouchers(now, it).filter_map(lag_of).min());
         // A topic that is not known yet lags too.
         let is_open = watch.is_open(&streams);
-        let listed_at = self.in_doubt_since.filter(|_| is_open).map_or(self.listed_at, |it| it.min(self.listed_at));
+        let doubts = concerning(watch, &self.doubted, subscriber).chain(self.in_doubt_since).filter(|_| is_open);
+        let listed_at =
+            concerning(watch, &self.late_listings, subscriber).chain(doubts).fold(self.listed_at, Instant::min);
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
         // One that has hung may have had any topic to declare since.
         let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
@@ -89,7 +91,8 @@ impl Watches {
 
     /// A publisher that is only just heard delays a watch, but does not undo one that is complete without it. Nor does
     /// a list of topics that is from before both the watch and `fresh_from`.
-    pub(super) fn judge_completeness(&mut self, listened: Duration, fresh_from: Instant) {
+    pub(super) fn judge_completeness(&mut self, subscriber: &Subscriber, fresh_from: Instant) {
+        let listened = subscriber.listened();
         let mut streams: BTreeMap<WatchId, Vec<&Stream>> = BTreeMap::new();
         for (_, stream) in self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed) {
             stream.views.iter().for_each(|view| streams.entry(view.watch).or_default().push(stream));
@@ -104,7 +107,8 @@ impl Watches {
             let is_new = covers.is_some() && watch.covers.is_none();
             let since = watch.held_since.unwrap_or(listened);
             watch.held_since = (is_new && self.roster.has_strangers && listened < since + PATIENCE).then_some(since);
-            let is_unlisted = self.listed_at < watch.began_at.min(fresh_from);
+            let listed_at = concerning(watch, &self.late_listings, subscriber).fold(self.listed_at, Instant::min);
+            let is_unlisted = listed_at < watch.began_at.min(fresh_from);
             let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted);
             watch.covers = covers.filter(|_| !is_held);
             watch.was_ever_complete |= watch.covers.is_some();
@@ -163,4 +167,13 @@ impl Watches {
             }
         }
     }
+}
+
+/// The times of those epochs that may have a topic which the watch selects.
+fn concerning<'a>(
+    watch: &'a Watch,
+    times: &'a [(Epoch, Instant)],
+    subscriber: &'a Subscriber,
+) -> impl Iterator<Item = Instant> + 'a {
+    times.iter().filter(|it| subscriber.may_publish(it.0, &watch.pattern)).map(|it| it.1)
 }

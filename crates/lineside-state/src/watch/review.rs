@@ -26,7 +26,7 @@ impl Watches {
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
         if let Some(misses) = subscriber.misses_a_keeper(now) {
-            self.short_since = misses.then(|| self.short_since.unwrap_or((now, self.listed_at)));
+            self.short_since = misses.then(|| self.short_since.unwrap_or((now, self.all_listed_at())));
         }
         let short_within = |time| self.short_since.filter(|it| now < it.0 + time).map(|it| it.1);
         roster.has_strangers |= short_within(PATIENCE).is_some();
@@ -70,14 +70,16 @@ impl Watches {
         let listed = subscriber
             .state_sources()
             .filter(|&it| is_running(it) && (!it.lacks_names() || self.roster.knows(it.source())))
-            .map(|it| listed_at(now, it, subscriber));
-        self.listed_at =
-            listed.min().unwrap_or(if self.is_locked_out { self.listed_at } else { subscriber.read_until() });
+            .map(|it| (it.source().epoch, listed_at(now, it, subscriber)));
+        let (late, prompt): (Vec<_>, Vec<_>) = listed.partition(|it| now - it.1 > subscriber.behind_after() / 2);
+        let otherwise = if self.is_locked_out { self.all_listed_at() } else { subscriber.read_until() };
+        (self.listed_at, self.late_listings) = (prompt.iter().map(|it| it.1).min().unwrap_or(otherwise), late);
         let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
         let remembered = remembered.filter(|&it| stand_ins(now, it, subscriber).next().is_none());
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
         let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
-        self.in_doubt_since = remembered.filter_map(|it| it.in_doubt_since(now)).chain(unheard).min();
+        self.doubted = remembered.filter_map(|it| Some((it.source().epoch, it.in_doubt_since(now)?))).collect();
+        self.in_doubt_since = unheard.min();
         self.has_heard_anybody |= subscriber.counters().publishers > 0 || !self.roster.lives.is_empty();
         self.review_streams(now, subscriber);
         for slot in Vec::from_iter(self.table.merges.keys().copied()) {
@@ -90,12 +92,16 @@ impl Watches {
         let is_told = |it: &Stream| it.views.iter().all(View::is_blank) && self.outbox.has_passed(it.told_by);
         self.table.streams.retain(|_, it| it.standing != Standing::Removed || !is_told(it));
         if std::mem::take(&mut self.has_news) || self.is_holding {
-            self.judge_completeness(subscriber.listened(), now - subscriber.behind_after());
+            self.judge_completeness(subscriber, now - subscriber.behind_after());
         }
         self.end_closed_lives(now, subscriber);
         if self.pace == Pace::Latest && subscriber.counters().backlog_messages > 0 {
             self.skip_backlogs(now, subscriber);
         }
+    }
+
+    fn all_listed_at(&self) -> Instant {
+        self.late_listings.iter().map(|it| it.1).fold(self.listed_at, Instant::min)
     }
 
     /// The list of who may publish what has changed. Topics that it has let in are found with the roster's.

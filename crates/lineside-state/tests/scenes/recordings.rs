@@ -12,10 +12,12 @@ use lineside_state::{Change, Keeper, Pace, Status, Watches};
 const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 4000);
 const DESK: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 2), 5000);
 const GONE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 3), 4000);
+/// On the host of `FEED`, whose boot clock then proves that a recording is old.
+const GONE_BESIDE_FEED: SocketAddrV4 = SocketAddrV4::new(*FEED.ip(), 4001);
 const TICK: Duration = Duration::from_millis(1);
 
 fn signal_box(name: &str, topic: &str, life: u8, now: Instant) -> (Publisher, Keeper) {
-    let dated = Settings { is_keyed: true, ..Settings::default() };
+    let dated = Settings { is_keyed: true, boot_clock: Some((1, Duration::ZERO)), ..Settings::default() };
     let mut publisher = Publisher::new(dated, name, [life; 32], now).unwrap();
     let (mut keeper, mut payload) = (Keeper::new(1 << 20, Settings::default().window), Vec::new());
     let id = keeper.declare(now, &mut publisher, topic).unwrap();
@@ -44,7 +46,12 @@ fn time_to_sync(tapes: &[Vec<Vec<u8>>]) -> Option<usize> {
     time_until(tapes, (&["box"], false), |status| status.is_complete)
 }
 
-fn time_until(
+fn time_until(tapes: &[Vec<Vec<u8>>], watch: (&[&str], bool), is_reached: impl Fn(Status) -> bool) -> Option<usize> {
+    time_until_played_from(GONE, tapes, watch, is_reached)
+}
+
+fn time_until_played_from(
+    source: SocketAddrV4,
     tapes: &[Vec<Vec<u8>>],
     (expected, is_keyed): (&[&str], bool),
     is_reached: impl Fn(Status) -> bool,
@@ -60,7 +67,7 @@ fn time_until(
             && millis % 200 == 0
             && let Some(heartbeat) = tapes[millis / 200 % tapes.len()].get(millis / 200 / tapes.len())
         {
-            desk.handle_datagram(now, GONE, heartbeat);
+            desk.handle_datagram(now, source, heartbeat);
         }
         keeper.tend(now, &mut feed);
         while let Some(sent) = feed.poll_transmit(now, buffer) {
@@ -110,7 +117,7 @@ fn recorded_heartbeats_grey_only_a_watch_that_expects_nobody_and_only_while_they
     // These last for six seconds.
     tapes.iter_mut().for_each(|tape| tape.truncate(10));
     let (millis, last_stale) = (Cell::new(0), Cell::new(None));
-    time_until(&tapes, (&[], true), |status| {
+    time_until_played_from(GONE_BESIDE_FEED, &tapes, (&[], true), |status| {
         millis.set(millis.get() + 1);
         if !(status.is_complete && status.is_fresh) {
             last_stale.set(Some(millis.get()));
@@ -118,4 +125,13 @@ fn recorded_heartbeats_grey_only_a_watch_that_expects_nobody_and_only_while_they
         false
     });
     assert!(last_stale.get().is_some_and(|millis| (5800..=6500).contains(&millis)), "{last_stale:?}");
+}
+
+/// Nothing tells them from a publisher that received nothing and crashed, with state that the desk never had.
+#[test]
+fn recorded_heartbeats_of_an_unknown_host_make_a_watch_that_expects_nobody_wait_for_their_publisher() {
+    let mut tapes = [heartbeats_of(1)];
+    tapes[0].truncate(10);
+    assert!(time_until(&tapes, (&[], true), |status| status.waiting_for == ["canteen"]).is_some());
+    assert_eq!(time_until(&tapes, (&["box"], true), |status| status.waiting_for.contains(&"canteen".into())), None);
 }

@@ -1,6 +1,6 @@
 //! What the list of who may publish what has decided about an epoch.
 
-use std::net::Ipv4Addr;
+use super::concern::Concern;
 
 #[derive(Debug, Default)]
 pub(in crate::subscriber) struct Admission {
@@ -10,6 +10,5 @@ pub(in crate::subscriber) struct Admission {
     pub is_outranked: bool,
     /// It has moved to an address that lacks a right which it had.
     pub is_estranged: bool,
-    /// Until it answers: whether the list denies it all that is wanted, and for which hosts and how many subscriptions.
-    pub(super) forecast: Option<(bool, [Ipv4Addr; 2], u64)>,
+    pub(super) concern: Concern,
 }

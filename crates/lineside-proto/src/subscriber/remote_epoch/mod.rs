@@ -2,6 +2,7 @@
 
 mod admission;
 mod catch_up;
+mod concern;
 mod discovery;
 mod dispatch;
 mod expiry;

@@ -42,26 +42,14 @@ impl RemoteEpoch {
         self.admission.is_estranged && self.contact.answered_from == Some(from)
     }
 
-    /// Works out, for one that has yet to answer, whether an answer could bring anything.
-    pub fn forecast_verdict(&mut self, desk: &Desk) {
-        let Some(rights) = desk.guard.rights.as_ref().filter(|_| self.contact.token().is_none()) else { return };
-        let (hosts, subscriptions) = (self.hosts(self.contact.address), desk.subscriptions.issued());
-        if self.admission.forecast.is_none_or(|it| (it.1, it.2) != (hosts, subscriptions)) {
-            let is_open = |pattern| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern));
-            self.admission.forecast =
-                Some((subscriptions > 0 && !desk.subscriptions.patterns().any(is_open), hosts, subscriptions));
-        }
-    }
-
-    /// Whether it has not answered, and would be refused every topic that is wanted if it did.
-    pub fn is_of_no_concern(&self) -> bool {
-        self.admission.forecast.is_some_and(|it| it.0) && self.contact.token().is_none()
+    /// Those by which the list judges it, or would if it answered.
+    pub(super) fn judged_hosts(&self) -> [Ipv4Addr; 2] {
+        self.streams.refusals.pass.as_ref().map_or_else(|| self.hosts(self.contact.address), |it| it.hosts)
     }
 
     /// Applies the desk's list to all its topics, and to those to come.
     pub fn judge(&mut self, now: Instant, desk: &mut Desk) {
-        self.admission.forecast = None;
-        self.forecast_verdict(desk);
+        self.review_concern(now, desk);
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
         let met_as = self.streams.refusals.pass.as_ref().map_or(address, |it| it.met_as);
         let mut pass = Pass { rights, publisher: self.name.clone(), hosts: self.proven_hosts(address), met_as };
@@ -80,6 +68,7 @@ impl RemoteEpoch {
             pass = former;
         }
         (self.admission.is_estranged, self.streams.refusals.pass) = (forfeit.is_some(), Some(pass));
+        self.review_concern(now, desk);
         desk.guard.verdicts += 1;
         if self.life.standing == Standing::Current && self.gains_a_topic(desk) {
             self.notices.tell(true, self.is_stale(), self.path.service(), &mut desk.inbox);

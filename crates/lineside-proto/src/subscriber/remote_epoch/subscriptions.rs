@@ -31,7 +31,7 @@ impl RemoteEpoch {
         self.streams.subscribe(pattern, join, clocks, &desk.subscriptions, &mut desk.hold);
         self.look_for_offence(0, desk);
         self.life.subscribed_at = now;
-        self.forecast_verdict(desk);
+        self.widen_concern(now, pattern, desk);
         let has_match = || self.lacks_names() || !self.directory().topics_matching(pattern).is_empty();
         let reaches = || self.reaches_close(join) && (self.lacks_names() || self.streams.asks_until == Instant::NEVER);
         if !self.liveness.has_closed() || (!join.rewind.is_zero() && reaches() && has_match()) {
@@ -90,7 +90,7 @@ impl RemoteEpoch {
         let since = std::mem::replace(&mut self.life.untold_since, now + Duration::from_nanos(1));
         if self.may_lack_wanted_names()
             && desk.subscriptions.spans().any(|(join, _)| join.since >= since && self.reaches_close(join))
-            && desk.subscriptions.select_more_than(self.directory(), since)
+            && self.may_declare_wanted(&desk.subscriptions, since)
         {
             self.notices.has_told_of_unnamed = false;
             self.tell_of_unnamed(now, desk);

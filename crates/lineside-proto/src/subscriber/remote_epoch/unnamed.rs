@@ -22,7 +22,7 @@ impl RemoteEpoch {
         // One that can declare no more counts until it is taken for dead, since its silence may be a cut.
         let is_in_doubt = self.directory().may_grow() || !self.liveness.has_expired(now);
         self.may_owe_unnamed(now, subscriptions)
-            || (!self.liveness.has_closed() && is_in_doubt && subscriptions.select_more_than(self.directory(), since))
+            || (!self.liveness.has_closed() && is_in_doubt && self.may_declare_wanted(subscriptions, since))
     }
 
     /// Whether all its heartbeats lay unread until it had gone, so that its want of an answer says nothing against it.
@@ -70,7 +70,7 @@ impl RemoteEpoch {
     /// While it is unheard and has no successor it may be only cut off, so each new subscription that could want one of
     /// its unnamed topics gets the notice for those too.
     pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
-        let may_be_unnamed = || !self.directory().has_all_matching(pattern);
+        let may_be_unnamed = || !self.directory().has_all_matching(pattern) && self.may_publish(pattern);
         if self.life.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
             desk.tell_of_missed(self.source(), Instant::NEVER);
             self.list_unnamed_state(desk);
