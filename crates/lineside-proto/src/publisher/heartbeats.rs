@@ -238,8 +238,10 @@ impl Publisher {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
         let stopped_for = self.heartbeat_timer.stopped_for(now);
-        let boot =
-            self.settings.boot(self.born_at).filter(|_| self.is_dated(now) && self.other_formats.first().is_none());
+        let boot = self.settings.boot(self.born_at).filter(|_| {
+            // Under a key it proves a recording old, and any one heartbeat may be all that is played.
+            (self.settings.is_keyed || self.is_dated(now)) && self.other_formats.first().is_none()
+        });
         let boot = boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after });
         let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, boot, ..self.heartbeat(now) };
         let heartbeat = heartbeat.within(buffer.len() - StreamState::MAX_BYTES);

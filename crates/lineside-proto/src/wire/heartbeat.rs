@@ -51,10 +51,10 @@ layout! {
         6 => pub sent_late_by: Option<Duration>,
         /// Present in the first heartbeat after its process was held up: how long it is since the one before.
         7 => pub stopped_for: Option<Duration>,
-        /// Its wall clock at its birth, since 1970. It only tells an old recording from a life, and orders births that are too
+        /// Its wall clock at its birth, since 1970. It only orders births that are too
         /// close for the subscriber's clock. With no key it is present once a second, and after the close.
         8 => pub born_on: Option<Duration>,
-        /// Present once a second, and after the close, if its host says. It has no room beside a `foreigner`.
+        /// Present under a key, and otherwise once a second and after the close, if its host says. It has no room beside a `foreigner`.
         9 => pub boot: Option<Boot>,
         /// Present while it hears a publisher of another wire format, which a desk without multicast would not.
         10 => pub foreigner: Option<Foreigner<'a>>,
