@@ -6,7 +6,7 @@ import struct
 from judge import *
 from members import DISAGREEMENT, MEMBER_BACK, MEMBER_DIFFERS, MEMBER_LOST, NO_MEMBER, SPARE_BACK, SPARE_LOST
 
-UNSUBSCRIBED = 13
+UNSUBSCRIBED, LAGGING = 13, 14
 
 
 def doctor(world, d, scratch):
@@ -134,6 +134,7 @@ def doctor(world, d, scratch):
             ("conflict-untold", without(CONFLICT)),
             ("ends-late", put(i, edit(good[sub], kind=UNSUB, t=r[T] - 1, x=r[T] - 1), r)),
             ("unasked", put(i, edit(r, kind=LOSS, x=2**64 - 1, flag=UNSUBSCRIBED), r)),
+            ("early-loss", put(i, edit(r, kind=LOSS, x=2**64 - 1, flag=LAGGING), r)),
             (
                 "drop-false",
                 [

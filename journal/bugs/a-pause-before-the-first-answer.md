@@ -1,6 +1,6 @@
 # A publisher that pauses before its first answer causes a loss notice
 
-Status: fixed
+Status: fixed. The wait of 2 s has since [become a window](../overdue-notices.md).
 
 **How it showed.** On a busy machine, a test that allows no `Loss` got the open notice for `>`, and then every message.
 

@@ -1,6 +1,6 @@
 # Behind a very deep queue, a loss notice comes late
 
-Status: partly fixed
+Status: fixed, by [an open notice for whatever is over a window late](../overdue-notices.md). What follows is from before that.
 
 **Found by:** the swarm, in the simulator.
 

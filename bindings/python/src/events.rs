@@ -112,6 +112,7 @@ impl EventMaker {
             Cause::Refused => "refused",
             Cause::TooOld => "too_old",
             Cause::Unsubscribed => "unsubscribed",
+            Cause::Overdue => "overdue",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

@@ -472,6 +472,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_UNSUBSCRIBED 13
 
 /**
+ * The stream cannot be shown to be within a window of the present. The notice is open, and the stream goes on from there.
+ */
+#define LINESIDE_CAUSE_OVERDUE 14
+
+/**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
  */
 #define LINESIDE_PUT 1

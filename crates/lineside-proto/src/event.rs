@@ -237,6 +237,9 @@ pub enum Cause {
     TooOld,
     /// The topic's last subscription ended while it was behind. The notice is open, and names what was still to come.
     Unsubscribed,
+    /// The stream cannot be shown to be within a window of the present, though its publisher may be alive. The notice is
+    /// open, and gives nothing up: the stream goes on from there, with messages and exact notices.
+    Overdue,
 }
 
 /// A topic whose picture may be out of date.

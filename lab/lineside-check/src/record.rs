@@ -116,6 +116,9 @@ pub struct SubscriberRecord {
     /// Each notice with the cause `Unsubscribed`.
     #[serde(default)]
     pub(crate) drops: Vec<Dropped>,
+    /// Each notice with the cause `Overdue`.
+    #[serde(default)]
+    pub(crate) lag_notices: Vec<LagNotice>,
     pub(crate) timing: Timing,
     pub(crate) claims: Vec<Claim>,
     pub(crate) long_alarms: Vec<Alarm>,
@@ -178,6 +181,19 @@ pub(crate) struct Dropped {
     pub(crate) epoch: u64,
     pub(crate) first: u64,
     pub(crate) at: Nanos,
+}
+
+/// The open notice for what lags by over a window. It names messages in time, but they must still be settled in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LagNotice {
+    /// One, or for `>` those of the publisher's of which nothing had been told in this epoch.
+    pub(crate) streams: Vec<usize>,
+    /// Absent for `>`.
+    pub(crate) topic: Option<usize>,
+    pub(crate) epoch: u64,
+    pub(crate) first: u64,
+    /// Until its topic was current again, or dropped.
+    pub(crate) stood: Span,
 }
 
 /// One subscription to one topic.

@@ -46,6 +46,7 @@ impl Witness {
                 let mut named = self.delivered.range((epoch, stream, it.first.0)..=(epoch, stream, last));
                 return assert!(named.next().is_none(), "{it:?} names what was delivered");
             }
+            Event::Loss(it) if it.cause == Cause::Overdue => return assert!(it.last.is_none(), "{it:?} has an end"),
             // It moves no stream on, and a dropped rewind makes it look back.
             Event::Loss(it) if it.cause == Cause::Unsubscribed => {
                 return assert!(self.has_resubscribed && it.last.is_none(), "{it:?} follows no call");

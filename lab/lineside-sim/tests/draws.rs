@@ -263,8 +263,7 @@ fn a_loss_notice_is_on_time_though_heartbeats_take_over_a_second() {
             { kind = "link", on = "racks", pick = [0, 0], dir = "both", loss = 0.05 },
         ]
     "#;
-    let bug = KnownBug::new("Loss notices are late if heartbeats take over a second");
-    bug.breaks("broken promises: [Late]", 5).in_seeds(1..=5, |seed| rules::assert_promises(&draw(text, seed, None)));
+    for_each_seed(1..=5, |seed| rules::assert_promises(&draw(text, seed, None)));
 }
 
 #[test]
@@ -272,11 +271,9 @@ fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fit
     for_each_seed(7_720_056..=7_720_063, assert_no_late_notice_on_an_overfull_port);
 }
 
-/// One draw in ten fails.
 #[test]
 fn a_loss_notice_is_on_time_on_an_overfull_port_in_any_draw() {
-    let bug = KnownBug::new("A loss notice can be late on an overfull port after a publisher's pauses");
-    bug.breaks("broken promises: [Late]", 12).in_seeds(1..=60, assert_no_late_notice_on_an_overfull_port);
+    for_each_seed(1..=60, assert_no_late_notice_on_an_overfull_port);
 }
 
 fn assert_no_late_notice_on_an_overfull_port(seed: u64) {

@@ -844,10 +844,6 @@ fn desks_that_cannot_even_read_the_heartbeats_are_told_in_time() {
         feed = [{ name = "position", publishers = 40, racks = [0, 0], topics = 80, rate = 80 }]
         desks = [{ name = "desk", count = 4, racks = [1, 1], topics = 80 }]
     "#;
-    let bug = KnownBug::new("Desks that cannot even read the heartbeats get their notices late or never");
-    bug.breaks("broken promises: [Unsettled, Late]", 1).in_one_seed(|| {
-        let charges = Charges { receive_ns: 2e6, send_ns: 3e6, ..Charges::default() };
-        let report = judged_with(text, Options { charges, ..Options::default() });
-        rules::assert_promises(&report);
-    });
+    let charges = Charges { receive_ns: 2e6, send_ns: 3e6, ..Charges::default() };
+    rules::assert_promises(&judged_with(text, Options { charges, ..Options::default() }));
 }

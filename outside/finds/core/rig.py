@@ -10,7 +10,7 @@ import time
 import traceback
 
 HERE = os.path.dirname(os.path.abspath(__file__))
-CAUSES = "none Expired PublisherGone NoPublisher OtherKey Overtaken inbound outbound lag NoMember Refused TooOld Retired Unsubscribed".split()
+CAUSES = "none Expired PublisherGone NoPublisher OtherKey Overtaken inbound outbound lag NoMember Refused TooOld Retired Unsubscribed Overdue".split()
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 CONTROL = os.environ.get("CONTROL") == "1"
 

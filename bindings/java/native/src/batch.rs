@@ -163,6 +163,7 @@ impl BatchWriter {
             Cause::Refused => b"REFUSED",
             Cause::TooOld => b"TOO_OLD",
             Cause::Unsubscribed => b"UNSUBSCRIBED",
+            Cause::Overdue => b"OVERDUE",
             _ => b"UNKNOWN",
         });
         self.sized(loss.topic.unwrap_or_default().as_bytes());

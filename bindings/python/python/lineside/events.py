@@ -37,13 +37,14 @@ class Loss(PublisherNotice):
     """It is ">" for topics that the publisher may have had, and whose names never arrived."""
     first: int
     last: int | None
-    """None if the publisher died or was unheard for a window, so that anything from `first` on may be lost."""
+    """None if anything from `first` on may be lost, as when the publisher has died."""
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. With "no_member", no member of the
     feed has published them. With "too_old", they could not come within `max_age`. With "refused", `publishers_file` has
     changed, and does not or did not let the publisher publish them. With "unsubscribed", the topic was dropped while it
-    was behind. Later versions add causes."""
+    was behind. With "overdue", the stream cannot be shown to be within a window of the present, and may yet go on.
+    Later versions add causes."""
     topic: str | None = None
     """If present, only this topic's messages in the range are meant. Only "overtaken", "refused" and "unsubscribed"
     can have one."""

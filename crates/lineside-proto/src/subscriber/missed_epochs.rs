@@ -98,7 +98,7 @@ impl Subscriber {
         }
         for end in ends.lives.clone().filter(|end| topic::check_name(end.name).is_ok()) {
             let epoch = Epoch(end.epoch.0);
-            if self.unanswered_uptime(epoch).is_some_and(|uptime| uptime > end.lived) {
+            if self.is_awaited(epoch) {
                 continue;
             }
             self.hearsay.note_end(epoch);
@@ -125,7 +125,7 @@ impl Subscriber {
         lapsed.extend(gone.filter_map(|feed| feed.life.ends_read.take_unread()));
         for Rumour { epoch, name, state_topics, heard_of_at, missed_at } in lapsed {
             let was_wanted = self.desk.subscriptions.spans().any(|(_, ended_at)| ended_at.unwrap_or(now) >= missed_at);
-            if !was_wanted || self.unanswered_uptime(epoch).is_some() {
+            if !was_wanted || self.is_awaited(epoch) {
                 continue;
             }
             if self.has_unheard_state(epoch, state_topics) {
@@ -156,10 +156,11 @@ impl Subscriber {
         }
     }
 
-    /// The uptime of a life that is heard and has yet to answer. Its own feed will give the notice if it falls silent.
-    fn unanswered_uptime(&self, epoch: Epoch) -> Option<Duration> {
-        let feed = self.feeds[*self.slots.get(&epoch)?].as_ref().filter(|_| !self.is_besieged())?;
-        (feed.contact.token().is_none() && !feed.liveness.is_silent()).then(|| feed.contact.uptime())
+    /// Whether a life has been heard here and has yet to answer. It then gets its notice by the desk's own deadline, since
+    /// a witness takes a pause of a second for an end.
+    fn is_awaited(&self, epoch: Epoch) -> bool {
+        let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
+        feed.is_some_and(|it| it.contact.token().is_none()) && !self.is_besieged()
     }
 
     /// Whether it is news to a watcher that a life ended with so many topics of state.

@@ -1,4 +1,4 @@
-//! Lives that fall silent without ever answering. Each is a publisher that has crashed or closed, or else a recording.
+//! Lives that never answer. Each is a publisher that has crashed, closed or is very slow, or else a recording.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -14,15 +14,18 @@ use crate::wire::Boot;
 const RECORDING_AFTER: Duration = Duration::from_secs(60);
 
 impl Subscriber {
-    /// Gives what such a life is owed, once it has gone, and says whether it has.
+    /// Gives what such a life is owed by now, and says whether it has gone.
     pub(super) fn settle_unanswered(&mut self, now: Instant, slot: usize) -> bool {
-        let Some(feed) = self.feeds[slot].as_ref().filter(|it| it.liveness.is_silent()) else { return false };
-        if self.is_proven_recording(feed) {
-            return true;
+        let Some(feed) = &self.feeds[slot] else { return false };
+        let (is_silent, is_old) = (feed.liveness.is_silent(), now - feed.life.found_at > feed.liveness.window());
+        if (is_silent || is_old) && self.is_proven_recording(feed) {
+            return is_silent;
         }
-        let has_gone = !self.awaits_first_answer(feed);
+        let has_gone = is_silent && !self.awaits_first_answer(now, feed);
         if has_gone {
             self.give_up_unanswered(now, slot);
+        } else if let Some(feed) = self.feeds[slot].as_mut().filter(|_| is_old) {
+            feed.name_overdue_unnamed(now, &mut self.desk);
         }
         has_gone
     }
@@ -48,13 +51,13 @@ impl Subscriber {
     }
 
     /// Whether one that is silent may only have paused. If its name has been taken since, it has crashed.
-    fn awaits_first_answer(&self, feed: &RemoteEpoch) -> bool {
+    fn awaits_first_answer(&self, now: Instant, feed: &RemoteEpoch) -> bool {
         let is_successor = |it: &RemoteEpoch| {
             it.name_hash == feed.name_hash
                 && it.contact.token().is_some()
                 && it.liveness.open_until(&it.contact) > feed.liveness.beat_came_at
         };
-        feed.may_have_paused_unasked()
+        feed.may_have_paused_unasked(now)
             && self.slots.len() <= HALF_FULL
             && !self.hearsay.is_told(feed.epoch)
             && !self.active_feeds().any(is_successor)

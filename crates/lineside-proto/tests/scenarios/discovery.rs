@@ -27,8 +27,12 @@ fn a_desk_that_is_behind_its_socket_settles_what_old_heartbeats_tell_of() {
         bus.declare(feed, "a", &["a"]);
         bus.publish(feed, "a", 1);
         bus.run(behind_by + ms(1000));
-        let told = if behind_by < bus.settings.window { Got(feed, 1..=1) } else { Expired(feed, 1..=1) };
-        assert_eq!(bus.account(desk, feed, "a"), [told]);
+        let told = if behind_by < bus.settings.window {
+            vec![Got(feed, 1..=1)]
+        } else {
+            vec![Expired(feed, 1..=1), OverdueFrom(feed, 2)]
+        };
+        assert_eq!(bus.account(desk, feed, "a"), told);
     }
 }
 
@@ -141,14 +145,14 @@ fn a_busy_publisher_that_takes_four_seconds_to_answer_costs_a_new_desk_no_messag
     bus.run(ms(15_000));
     bus.stop_publishing();
     bus.run(ms(250));
-    bus.assert_got_all(desk, feed, "a");
+    bus.assert_got_all_overdue(desk, feed, "a");
 }
 
 /// The first fetch that has a token arrives after 12 s, when the messages of the first 2 s have left the window.
 #[test]
 fn a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_round_trips() {
     let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
-    let account = bus.account(desk, feed, "a");
+    let account = bus.account_beside_overdue(desk, feed, "a");
     let is_cut_at = |last| account == [Expired(feed, 4..=last), Got(feed, last + 1..=203)];
     assert!((23..=33).any(is_cut_at), "{account:?}");
 }

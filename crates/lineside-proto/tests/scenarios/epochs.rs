@@ -923,7 +923,11 @@ fn a_life_that_a_desk_missed_is_named_once_if_other_publishers_heard_it() {
             bus.settings.is_keyed = is_keyed;
             _ = ["x", "y"].map(|name| bus.start_publisher(name));
             let (brief, desk) = with_missed_life(&mut bus, go_away, end, away_ms);
-            assert_eq!(bus.story_of(desk, brief), [unnamed(brief)], "after {away_ms} ms");
+            await_deadline_of_heard_life(&mut bus, desk, brief, away_ms);
+            // One that closed and lingered was heard for a window, if only the desk's requests were lost.
+            let mut story = bus.story_of(desk, brief);
+            story.retain(|it| away_ms < 30_000 || *it != OverdueFrom(brief, 1));
+            assert_eq!(story, [unnamed(brief)], "after {away_ms} ms");
             assert!(!bus.screen(desk).is_behind(">"));
         }
     }
@@ -936,6 +940,7 @@ fn a_life_that_a_desk_missed_is_named_once_if_its_only_witness_has_closed_and_li
         bus.settings.is_keyed = true;
         lingering(&mut bus);
         let (brief, desk) = with_missed_life(&mut bus, go_away, Bus::crash, 2000);
+        await_deadline_of_heard_life(&mut bus, desk, brief, 2000);
         assert_eq!(bus.story_of(desk, brief), [unnamed(brief)]);
     }
 }
@@ -2052,4 +2057,12 @@ fn a_closed_life_that_lingers_through_a_cut_of_over_a_minute_is_still_reached_by
     bus.subscribe(desk, "a", ms(200_000));
     bus.run(ms(1000));
     bus.assert_got_all(desk, feed, "a");
+}
+
+/// A desk that was only paused has the life's heartbeats, and waits a window for it to answer. `>` is behind meanwhile.
+fn await_deadline_of_heard_life(bus: &mut Bus, desk: Node, life: Node, away_ms: u64) {
+    if bus.story_of(desk, life).is_empty() && ms(away_ms) < bus.settings.window {
+        assert!(bus.screen(desk).is_behind(">"));
+        bus.run(bus.settings.window - ms(away_ms));
+    }
 }

@@ -59,7 +59,7 @@ fn a_short_cut_loses_no_message_that_was_sent_late() {
         bus.net.heal();
     }
     bus.run(ms(5000));
-    bus.assert_got_all(desk, feed, "a");
+    bus.assert_got_all_overdue(desk, feed, "a");
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_cut_loses_no_message_of_a_successor_that_waits_for_longer_than_its_window()
         bus.run(ms(20_000));
         bus.stop_publishing();
         bus.run(ms(2000));
-        [feed, successor].into_iter().for_each(|life| bus.assert_got_all(desk, life, "a"));
+        [feed, successor].into_iter().for_each(|life| bus.assert_got_all_overdue(desk, life, "a"));
     }
 }
 
@@ -147,7 +147,7 @@ fn a_successor_that_has_closed_and_left_before_its_turn_is_not_called_silent() {
     bus.close(successor);
     bus.run(ms(25_000));
     let story = bus.story_of(desk, successor);
-    assert!(matches!(story[..], [NewEpoch(_), Got(..), Closed(_)]), "{story:?}");
+    assert!(matches!(story[..], [OverdueFrom(_, 1), NewEpoch(_), Got(..), Closed(_)]), "{story:?}");
 }
 
 #[test]

@@ -83,12 +83,12 @@ fn told_behind_a_deep_queue(are_requests_lost: bool, millis: u64) -> (Vec<Told>,
 fn a_gap_behind_a_deep_queue_is_repaired_or_else_named_within_a_window_of_being_seen() {
     for are_requests_lost in [false, true] {
         let (told, feed) = told_behind_a_deep_queue(are_requests_lost, 3000);
-        assert_eq!(told, [Got(feed, 1..=1)]);
+        assert_eq!(told, [Got(feed, 1..=1), OverdueFrom(feed, 2)]);
     }
     let (told, feed) = told_behind_a_deep_queue(false, 1500 + 2000 + 60);
-    assert_eq!(told, [Got(feed, 1..=3)]);
+    assert_eq!(told, [Got(feed, 1..=1), OverdueFrom(feed, 2), Got(feed, 2..=3)]);
     let (told, feed) = told_behind_a_deep_queue(true, 1500 + 2000 + 60);
-    assert_eq!(told, [Got(feed, 1..=1), Expired(feed, 2..=2), Got(feed, 3..=3)]);
+    assert_eq!(told, [Got(feed, 1..=1), OverdueFrom(feed, 2), Expired(feed, 2..=2), Got(feed, 3..=3)]);
 }
 
 /// An earlier notice would give up what promise 3 still keeps repairable.
@@ -113,5 +113,5 @@ fn a_message_that_waited_in_its_publisher_is_named_a_window_after_its_first_send
     bus.run(bus.settings.window - ms(60));
     assert!(*bus.settled(desk, feed, "a").end() < last);
     bus.run(ms(120));
-    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 1..=1), Expired(feed, 2..=last)]);
+    assert_eq!(bus.account_beside_overdue(desk, feed, "a"), [Got(feed, 1..=1), Expired(feed, 2..=last)]);
 }

@@ -29,6 +29,7 @@ mod memory;
 mod names;
 mod narrow;
 mod over_budget;
+mod overdue;
 mod overload;
 mod own_link;
 mod partings;

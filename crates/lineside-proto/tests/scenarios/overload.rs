@@ -72,7 +72,7 @@ fn a_publisher_that_is_slow_to_answer_and_then_held_up_gets_no_open_notice() {
 }
 
 #[test]
-fn a_publisher_that_has_yet_to_answer_and_outlives_its_witness_gets_its_notice_only_when_it_dies() {
+fn a_publisher_that_has_yet_to_answer_and_outlives_its_witness_is_called_gone_only_when_it_dies() {
     let mut bus = Bus::new();
     let (desk, witness, feed) =
         (bus.start_subscriber(">"), bus.start_publisher("witness"), bus.start_publisher("feed"));
@@ -81,10 +81,10 @@ fn a_publisher_that_has_yet_to_answer_and_outlives_its_witness_gets_its_notice_o
     bus.run(ms(1000));
     bus.crash(witness);
     bus.run(ms(12_000));
-    assert_eq!(bus.story_of(desk, feed), []);
+    assert_eq!(bus.story_of(desk, feed), [OverdueFrom(feed, 1)]);
     bus.crash(feed);
-    bus.run(ms(2200));
-    assert_eq!(bus.story_of(desk, feed), [unnamed(feed)]);
+    bus.run(bus.settings.window + ms(200));
+    assert_eq!(bus.story_of(desk, feed), [OverdueFrom(feed, 1), unnamed(feed)]);
 }
 
 /// Whatever it reads has waited for seconds, as a recording would seem to have.

@@ -120,7 +120,7 @@ fn what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood() {
     bus.run(ms(1000));
     bus.stop_publishing();
     bus.run(ms(25_000));
-    bus.assert_got_all(desk, feed, "a");
+    bus.assert_got_all_overdue(desk, feed, "a");
 }
 
 /// On a slow link that several publishers fill, silences come again and again.

@@ -224,6 +224,8 @@ fn under_a_key_a_recording_under_a_minute_old_causes_one_notice_however_often_it
     bus.crash(dead);
     let (desk, tape) = (bus.start_subscriber("a"), tape.take());
     (0..3).for_each(|_| play(&mut bus, &tape, desk));
+    bus.run(bus.settings.window + ms(500));
+    (0..3).for_each(|_| play(&mut bus, &tape, desk));
     assert_eq!(bus.story(desk), [unnamed(dead)]);
     assert!(!bus.screen(desk).is_behind(">"));
 }
@@ -320,8 +322,8 @@ fn assert_a_crash_with_a_slow_clock_is_named(desks_age: Duration, is_paused: boo
     bus.run(ms(1500));
     bus.crash(feed);
     bus.resume(desk);
-    bus.run(ms(5000));
-    assert_eq!(bus.story(desk), [unnamed(feed)], "it was taken for a recording");
+    bus.run(bus.settings.window + ms(500));
+    assert_eq!(bus.story_beside_overdue(desk, feed), [unnamed(feed)], "it was taken for a recording");
 }
 
 fn crash_of_a_deaf_publisher_after_a_sounder_one(is_on_another_host: bool) -> (Bus, Node, Node) {
@@ -338,7 +340,7 @@ fn crash_of_a_deaf_publisher_after_a_sounder_one(is_on_another_host: bool) -> (B
     bus.publish(feed, "a", 5);
     bus.run(ms(1500));
     bus.crash(feed);
-    bus.run(ms(5000));
+    bus.run(bus.settings.window + ms(500));
     (bus, feed, desk)
 }
 
@@ -372,7 +374,7 @@ fn under_a_key_an_old_recording_of_a_known_host_brings_nothing_even_to_a_paused_
         }
         play(&mut bus, &tape.take(), desk);
         bus.resume(desk);
-        bus.run(ms(5000));
+        bus.run(bus.settings.window + ms(500));
         assert_eq!((bus.story(desk), bus.screen(desk).blackouts.len()), (vec![], 0));
     }
 }
@@ -434,7 +436,7 @@ fn under_a_key_an_old_recording_that_is_played_while_a_desk_is_paused_brings_no_
         bus.pause(desk);
         play(&mut bus, &tape.take(), desk);
         bus.resume(desk);
-        bus.run(ms(5000));
+        bus.run(bus.settings.window + ms(500));
         assert_eq!(bus.story(desk), [], "it was taken for a life");
     });
 }
@@ -450,8 +452,8 @@ fn under_a_key_a_publisher_behind_a_queue_of_over_a_minute_is_named_when_it_cras
     bus.publish(feed, "a", 5);
     bus.run(ms(1500));
     bus.crash(feed);
-    bus.run(ms(75_000));
-    assert_eq!(bus.story(desk), [unnamed(feed)]);
+    bus.run(ms(70_500) + bus.settings.window);
+    assert_eq!(bus.story(desk), [OverdueFrom(feed, 1), unnamed(feed)]);
 }
 
 #[test]
@@ -492,7 +494,9 @@ fn assert_nothing_is_lost_behind_a_sudden_queue(delay: Duration) {
     assert_eq!(bus.settled(desk, feed, "a"), bus.published(feed, "a"));
     let account = bus.account(desk, feed, "a");
     assert!(matches!(account.last(), Some(Got(..))), "{account:?}");
-    assert!(account.len() == 1, "what came before the first late answer was lost: {account:?}");
+    // Nothing is believed until a late answer has shown the publisher alive, so the stream can lag by over a window.
+    let is_whole = matches!(account[..], [Got(..)] | [Got(..), OverdueFrom(..), Got(..)]);
+    assert!(is_whole, "what came before the first late answer was lost: {account:?}");
 }
 
 #[test]

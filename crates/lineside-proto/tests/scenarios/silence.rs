@@ -150,7 +150,7 @@ fn a_desk_whose_own_socket_overflows_between_polls_calls_nobody_silent() {
         Got(it, _) | Expired(it, _) | Gone(it, _) | GoneFrom(it, _) => *it == feed,
         NewEpoch(it) | Silent(it) | Back(it) | Closed(it) | NameConflict(it) => *it == feed,
         Unicast(it) | OverBudget(it) | Multicast(it) | Overtaken(it, _) => *it == feed,
-        TooOld(it, _) | Refused(it, _) | RefusedFrom(it, _) | DroppedAt(it, _) => *it == feed,
+        TooOld(it, _) | Refused(it, _) | RefusedFrom(it, _) | DroppedAt(it, _) | OverdueFrom(it, _) => *it == feed,
     };
     assert_eq!(Vec::from_iter(bus.story(desk).into_iter().filter(is_of_feed)), [NewEpoch(feed)]);
 }

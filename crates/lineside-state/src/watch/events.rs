@@ -29,6 +29,8 @@ impl Watches {
         match event {
             Event::Message(message) if message.kind == TopicKind::Plain => {}
             Event::Message(message) => self.handle_message(now, subscriber, &message),
+            // It gives nothing up, so a map stays in step. It has long been called stale.
+            Event::Loss(Loss { cause: Cause::Overdue, .. }) => {}
             Event::Loss(loss) if loss.stream != Loss::UNNAMED => {
                 let is_fed =
                     |&slot: &usize| self.table.streams[slot].source.is_some_and(|it| it.0 == loss.source.epoch);

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spans, Stamp};
 
-use super::seen::{Delivery, Notice, Progress};
+use super::screen::LIMIT;
+use super::seen::{Delivery, Notice, Progress, UNNAMED};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
 use crate::periods::Periods;
-use crate::record::{Dropped, Holding, Hole, Lifted, SubscriberRecord, Tiding, Visit, Witness};
+use crate::record::{Dropped, Holding, Hole, LagNotice, Lifted, SubscriberRecord, Tiding, Visit, Witness};
 use crate::violation::{Breach, stream_name};
 
 /// While a stream's slot is in use, the slot and not the visit knows the next number.
@@ -36,6 +37,8 @@ pub(super) struct Ledger {
     provisional: BTreeMap<(usize, u64), (usize, u64, Nanos)>,
     /// By visit: the next number, where a stream has gone on from any other open notice.
     resumed: HashMap<usize, u64>,
+    /// The places of the lag notices that stand.
+    standing: Vec<usize>,
 }
 
 impl Ledger {
@@ -52,6 +55,7 @@ impl Ledger {
             visit_of: HashMap::new(),
             provisional: BTreeMap::new(),
             resumed: HashMap::new(),
+            standing: Vec::new(),
             plan,
         }
     }
@@ -127,6 +131,45 @@ impl Ledger {
             Ok(_) => self.refuse_notice(at, notice, (Breach::WrongRange, "is not an open one for a dropped topic")),
             Err(refusal) => self.refuse_notice(at, notice, refusal),
         }
+    }
+
+    /// Such a notice is right only if its topic has been in doubt for a window. A desk that was cut off from a publisher
+    /// that it had never heard could not say so, and there the fault counts too.
+    pub(super) fn note_lag(&mut self, at: Nanos, notice: Notice, in_doubt_since: impl Fn(Option<usize>) -> Nanos) {
+        self.record.notices += 1;
+        let (Notice { epoch, first, .. }, plan) = (notice, Arc::clone(&self.plan));
+        let Some(publisher) = plan.publishers.iter().position(|it| it.name == notice.publisher) else {
+            return self.refuse_notice(at, notice, (Breach::WrongRange, "names no publisher"));
+        };
+        let is_untold = |stream: &usize| !self.visit_of.contains_key(&(*stream, epoch));
+        let (streams, topic) = match self.stream_of(notice) {
+            _ if notice.last.is_some() => return self.refuse_notice(at, notice, (Breach::WrongRange, "has an end")),
+            _ if notice.stream == UNNAMED => {
+                (plan.publishers[publisher].streams.iter().copied().filter(is_untold).collect(), None)
+            }
+            Ok(stream) => (vec![stream], Some(plan.streams[stream].topic)),
+            Err(refusal) => return self.refuse_notice(at, notice, refusal),
+        };
+        let trusted = Span { from: at - plan.window + LIMIT, until: in_doubt_since(topic) };
+        if !trusted.is_empty() && !self.impaired[publisher].gaps_in(trusted).is_empty() {
+            return self.refuse_notice(at, notice, (Breach::EarlyNotice, "came within a window of its being current"));
+        }
+        self.standing.push(self.record.lag_notices.len());
+        self.record.lag_notices.push(LagNotice {
+            streams,
+            topic,
+            epoch,
+            first,
+            stood: Span { from: at, until: FOREVER },
+        });
+    }
+
+    pub(super) fn end_lag_notices(&mut self, now: Nanos, has_ended: impl Fn(Option<usize>) -> bool) {
+        self.standing.retain(|&index| {
+            let notice = &mut self.record.lag_notices[index];
+            notice.stood.until = if has_ended(notice.topic) { now } else { FOREVER };
+            notice.stood.until == FOREVER
+        });
     }
 
     pub(super) fn note_nameless(&mut self, at: Nanos, epoch: u64) {

@@ -21,15 +21,13 @@ pub use self::maps::{About, MapChecker, Told};
 use self::retirements::Retirements;
 use self::screen::Screen;
 pub(crate) use self::screen::{LIMIT, LONG_ALARM};
+use self::seen::UNNAMED;
 pub use self::seen::{Declaration, Delivery, Notice, Progress};
 use self::slot::{Slot, label};
 use self::stopwatch::Stopwatch;
 pub(crate) use self::stopwatch::{CURRENT, interval_length, slice_length};
 use crate::record::{PUNCTUAL, SubscriberRecord, Visit};
 use crate::violation::Breach;
-
-/// The stream of a notice that stands for topics whose names never came.
-const UNNAMED: &str = ">";
 
 /// Checks everything that one life of one subscriber is handed. Every `now` is run time on that process's clock.
 #[derive(Debug)]
@@ -75,6 +73,7 @@ impl Checker {
     pub fn unsubscribed(&mut self, now: Nanos, topic: usize) {
         self.ledger.unsubscribed(&mut self.slots, now, topic);
         self.screen.unsubscribed(&self.plan, now, topic);
+        self.ledger.end_lag_notices(now, |it| it == Some(topic));
         self.retirements.hold(&self.plan.topics[topic].name, false);
     }
 
@@ -140,6 +139,11 @@ impl Checker {
         self.ledger.note_drop(now, notice);
     }
 
+    /// The same, for one with the cause `Overdue`.
+    pub fn overdue(&mut self, now: Nanos, notice: Notice) {
+        self.ledger.note_lag(now, notice, |topic| self.screen.in_doubt_since(topic));
+    }
+
     fn loss_of_stream(&mut self, now: Nanos, notice: Notice) -> Option<usize> {
         let stream = self.ledger.loss(&mut self.slots, now, notice)?;
         self.retirements.loss(notice);
@@ -154,7 +158,11 @@ impl Checker {
 
     /// The application has been told `Behind` or `Current`, of one topic or of all.
     pub fn freshness(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) {
-        if let Err(why) = self.screen.told(now, topic, is_behind) {
+        let told = self.screen.told(now, topic, is_behind);
+        if !is_behind {
+            self.ledger.end_lag_notices(now, |topic| !self.screen.is_behind(topic));
+        }
+        if let Err(why) = told {
             let (topic, word) = (topic.unwrap_or("every topic"), if is_behind { "behind" } else { "current" });
             self.ledger.flag(Breach::FalseAlarm, now, format_args!("{topic} was called {word}, but {why}"));
         }

@@ -33,6 +33,7 @@ pub(super) struct Screen {
     pub(super) polled_at: Nanos,
     /// When each topic that is held was subscribed to.
     held_since: HashMap<usize, Nanos>,
+    first_held_at: Nanos,
     topic_named: HashMap<String, usize>,
     /// By topic, where `None` stands for all.
     warnings: BTreeMap<Option<usize>, Warning>,
@@ -56,6 +57,7 @@ impl Screen {
         Screen {
             polled_at: NEVER,
             held_since: HashMap::new(),
+            first_held_at: FOREVER,
             topic_named: HashMap::new(),
             warnings: BTreeMap::new(),
             assured_earlier: HashMap::new(),
@@ -69,6 +71,7 @@ impl Screen {
 
     pub(super) fn subscribed(&mut self, plan: &Plan, now: Nanos, topic: usize) {
         self.held_since.entry(topic).or_insert(now);
+        self.first_held_at = self.first_held_at.min(now);
         self.topic_named.insert(plan.topics[topic].name.clone(), topic);
     }
 
@@ -135,6 +138,19 @@ impl Screen {
         let is_owed = at > self.held_since.get(&stream.topic)? + MARGIN + LIMIT;
         let claim = || Claim { breach: Breach::Stale, at, message, not_before: at - LIMIT };
         (is_owed && at > self.announced_at[stream.publisher]).then(claim)
+    }
+
+    pub(super) fn is_behind(&self, topic: Option<usize>) -> bool {
+        self.warnings.contains_key(&topic)
+    }
+
+    /// Since when a topic has been held and not been called current. For `>`, since when any has been held.
+    pub(super) fn in_doubt_since(&self, topic: Option<usize>) -> Nanos {
+        let held_since = match topic {
+            Some(topic) => self.held_since.get(&topic).copied().unwrap_or(FOREVER),
+            None => self.first_held_at,
+        };
+        held_since.max(self.assured_at(topic))
     }
 
     /// The last poll at which neither this topic nor all of them were behind.

@@ -3,6 +3,9 @@
 use lineside_workload::Nanos;
 use serde::{Deserialize, Serialize};
 
+/// The stream of a notice that stands for topics whose names never came.
+pub(super) const UNNAMED: &str = ">";
+
 /// A message, as the application got it.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery<'a> {

@@ -12,7 +12,7 @@ use super::lives::{Life, next_crash};
 use super::world::World;
 use crate::desk::LIMIT;
 use crate::path::Paths;
-use crate::record::{Holding, Hole, PUNCTUAL, SubscriberRecord, Tiding, Visit};
+use crate::record::{Holding, Hole, LagNotice, PUNCTUAL, SubscriberRecord, Tiding, Visit};
 use crate::violation::{Breach, Violations, stream_name};
 
 /// What one life of a subscriber comes to.
@@ -31,6 +31,8 @@ pub(super) struct Audit<'a> {
     pub(super) losses: Vec<Lost<'a>>,
     /// By publisher: when it was waiting for something that never came.
     pub(super) waited: Vec<Spans>,
+    /// By stream.
+    lag_notices: HashMap<usize, Vec<&'a LagNotice>>,
     pub(super) violations: Violations,
 }
 
@@ -109,8 +111,12 @@ impl<'a> Audit<'a> {
             waiting: false,
             losses: Vec::new(),
             waited: vec![Spans::default(); plan.publishers.len()],
+            lag_notices: HashMap::new(),
             violations: record.violations.clone(),
         };
+        for notice in &record.lag_notices {
+            notice.streams.iter().for_each(|&stream| audit.lag_notices.entry(stream).or_default().push(notice));
+        }
 
         let mut visits: HashMap<_, (&Visit, Vec<&Hole>)> = HashMap::new();
         let key = |visit: &Visit| (visit.holding, visit.stream, visit.epoch);
@@ -240,6 +246,16 @@ impl<'a> Audit<'a> {
         }
     }
 
+    /// Whether a message, which may be known by its epoch and number, had been named as overdue when it fell due. A notice
+    /// for `>` gives way to the stream's own within a second of its name.
+    fn was_named_by(&self, stream: usize, message: Option<(u64, u64)>, due: Nanos) -> bool {
+        self.lag_notices.get(&stream).into_iter().flatten().any(|it| {
+            let until = it.stood.until.min(FOREVER - SECOND) + if it.topic.is_none() { SECOND } else { 0 };
+            (it.stood.from..=until).contains(&due)
+                && message.is_none_or(|(epoch, seq)| it.epoch == epoch && it.first <= seq)
+        })
+    }
+
     /// Whether a publisher may have been unheard for the window before this time.
     fn was_unheard(&self, publisher: usize, at: Nanos) -> bool {
         self.impaired[publisher].gaps_in(Span { from: at - self.plan().window, until: at }).is_empty()
@@ -296,6 +312,7 @@ impl<'a> Audit<'a> {
             let mut lifted =
                 self.record.lifted.iter().filter(|it| (it.stream, it.epoch) == (debt.stream, debt.life.epoch));
             notice.at > due
+                && !self.was_named_by(debt.stream, Some((debt.life.epoch, notice.first)), due)
                 && !lifted
                     .any(|it| it.first <= notice.first && it.stood.from <= due && notice.at <= it.stood.until + SECOND)
         };
@@ -367,7 +384,9 @@ impl<'a> Audit<'a> {
 
         self.waiting |= (left == FOREVER || !left_first && self.stopped.is_none()) && !never_heard_of && !hopeless;
         let is_unfinished = impaired.contains(plan.end) && self.record.until <= oldest + plan.window + SECOND;
-        let is_let_off = left_first || never_heard_of || is_away || is_out_of_reach || is_unfinished;
+        // A living publisher's stream may go on from such a notice, so the run still waits for it.
+        let is_named = self.was_named_by(debt.stream, Some((first.1, first.2)), self.record.until.min(left));
+        let is_let_off = is_named || left_first || never_heard_of || is_away || is_out_of_reach || is_unfinished;
         let known = self.losses.len();
         self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));
         if is_let_off {
@@ -502,7 +521,7 @@ impl<'a> Audit<'a> {
         for overdue in &self.record.timing.overdue {
             let publisher = self.plan().streams[overdue.stream].publisher;
             let due = self.deadline(publisher, overdue.scheduled);
-            if overdue.delivered > due {
+            if overdue.delivered > due && !self.was_named_by(overdue.stream, None, due) {
                 let (scheduled, due) = (seconds(overdue.scheduled), seconds(due));
                 let detail = format_args!("a message scheduled at {scheduled:.3} s was due by {due:.3} s");
                 self.flag(Breach::Late, overdue.delivered, overdue.stream, detail);

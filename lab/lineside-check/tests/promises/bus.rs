@@ -37,6 +37,8 @@ pub enum Event {
         epoch: u64,
         first: u64,
     },
+    /// The notice for stream 0, in its first epoch, when it lags by over a window from this message on.
+    Overdue(u64),
     Blackout(Nanos),
     /// The first topic of stream 0, in its first epoch, ends after this message.
     Retired(u64),
@@ -256,6 +258,10 @@ impl Bus {
                     let topic = Declaration { publisher: names(0).0, epoch: epoch_of(0, 0), topic: names(0).1, id: 0 };
                     checker.topic_of_message(now, topic, last);
                     checker.retired(now, topic);
+                }
+                Event::Overdue(first) => {
+                    let (publisher, stream) = names(0);
+                    checker.overdue(now, Notice { publisher, epoch: epoch_of(0, 0), stream, first, last: None });
                 }
                 Event::Refused => checker.refused(now, names(0).0, epoch_of(0, 0)),
                 Event::Back => checker.back(now, epoch_of(0, 0)),

@@ -511,3 +511,25 @@ fn a_run_may_end_only_once_everything_is_settled() {
     let settled = |at_s| is_settled(&bus.plan, &bus.publishers, &bus.record(nanos(at_s)));
     assert_eq!([settled(6.0), settled(12.4), settled(12.5)], [false, false, true]);
 }
+
+#[test]
+fn an_overdue_notice_excuses_lateness_only_if_it_is_on_time_and_names_the_first_late_message() {
+    for (at_s, skipped, breaches) in
+        [(5.5, 0, &[][..]), (6.2, 0, &[Late]), (4.5, 0, &[Late, EarlyNotice]), (5.5, 1, &[Late])]
+    {
+        let mut bus = Bus::with(&[]);
+        let first = bus.message_after(3.0).1.seq;
+        bus.withhold(0, 3.0, 12.0);
+        bus.add(3.2, Event::Poll);
+        bus.add(3.25, Event::Told { topic: 0, is_behind: true });
+        bus.add(at_s, Event::Poll);
+        bus.add(at_s + 0.001, Event::Overdue(first + skipped));
+        let last = bus.plan.timetable(0).count_before(nanos(12.0))
+            - bus.plan.timetable(0).count_before(bus.publishers[0].from);
+        bus.add(
+            lineside_workload::seconds(bus.plan.end),
+            Event::Loss { stream: 0, epoch: epoch_of(0, 0), first, last: Some(last) },
+        );
+        assert_breaches(&bus, breaches);
+    }
+}

@@ -121,6 +121,7 @@ impl Desk {
                     let tell = match loss.cause {
                         Cause::TooOld => Checker::too_old,
                         Cause::Unsubscribed => Checker::dropped,
+                        Cause::Overdue => Checker::overdue,
                         _ => Checker::loss,
                     };
                     tell(&mut self.checker, io.cpu.now, Notice { publisher, epoch, stream: loss.stream, first, last });

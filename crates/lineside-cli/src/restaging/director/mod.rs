@@ -205,6 +205,8 @@ impl Director {
                     role.steps.push(Step::Publish { topic: it.topic.into(), payload: it.payload.into() })
                 });
             }
+            // It gave nothing up. What became of its messages is on the lines that follow.
+            (Event::Loss(Loss { cause: lineside::Cause::Overdue, .. }), _) => {}
             (Event::Loss(Loss { stream: Loss::UNNAMED, .. }), _) if !is_crash => self.lose_unnamed(cue),
             // Its life is over, or was never met.
             (Event::Loss(Loss { stream, last: Some(_), .. }), Some(id))

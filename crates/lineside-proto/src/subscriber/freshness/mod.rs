@@ -11,6 +11,7 @@ mod hearing;
 mod monitor;
 mod notices;
 mod orphans;
+mod overdue_timer;
 mod progress;
 
 pub(super) use self::clock::PublisherClock;
@@ -18,4 +19,5 @@ pub(super) use self::hearing::{DEAF_AFTER, Hearing};
 pub(super) use self::monitor::{Monitor, Pin, Weight};
 pub(super) use self::notices::{Notice, NoticeIter, Notices};
 pub(super) use self::orphans::Orphans;
+pub(super) use self::overdue_timer::OverdueTimer;
 pub(super) use self::progress::Progress;

@@ -13,8 +13,9 @@ use crate::time::ms;
 /// One that has missed its turn gets this long to name its topics and list their ends. Then its notices are open.
 const LISTED_WITHIN: Duration = ms(250);
 
-/// One that has yet to answer may have any topic, so every screen is behind for as long as it is waited for.
-const LONGEST_FIRST_PAUSE: Duration = ms(2000);
+/// One that has yet to answer is waited for as long as its window, like any other. But every screen is behind meanwhile,
+/// and the window that it states may be forged, so this is the limit.
+const LONGEST_FIRST_PAUSE: Duration = ms(15_000);
 
 /// A successor waits for longer than this only if the epoch before it has closed with much to send, or does not answer.
 const USUAL_WAIT: Duration = ms(1000);
@@ -32,8 +33,9 @@ impl RemoteEpoch {
     }
 
     /// For one that has not answered: whether a pause would explain that.
-    pub fn may_have_paused_unasked(&self) -> bool {
-        self.liveness.unheard < LONGEST_FIRST_PAUSE.min(self.liveness.window()) && !self.liveness.has_closed()
+    pub fn may_have_paused_unasked(&self, now: Instant) -> bool {
+        now - self.liveness.beat_came_at < LONGEST_FIRST_PAUSE.min(self.liveness.window())
+            && !self.liveness.has_closed()
     }
 
     /// Whether it can tell of no more ends. If it has left or been replaced, the other witnesses get a moment to.

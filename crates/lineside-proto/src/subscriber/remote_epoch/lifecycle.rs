@@ -3,7 +3,17 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::subscriber::freshness::OverdueTimer;
 use crate::subscriber::presence::{Elders, EndsRead, Standing};
+
+/// The open notice for the topics whose names are over a window late.
+#[derive(Debug, Default)]
+pub(super) struct UnnamedOverdue {
+    pub timer: OverdueTimer,
+    pub is_told: bool,
+    /// The last time that names were so late, and no subscription could want any of them.
+    pub unwanted_at: Instant,
+}
 
 #[derive(Debug)]
 pub(in crate::subscriber) struct Lifecycle {
@@ -12,6 +22,7 @@ pub(in crate::subscriber) struct Lifecycle {
     /// Since when its heartbeats have come with hardly a break.
     pub steady_since: Instant,
     pub answered_at: Instant,
+    pub(super) unnamed_overdue: UnnamedOverdue,
     pub(super) subscribed_at: Instant,
     /// The same, of the subscriptions that could be owed something of it.
     pub(super) joined_at: Instant,
@@ -50,6 +61,7 @@ impl Lifecycle {
             found_at: now,
             steady_since: now,
             answered_at: now,
+            unnamed_overdue: UnnamedOverdue::default(),
             subscribed_at: Instant::default(),
             joined_at: Instant::default(),
             put_off_since: None,

@@ -69,6 +69,9 @@ impl RemoteEpoch {
                 &mut sink,
             );
         }
+        if self.contact.token().is_some() {
+            self.name_overdue(now, desk);
+        }
         if self.liveness.is_silent() && desk.hold.is_crowded() {
             self.streams.abandon_assemblies(&mut desk.hold);
         }

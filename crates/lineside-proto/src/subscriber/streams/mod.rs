@@ -4,7 +4,7 @@
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
 //! `unsubscribing` lets a topic go at once, and names what it was still owed.
-//! `listings` say until when each stream's end is known.
+//! A stream that lags by over a window is named as `overdue`. `listings` say until when each stream's end is known.
 //! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
 //! The streams of a feed's members pass through a `merge` on their way.
 
@@ -29,6 +29,7 @@ mod locator;
 mod merge;
 mod nameless;
 mod names;
+mod overdue;
 mod promotion;
 mod refusals;
 mod reorder_buffer;

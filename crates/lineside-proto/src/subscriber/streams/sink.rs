@@ -120,6 +120,13 @@ impl Outlet<'_> {
         self.inbox.push(self.slot, QueuedEvent::Loss { topic, scope, first, last, cause, since });
     }
 
+    /// Gives the open notice for a stream that lags by over a window, unless it is a member's copy of a feed.
+    pub fn overdue(&mut self, subject: Subject, first: u64) {
+        if self.merger.is_none() {
+            self.loss(Subject { since: UNDATED, ..subject }, (first, None), Cause::Overdue, 0);
+        }
+    }
+
     /// Whether the merge has weighed a member's topic since this time.
     pub fn is_judged_by_merge(&self, topic: TopicId, since: Instant) -> bool {
         self.is_merged(topic) && self.merger.as_ref().is_some_and(|it| it.has_reviewed_after(since))

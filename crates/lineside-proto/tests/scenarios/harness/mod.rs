@@ -226,6 +226,12 @@ impl Bus {
         self.processes[node.0].story().about(|_, _| true)
     }
 
+    /// The same, without the notice that a life gets once it has been heard for a window and has not answered.
+    pub fn story_beside_overdue(&self, node: Node, life: Node) -> Vec<Told> {
+        let story = self.story(node).into_iter().filter(|it| *it != Told::OverdueFrom(life, 1));
+        story.collect()
+    }
+
     /// The part of that which concerns one life.
     pub fn story_of(&self, node: Node, life: Node) -> Vec<Told> {
         self.processes[node.0].story().about(|from, _| from == life)
@@ -277,6 +283,33 @@ impl Bus {
         self.processes[node.0].story().about(|from, about| from == publisher && about == Some(stream))
     }
 
+    /// The account of a stream that has lagged by over a window once. Checks that it had the open notice for that, in
+    /// its place, and returns the rest.
+    #[track_caller]
+    pub fn account_beside_overdue(&self, node: Node, publisher: Node, stream: &str) -> Vec<Told> {
+        use Told::{Expired, Got, OverdueFrom};
+        let mut account = self.account(node, publisher, stream);
+        let place = account.iter().position(|it| matches!(it, OverdueFrom(..))).expect("it has no open notice");
+        let OverdueFrom(_, first) = account.remove(place) else { unreachable!() };
+        let (before, after) = account.split_at_mut(place);
+        assert!(before.last().is_none_or(|it| matches!(it, Got(_, run) | Expired(_, run) if run.end() + 1 == first)));
+        if let (Some(Got(_, run)), Some(Got(_, more))) | (Some(Expired(_, run)), Some(Expired(_, more))) =
+            (before.last_mut(), after.first())
+            && *more.start() == first
+        {
+            *run = *run.start()..=*more.end();
+            account.remove(place);
+        }
+        account
+    }
+
+    /// Every message came, but some of them over a window late.
+    #[track_caller]
+    pub fn assert_got_all_overdue(&self, node: Node, publisher: Node, stream: &str) {
+        let all = Told::Got(publisher, self.published(publisher, stream));
+        assert_eq!(self.account_beside_overdue(node, publisher, stream), [all]);
+    }
+
     /// The longest that any message took from its publisher's call to this subscriber's application.
     pub fn worst_latency(&self, node: Node) -> Duration {
         self.processes[node.0].story().worst_latency
@@ -302,7 +335,8 @@ impl Bus {
                 {
                     last = *range.end();
                 }
-                Told::GoneFrom(_, first) | Told::RefusedFrom(_, first) if *first == last + 1 => {}
+                Told::GoneFrom(_, first) | Told::RefusedFrom(_, first) | Told::OverdueFrom(_, first)
+                    if *first == last + 1 => {}
                 _ => panic!("a silent gap after {last} of {stream} at {node:?}: {account:?}"),
             }
         }

@@ -25,6 +25,8 @@ pub enum Told {
     RefusedFrom(Node, u64),
     /// The open notice for a topic that was dropped while it was behind.
     DroppedAt(Node, u64),
+    /// The open notice for a stream that lags by over a window.
+    OverdueFrom(Node, u64),
     NewEpoch(Node),
     Silent(Node),
     Back(Node),
@@ -117,6 +119,7 @@ impl Story {
                 (Some(last), Cause::Refused) => Told::Refused(node, it.first.0..=last.0),
                 (None, Cause::Refused) => Told::RefusedFrom(node, it.first.0),
                 (None, Cause::Unsubscribed) => Told::DroppedAt(node, it.first.0),
+                (None, Cause::Overdue) => Told::OverdueFrom(node, it.first.0),
                 (None, Cause::PublisherGone) => Told::GoneFrom(node, it.first.0),
                 _ => panic!("only a publisher's death or refusal leaves a range open"),
             }),
@@ -136,7 +139,7 @@ impl Story {
             Told::NewEpoch(_) => self.open.insert(node) && !self.closed.contains(&node),
             Told::Closed(_) => self.open.remove(&node) && self.closed.insert(node),
             // A life that is never announced can still have its losses named, and so can one that a rewind comes too late for.
-            Told::Gone(..) | Told::GoneFrom(..) | Told::DroppedAt(..) => {
+            Told::Gone(..) | Told::GoneFrom(..) | Told::DroppedAt(..) | Told::OverdueFrom(..) => {
                 !self.closed.contains(&node) || self.rewound.contains(&node)
             }
             Told::Overtaken(..) => self.open.contains(&node) || self.rewound.contains(&node),

@@ -22,7 +22,7 @@ fn a_rewind_after_unsubscribing_does_not_retire_the_living_topic_of_a_name() {
         bus.unsubscribe(desk, first);
         bus.subscribe(desk, "a", ms(9000));
         bus.run(ms(if is_answered { 1000 } else { 21_000 }));
-        assert_eq!(told(&mut bus, desk), ["a 1..1 Overtaken"]);
+        assert_eq!(told(&mut bus, desk), ["a 1.. Overdue", "a 1..1 Overtaken"][usize::from(is_answered)..]);
     }
 }
 
@@ -113,5 +113,5 @@ fn a_forgotten_retirement_is_told_before_the_messages_of_a_namesake_that_is_page
     bus.net.heal();
     bus.run(ms(500));
     let of_a = told(&mut bus, desk).into_iter().filter(|it| it.starts_with("a "));
-    assert_eq!(Vec::from_iter(of_a), ["a 2.. Expired", "a retired", "a 2"]);
+    assert_eq!(Vec::from_iter(of_a), ["a 2.. Overdue", "a 2.. Expired", "a retired", "a 2"]);
 }

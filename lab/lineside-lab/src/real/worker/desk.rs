@@ -143,6 +143,7 @@ impl Desk<'_> {
                     let tell = match loss.cause {
                         Cause::TooOld => Checker::too_old,
                         Cause::Unsubscribed => Checker::dropped,
+                        Cause::Overdue => Checker::overdue,
                         _ => Checker::loss,
                     };
                     tell(&mut self.checker, now, Notice { publisher, epoch, stream, first, last });

@@ -209,6 +209,7 @@ impl Group {
             room_bytes = names[key].0.trim(room_bytes, &mut teller);
             self.measure(key, members);
         }
+        self.name_overdue(members, out);
         let generation = self.generation;
         let is_wanted = self.active.iter().any(|&key| self.names[key].1.value.is_some());
         let all = self.slots.iter().map(|&slot| (slot, &members[slot]));
@@ -287,10 +288,21 @@ impl Group {
         key
     }
 
+    /// Gives the open notice for each name on which no member can be shown to be within a window of the present.
+    fn name_overdue(&mut self, members: &Members, out: &mut Output<'_>) {
+        let is_late = |key: &usize| self.names[*key].1.value > Some(self.history.window);
+        let late = Vec::from_iter(self.active.iter().copied().filter(is_late));
+        let (names, scene, mut teller) = self.parts(members, out);
+        late.into_iter().for_each(|key| names[key].0.name_if_overdue(scene, &mut teller));
+    }
+
     fn measure(&mut self, key: usize, members: &mut Members) {
         let ((name, lag), now) = (&mut self.names[key], self.history.reviewed_at);
         lag.measure(name, self.generation, Scene { now, members, slots: &self.slots, history: &self.history });
         lag.note_who_trails(now, name, members);
+        if lag.value <= Some(self.history.window) {
+            name.overdue = Default::default();
+        }
         if name.tracks.is_empty() && lag.value.is_none() {
             self.active.remove(&key);
         }

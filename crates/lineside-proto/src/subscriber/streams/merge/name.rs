@@ -14,6 +14,7 @@ use super::sequence::{Arrival, Carrier, Lost, Outcome, digest};
 use super::track::{COPIES_COME_WITHIN, Ending, Held, News, Place, Track};
 use super::voice::{Label, Teller};
 use crate::member::{Placing, SKEW};
+use crate::subscriber::freshness::OverdueTimer;
 use crate::wire::{Record, Stamp};
 use crate::{Cause, Instant};
 
@@ -30,6 +31,8 @@ pub struct Name {
     pub lives: Lives,
     /// So many subscriptions had ended when it was last dropped, and had its notice or needed none.
     pub settled_ends: u64,
+    /// With whether its notice for lagging by over a window stands.
+    pub overdue: (OverdueTimer, bool),
     /// As in a [`Placing`].
     numbering: u32,
 }
@@ -314,6 +317,21 @@ impl Name {
         life.cover.doubt = None;
         for Track { news, .. } in &mut self.tracks {
             *news = News { is_trimmed: news.is_trimmed || news.first().is_some(), ..News::default() };
+        }
+    }
+
+    /// A member that has been taken for dead has had a notice of its own, if the feed needed one.
+    pub fn name_if_overdue(&mut self, scene: Scene<'_>, teller: &mut Teller<'_>) {
+        let wanted_at = self.lives.present.wanted_by.max(self.lives.present.resumed_at);
+        let is_awaited = |it: &&Track| it.reading.lag.is_some() && !scene.members[it.carrier.slot].vitals.is_gone;
+        let read_until = self.tracks.iter().filter(is_awaited).map(|it| it.reading.read_until).max();
+        let lag = read_until.map_or(Duration::ZERO, |at| scene.now - at.max(wanted_at));
+        let ((timer, is_told), life) = (&mut self.overdue, &mut self.lives.present);
+        if timer.is_due(scene.now, lag, scene.history.window)
+            && let Some(carrier) = spokesman(life, &self.tracks).filter(|_| !self.lives.keeps_state)
+            && !std::mem::replace(is_told, true)
+        {
+            life.tell_of_open_loss(carrier, Cause::Overdue, teller);
         }
     }
 

@@ -170,6 +170,9 @@ impl Streams {
             stream.bounds.start(topic, join, clocks);
         }
         stream.want(join);
+        if !was_wanted {
+            self.overdue.remove(id);
+        }
         self.laggards.remove(id);
         self.note_interest(id);
         self.needs_tuning = true;

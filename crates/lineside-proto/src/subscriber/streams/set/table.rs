@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::stream_set::StreamSet;
-use crate::subscriber::freshness::PublisherClock;
+use crate::subscriber::freshness::{OverdueTimer, PublisherClock};
 use crate::subscriber::mapping::RouteTable;
 use crate::subscriber::presence::{Directory, NameScan};
 use crate::subscriber::streams::lateness::Lateness;
@@ -49,6 +49,9 @@ pub struct Streams {
     pub(super) errands_due_at: Instant,
     /// Those whose topics are pinned as behind, and have not changed since.
     pub(in crate::subscriber::streams) laggards: StreamSet,
+    /// Those whose notice for lagging by over a window stands.
+    pub(in crate::subscriber::streams) overdue: StreamSet,
+    pub overdue_timer: OverdueTimer,
     /// The latest uptime at which a heartbeat showed that we had every name. Any stream that comes now is younger.
     pub(in crate::subscriber::streams) had_all_names_at: Option<Duration>,
     /// Where each stream had got to when the epoch was last forgotten, if it ever was.
@@ -78,6 +81,8 @@ impl Streams {
             errands: StreamSet::default(),
             errands_due_at: Instant::default(),
             laggards: StreamSet::default(),
+            overdue: StreamSet::default(),
+            overdue_timer: OverdueTimer::default(),
             had_all_names_at: None,
             former_cursors: Box::default(),
             asks_until: Instant::NEVER,

@@ -232,6 +232,13 @@ impl Stream {
         self.progress.lag(now, clock).max(self.rewind.as_deref().map_or(Duration::ZERO, of_rewind))
     }
 
+    /// The same, but never longer than the call was ago. The stream is known to have passed the uptime `rested_until`.
+    pub fn waited_for(&self, now: Instant, rested_until: Duration, clock: &PublisherClock) -> Duration {
+        let lag = clock.age(now, self.progress.reached(self.next.seq).max(rested_until));
+        let of_rewind = self.rewind.as_ref().map_or(Duration::ZERO, |it| now - it.join.since);
+        lag.min(now - self.progress.wanted_since()).max(of_rewind)
+    }
+
     /// About how many messages are owed and have not arrived.
     pub fn missing(&self) -> u64 {
         if self.has_hole() { (self.due().seq - self.next.seq).saturating_sub(self.held.messages()) } else { 0 }

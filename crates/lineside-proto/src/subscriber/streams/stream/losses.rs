@@ -116,6 +116,11 @@ impl Stream {
         }
     }
 
+    /// Gives the open notice for a stream that lags by over a window.
+    pub fn name_overdue(&mut self, outlet: &mut Outlet<'_>) {
+        outlet.overdue(self.subject(None), self.first_untold());
+    }
+
     /// No message before this is both owed and untold.
     pub fn first_untold(&self) -> u64 {
         let next = if self.interest == Interest::Following { self.next.seq } else { self.next.seq.max(self.owed_from) };

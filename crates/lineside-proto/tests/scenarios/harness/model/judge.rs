@@ -213,6 +213,12 @@ impl World {
                     found.push("false Unsubscribed");
                 }
             }
+            Event::Loss(it) if it.cause == Cause::Overdue => {
+                let is_calm = is_well && now > well_since + WINDOW && !is_replaced;
+                if it.last.is_some() || now < life.born + WINDOW || is_calm {
+                    found.push("false Overdue");
+                }
+            }
             Event::Closed(_) if life.closed == NEVER => found.push("false Closed"),
             Event::NameConflict(_) => {
                 let overlaps = |other: &Life| other.born < life.died && life.born < other.died;
@@ -263,6 +269,8 @@ impl World {
             account.last = account.last.max(last);
         }
         match event {
+            // It gives nothing up, so all that was owed must still be told.
+            Event::Loss(it) if it.cause == Cause::Overdue => {}
             Event::Loss(it) if it.stream == Loss::UNNAMED => known.is_left_unnamed = true,
             Event::Loss(it) if it.cause == Cause::Unsubscribed => {
                 let account = known.streams.entry(it.stream.to_owned()).or_default();

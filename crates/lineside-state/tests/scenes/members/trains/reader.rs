@@ -169,6 +169,10 @@ impl Reader {
         }
         match event {
             Event::Message(it) => self.take_message(ms, &it, source),
+            // It gives nothing up, so all that was owed must still be told.
+            Event::Loss(it) if it.cause == Cause::Overdue => {
+                self.troubles.push(format!("{} overdue at {ms}", it.stream))
+            }
             Event::Loss(it) => {
                 let (name, first, last) =
                     (self.names.entry(it.stream.into()).or_default(), it.first.0, it.last.map(|it| it.0));
