@@ -14,6 +14,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use lineside::Config;
+use lineside_seeds::{KnownBug, for_each_seed};
 
 use self::network::{Network, WINDOW};
 use super::Restaging;
@@ -46,11 +47,11 @@ fn a_change_that_was_recorded_after_the_end_of_a_replay_is_not_played() {
 }
 
 #[test]
-#[should_panic(expected = "the desk is not complete")]
 fn histories_that_were_never_traced_leave_desks_complete() {
-    for seed in [40_957, 40_381] {
-        check_histories(seed..seed + 1, false, |dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
-    }
+    let bug = KnownBug::new("A desk is not complete after these replays, for a cause that has not been traced");
+    bug.breaks("the desk is not complete", 2).in_seeds([40_957, 40_381], |seed| {
+        check_history(seed, false, |dice, moments| Duration::ZERO..=moments[dice.usize(..moments.len())]);
+    });
 }
 
 fn any_span(dice: &mut fastrand::Rng, moments: &[Duration]) -> RangeInclusive<Duration> {
@@ -64,27 +65,27 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-fn check_histories(
-    seeds: Range<u64>,
-    has_strangers: bool,
-    span_of: impl Fn(&mut fastrand::Rng, &[Duration]) -> RangeInclusive<Duration>,
-) {
-    let failures = Vec::from_iter(seeds.filter_map(|seed| {
-        let ((recorded, split), mut dice) = (history::record(seed, has_strangers), fastrand::Rng::with_seed(seed));
-        let mut moments = judge::quiet_moments(&recorded);
-        // No bus can show what the two halves had then.
-        moments.retain(|moment| !split.iter().any(|it| it.contains(moment)));
-        let span = span_of(&mut dice, if moments.is_empty() { &[Duration::ZERO] } else { &moments });
-        let speed = [0.5, 1.0, 1.0, 4.0, f64::INFINITY, f64::INFINITY][dice.usize(..6)];
-        let verdict = replay(seed, &recorded, &span, speed).and_then(|replayed| {
-            if std::env::var_os("SHOW").is_some() {
-                println!("{recorded}\n{replayed}");
-            }
-            judge::compare(&recorded, &span, &replayed)
-        });
-        verdict.err().map(|error| format!("seed {seed}, {span:?} at speed {speed}: {error:#}"))
-    }));
-    assert!(failures.is_empty(), "{} histories failed:\n{}", failures.len(), failures.join("\n"));
+/// Chooses the part of a recording to replay, given its quiet moments.
+type ChooseSpan = fn(&mut fastrand::Rng, &[Duration]) -> RangeInclusive<Duration>;
+
+fn check_histories(seeds: Range<u64>, has_strangers: bool, span_of: ChooseSpan) {
+    for_each_seed(seeds, |seed| check_history(seed, has_strangers, span_of));
+}
+
+fn check_history(seed: u64, has_strangers: bool, span_of: ChooseSpan) {
+    let ((recorded, split), mut dice) = (history::record(seed, has_strangers), fastrand::Rng::with_seed(seed));
+    let mut moments = judge::quiet_moments(&recorded);
+    // No bus can show what the two halves had then.
+    moments.retain(|moment| !split.iter().any(|it| it.contains(moment)));
+    let span = span_of(&mut dice, if moments.is_empty() { &[Duration::ZERO] } else { &moments });
+    let speed = [0.5, 1.0, 1.0, 4.0, f64::INFINITY, f64::INFINITY][dice.usize(..6)];
+    let verdict = replay(seed, &recorded, &span, speed).and_then(|replayed| {
+        if std::env::var_os("SHOW").is_some() {
+            println!("{recorded}\n{replayed}");
+        }
+        judge::compare(&recorded, &span, &replayed)
+    });
+    verdict.unwrap_or_else(|error| panic!("{error:#} ({span:?} at speed {speed})"));
 }
 
 /// Returns what the desk has recorded, a while into `--hold`.

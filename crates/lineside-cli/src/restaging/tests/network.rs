@@ -66,7 +66,7 @@ struct Recorder {
 impl Network {
     pub fn new(seed: u64) -> Self {
         let (time, nodes, feeds, recorder) = Default::default();
-        Self { time, dice: fastrand::Rng::with_seed(seed), nodes, feeds, recorder }
+        Self { time, dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)), nodes, feeds, recorder }
     }
 
     pub fn start_recorder(&mut self) {
