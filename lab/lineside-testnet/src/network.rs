@@ -131,6 +131,16 @@ impl Network {
         self.hosts[host].configure()
     }
 
+    /// Lets the packets of segmentation offload cross every link uncut, as they do between containers. A fault then takes
+    /// or spares each of them whole.
+    pub fn turn_offloads_on(&self) -> io::Result<()> {
+        let uncut = |device: &str| format!("link set {device} gso_max_segs 65535\n");
+        let trunks = self.racks.iter().flat_map(|rack| [format!("to-rack{rack}"), format!("from-rack{rack}")]);
+        let ports = (0..self.hosts.len()).map(|index| Link::Host(index).port()).chain(trunks);
+        self.switches.batch("ip", &String::from_iter(ports.map(|it| uncut(&it))))?;
+        self.hosts.iter().try_for_each(|host| host.batch("ip", &uncut(host.device)))
+    }
+
     /// Where the bridges are, for changing them by hand. The one called `core` is the IGMP querier.
     pub fn switches(&self) -> &Namespace {
         &self.switches

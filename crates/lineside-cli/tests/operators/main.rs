@@ -12,6 +12,7 @@ mod left_out;
 mod logs;
 mod members;
 mod networks;
+mod offloads;
 mod outputs;
 mod overlays;
 mod own_link;

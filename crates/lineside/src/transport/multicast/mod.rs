@@ -249,6 +249,14 @@ impl Transport for Multicast {
         self.egress.is_full(crate::clock::now())
     }
 
+    fn allow_trains(&mut self, is_allowed: bool) {
+        self.outbox.allow_trains(is_allowed);
+    }
+
+    fn has_made_trains(&self) -> bool {
+        self.outbox.has_made_trains()
+    }
+
     fn room(&mut self) -> Room {
         let now = crate::clock::now();
         if self.follow_queue(now) {

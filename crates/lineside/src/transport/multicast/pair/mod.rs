@@ -165,6 +165,14 @@ impl Transport for Pair {
         self.send_batch(batch, routes);
     }
 
+    fn allow_trains(&mut self, is_allowed: bool) {
+        self.sides.iter_mut().flatten().for_each(|it| it.allow_trains(is_allowed));
+    }
+
+    fn has_made_trains(&self) -> bool {
+        self.sides.iter().flatten().any(Multicast::has_made_trains)
+    }
+
     fn room(&mut self) -> Room {
         self.find_room()
     }
