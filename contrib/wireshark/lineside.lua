@@ -59,7 +59,7 @@ local layouts = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
         "gets_only_short flag", "is_rationed flag", "pause time",
-        sections = { [1] = "desk_name text", [2] = "wanted_step number" },
+        sections = { [1] = "desk_name text", [2] = "wanted_step number", [3] = "naps flag" },
     },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = {

@@ -95,9 +95,14 @@ impl Load {
         }
     }
 
+    /// Whether it naps for the sake of other processes.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.crowding > FORGIVEN
+    }
+
     /// The end of a nap that is for the sake of other processes, or else a time long past.
     pub(crate) fn yields_until(&self) -> Instant {
-        if self.crowding > FORGIVEN { self.next_read } else { Instant::default() }
+        if self.is_crowded() { self.next_read } else { Instant::default() }
     }
 
     /// The thread ran so long after its wait should have ended.

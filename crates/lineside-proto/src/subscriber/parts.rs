@@ -145,6 +145,7 @@ impl Subscriber {
                 awaits_many: false,
                 rest: Duration::ZERO,
                 has_two_lans: false,
+                naps: false,
                 idle_wait: Duration::ZERO,
                 topic_room: MAX_KNOWN_TOPICS,
                 rng: ChaCha12Rng::from_seed(seed),

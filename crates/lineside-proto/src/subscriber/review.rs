@@ -65,6 +65,12 @@ impl Subscriber {
         self.is_hurried
     }
 
+    /// Whether the driver lets datagrams gather for milliseconds, since its machine is short of cores. Publishers learn
+    /// of that with the next report, and send fewer probes if most of their subscribers do.
+    pub fn note_naps(&mut self, naps: bool) {
+        self.desk.naps = naps;
+    }
+
     /// How long a driver may let datagrams gather, since only many publishers' heartbeats have come for a while.
     pub fn idle_nap(&self, now: Instant) -> Duration {
         let is_idle = !self.desk.rest.is_zero() && now - self.data_heard_at > IDLE_AFTER;

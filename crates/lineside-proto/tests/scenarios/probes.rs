@@ -45,3 +45,20 @@ fn a_lost_last_packet_is_repaired_within_2_ms_among_many_publishers() {
     bus.assert_got_all(desk, feed, "t.0");
     assert_eq!(bus.subscriber(desk).0.counters().packets_mended, 1);
 }
+
+#[test]
+fn a_quiet_lane_sends_no_probe_to_napping_desks_and_a_heartbeat_shows_its_loss() {
+    let (mut bus, feed, desk) = quiet_bus(12);
+    bus.subscriber(desk).0.note_naps(true);
+    bus.run(ms(10_000));
+    assert_eq!(probes_for_ten_messages(&mut bus, feed), 0);
+
+    bus.net.lose_next(1, Purpose::Data);
+    bus.publish(feed, "t.0", 1);
+    bus.run(ms(100));
+    bus.assert_got_all(desk, feed, "t.0");
+
+    bus.subscriber(desk).0.note_naps(false);
+    bus.run(ms(10_000));
+    assert_eq!(probes_for_ten_messages(&mut bus, feed), 10);
+}
