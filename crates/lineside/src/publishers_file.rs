@@ -127,7 +127,7 @@ fn parse(text: &str) -> Result<Rights, String> {
     Ok(rights)
 }
 
-fn network(text: &str) -> Result<Ipv4Net, String> {
+pub(crate) fn network(text: &str) -> Result<Ipv4Net, String> {
     let net = text.parse().or_else(|_| text.parse::<Ipv4Addr>().map(Ipv4Net::from));
     net.map_err(|_| format!("`{text}` is neither an IPv4 address nor a network such as 10.1.0.0/24"))
 }

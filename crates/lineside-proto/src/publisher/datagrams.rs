@@ -109,7 +109,11 @@ impl Publisher {
             return self.counters.dropped_too_frequent += 1;
         }
         let had_room = match request {
-            Body::Hello(hello) => {
+            Body::Hello(mut hello) => {
+                let believed = &self.settings.congestion_reporters;
+                if !believed.is_empty() && !believed.iter().any(|network| network.contains(from.ip())) {
+                    hello.report.doubt_full_link();
+                }
                 if hello.token != token {
                     self.audience.count_newcomer(now, from, hello.token != wire::Hello::ONLOOKER);
                     self.audience.note_wrong_token(now, hello.token);
