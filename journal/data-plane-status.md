@@ -37,7 +37,7 @@ These seeds were chosen before any was run, and run once. *Old* is here the old 
 
 ## What was traded
 
-These tests passed at f6e956b, and are now expected failures. Their rows are in [the known issues](../README.md#known-issues).
+These tests passed at f6e956b, and are now expected failures. Their rows are in [the known issues](../docs/known-issues.md).
 
 - `heavy_loss_everywhere_is_mended_within_a_short_window`, `a_site_behind_a_short_queue_often_gets_over_a_cut_of_its_publishers`, `desks_with_small_holds_and_few_shadows_get_over_a_cut` and `the_smallest_hold_loses_no_large_message`
   lose messages with a short window or a small hold. Copies of them with the defaults pass.

@@ -1,6 +1,6 @@
 # The known issues at 696d5182
 
-This is the list as it stood at that commit, with its figures. [The README](../README.md#known-issues) has the present one, grouped by cause. [The journal](bugs/README.md) has every bug, mended or not. What no bus can do is stated in [promises.md](../docs/promises.md) and [security.md](../docs/security.md).
+This is the list as it stood at that commit, with its figures. [docs/known-issues.md](../docs/known-issues.md) has the present one. [The journal](bugs/README.md) has every bug, mended or not. What no bus can do is stated in [promises.md](../docs/promises.md) and [security.md](../docs/security.md).
 
 - **How likely** applies only under the conditions in the row. *Always* is every time, *Common* is about one time in five or more, and *Rare* is less often, or needs a coincidence. *Needs odd settings* was seen only away from the defaults. Most are estimates from a few runs.
 - **Worse** marks what is known to be worse than in the last release, f6e956b. Many other rows were never compared with it.

@@ -93,7 +93,7 @@ Up to four scenes ran side by side, one on 6 cores and the others on 8, and buil
 `lone-life-in-cut` now passes, but the limit `life-unseen` still covers 2,050 messages at 3 desks that were cut off for the whole life. `desk-faults`, `restart-in-cut`, `narrow-1.5x-join`, `narrow-1.5x-hopeless` and `tight-cut-in-turn` had failed, and passed.
 The probe `dead-epochs` passed narrowly, at 4.9% of a core against 5.9, and failed on b32e1e1b with 13%.
 
-These verdicts are of these runs alone. [The known issues](../README.md#known-issues) break more.
+These verdicts are of these runs alone. [The known issues](../docs/known-issues.md) break more.
 
 | Verdict | Promises |
 |---|---|
@@ -179,7 +179,7 @@ None of the three new failures was traced. `first-notices` passed, with the limi
 `twins`, `shared-hosts`, `naks-shared`, `narrow-1.5x-slow-desk`, `narrow-2x-rewind`, `tight-short-queue` and `start-beside-a-tunnel` had failed when they last ran, and passed. `fits-narrow` passed too.
 Healthy desks had lost messages in one run each of that and of `twins`, so one pass does not show that they no longer can.
 
-**Of the 59 promises 25 are broken:** 11 in these runs, and 14 more by the README's [known issues](../README.md#known-issues), which no scene showed. Of the rest 26 held, 6 held in part, and 2 were not checked.
+**Of the 59 promises 25 are broken:** 11 in these runs, and 14 more by the [known issues](../docs/known-issues.md), which no scene showed. Of the rest 26 held, 6 held in part, and 2 were not checked.
 
 | Verdict | Promises |
 |---|---|
@@ -633,7 +633,7 @@ Probes: 32 passed of 33 run, of 33.
 
 **The other promises.** The failed probe breaks P27: its desk may grow by 16 MiB, and its publisher by 112. By the rules that they borrow, `bad-port` also breaks P10 and P11, `cuts-on-copies` P39, and `desk-faults-key` P50.
 P1 is broken only by a repeated notice, and P5 only by a close that took 10.54 s. P1, P4, P21, P25, P32 and P34 to P37 broke only in `dealt-medley`, whose desks' and switch's cores were full.
-[Known issues](../README.md#known-issues) that no scene here showed also break P2, P22, P65 and P71. P16, P52, P55 and P59 are not checked here, nor are the parts of others that [the list](../outside/promises.md) marks so. The rest held in what ran.
+[Known issues](../docs/known-issues.md) that no scene here showed also break P2, P22, P65 and P71. P16, P52, P55 and P59 are not checked here, nor are the parts of others that [the list](../outside/promises.md) marks so. The rest held in what ran.
 No message came twice, out of order or changed, no map was wrong, and no gap was silent. No failure was traced.
 
 ### Wrong answers, silent gaps and crashes

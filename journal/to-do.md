@@ -1,6 +1,6 @@
 # What is left to do
 
-In order. [The known issues](../README.md#known-issues) have each open bug and its test.
+In order. [The known issues](../docs/known-issues.md) have each open bug and its test.
 
 Any change to which packets go when gives the simulator's tests new draws. `lab/lineside-seeds/compare-draws` runs a test on other draws for two builds.
 One pass of the real-process tests [proves little](unsteady-tests.md).
