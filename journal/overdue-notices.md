@@ -33,6 +33,8 @@ A publisher that has yet to answer now gets its window, or 15 s, and another pub
 |---|---|---|---|---|---|
 | 72cf84a4 | 1 | 27% | 216 | 0 | 202,166 |
 | With this change | 1 | 30% | 0 | 0 | 3,082 |
+| With this change | 2 | 41% | 0 | 0 | 3,135 |
+| With this change | 3 | 34% | 0 | 0 | 3,817 |
 
 The two counts of what was late are not alike: the later judge lets an `Overdue` notice that is on time stand for them.
 

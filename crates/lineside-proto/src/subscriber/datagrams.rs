@@ -79,7 +79,7 @@ impl Subscriber {
         }
         match (slot, &body) {
             (Some(slot), Body::Heartbeat(beat)) => self.hear_of_others(now, slot, beat, wire::is_copy(bytes)),
-            (Some(slot), Body::Ends(ends)) => self.tell_of_ends(slot, ends),
+            (Some(slot), Body::Ends(ends)) => self.tell_of_ends(now, slot, ends),
             _ => {}
         }
         let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };

@@ -79,8 +79,7 @@ impl Subscriber {
         let (epoch, state_topics) = (Epoch(last.epoch.0), last.state.map_or(0, |it| it.topics));
         let is_known = self.untold_since(epoch).is_none() && !self.has_unheard_state(epoch, state_topics);
         let Some(feed) = &mut self.feeds[slot] else { return };
-        let was_owed =
-            || self.desk.subscriptions.spans().any(|(join, _)| feed.contact.uptime_at(join.since) <= last.gone_by);
+        let was_owed = || self.desk.subscriptions.spans().any(|(join, _)| join.uptime(&feed.contact) <= last.gone_by);
         let is_settled = is_known || (feed.life.ends_read.is_unread(last) && !was_owed());
         if feed.life.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
             self.hearsay.note_end(epoch);
@@ -91,7 +90,7 @@ impl Subscriber {
     }
 
     /// Gives the open notice for each life that a publisher has seen end, and that no feed of ours accounts for.
-    pub(super) fn tell_of_ends(&mut self, slot: usize, ends: &Ends<'_>) {
+    pub(super) fn tell_of_ends(&mut self, now: Instant, slot: usize, ends: &Ends<'_>) {
         let asker = self.feeds[slot].as_mut().filter(|feed| feed.contact.token() == Some(ends.token));
         if !asker.is_some_and(|feed| feed.life.ends_read.accept(ends)) {
             return;
@@ -110,8 +109,12 @@ impl Subscriber {
                 let born_by = witness.contact.time_of(end.gone_by.saturating_sub(end.lived));
                 self.desk.unnamed_state.add(Source { publisher: end.name, epoch }, Lived::BornBy(born_by));
             }
-            if self.untold_since(epoch).is_some_and(was_owed) {
-                self.hearsay.tell(epoch);
+            // A life that is no longer in the table has told nothing to the rewinds that have been made since its end.
+            let ended_at =
+                witness.filter(|_| !self.slots.contains_key(&epoch)).map(|it| it.contact.time_of(end.gone_by));
+            let rewound_since = ended_at.map(|at| at.max(self.hearsay.named_at(epoch)));
+            if self.untold_since(epoch).or(rewound_since).is_some_and(was_owed) {
+                self.hearsay.note_named(now, epoch);
                 let born_at = witness.map(|it| it.contact.time_of(end.gone_by) - end.lived).unwrap_or_default();
                 self.desk.tell_of_missed(Source { publisher: end.name, epoch }, born_at);
             }
@@ -141,11 +144,7 @@ impl Subscriber {
     }
 
     pub(super) fn tell_of_blackouts(&mut self, read_until: Instant) {
-        let lives = self.dormancy.active(&self.feeds).filter(|it| it.contact.token().is_some()).map(|it| Lifetime {
-            born_by: it.contact.born_by(),
-            alive_until: it.contact.alive_until(),
-            answered_at: it.life.answered_at,
-        });
+        let lives = self.dormancy.active(&self.feeds).filter_map(lifetime);
         let unproven = self.active_feeds().filter(|it| it.contact.token().is_none() && !it.liveness.is_silent());
         let unproven_birth = unproven.map(|it| it.contact.born_by()).min().unwrap_or(Instant::NEVER);
         while let Some((from, until)) = self.blackouts.next(read_until, unproven_birth, lives.clone()) {
@@ -153,6 +152,10 @@ impl Subscriber {
             if spans.any(|(join, ended_at)| join.since < until && ended_at.is_none_or(|at| at > from)) {
                 self.desk.inbox.notices.push_back(Notice::Blackout(until - from));
             }
+        }
+        let lives = self.feeds.iter().flatten().filter_map(lifetime);
+        while let Some(length) = self.blackouts.next_rewound(read_until, unproven_birth, lives.clone()) {
+            self.desk.inbox.notices.push_back(Notice::Blackout(length));
         }
     }
 
@@ -188,4 +191,10 @@ impl Subscriber {
             || self.forgotten.get(epoch).is_some()
             || self.hearsay.is_told(epoch)
     }
+}
+
+/// Absent if it has not answered.
+fn lifetime(feed: &RemoteEpoch) -> Option<Lifetime> {
+    let (born_by, alive_until) = (feed.contact.born_by(), feed.contact.alive_until());
+    feed.contact.token().map(|_| Lifetime { born_by, alive_until, answered_at: feed.life.answered_at })
 }

@@ -12,7 +12,8 @@ use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic
 const LEAST_MAX_AGE: Duration = ms(10);
 
 impl Subscriber {
-    /// Asks for everything published on matching topics from now on, and for `rewind` of what the windows still hold.
+    /// Asks for everything published on matching topics from now on, and from `rewind` before that. What has left its
+    /// publisher's window, or has gone with its publisher, is named in notices.
     ///
     /// No message is ever delivered twice or out of order. If a stream has delivered later ones, those that a rewind
     /// asks for are named in a notice instead, as [overtaken](crate::Cause::Overtaken).
@@ -56,6 +57,7 @@ impl Subscriber {
         self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
         self.each_feed(|feed, desk| feed.subscribe(now, pattern, join, desk));
         if !join.rewind.is_zero() {
+            self.blackouts.note_rewind(now, now - join.rewind);
             for (epoch, publisher) in self.forgotten.take_lingering(now) {
                 self.desk.tell_of_missed(Source { publisher: &publisher, epoch }, now - join.rewind);
             }

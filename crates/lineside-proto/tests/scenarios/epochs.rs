@@ -1004,7 +1004,7 @@ fn a_missed_life_that_was_only_muted_or_paused_is_named_and_then_delivered_whole
 }
 
 #[test]
-fn hundreds_of_missed_lives_are_each_named_through_loss_and_none_to_a_later_desk() {
+fn hundreds_of_missed_lives_are_each_named_through_loss_and_to_a_later_desk_only_if_it_rewinds() {
     let mut bus = Bus::new();
     let (_, desk) = (bus.start_publisher("witness"), bus.start_subscriber("a"));
     bus.net.cut(desk);
@@ -1015,11 +1015,13 @@ fn hundreds_of_missed_lives_are_each_named_through_loss_and_none_to_a_later_desk
         life
     }));
     bus.run(ms(150));
-    let later = bus.start_subscriber("a");
-    bus.subscribe(later, ">", ms(10_000));
+    let [later, rewinding] = [(); 2].map(|()| bus.start_subscriber("a"));
+    bus.subscribe(rewinding, ">", ms(10_000));
     bus.net.heal();
     bus.net.lose_at_random(0.1);
     bus.run(ms(4000));
+    // The first two had died before the rewind's start.
+    lives[2..].iter().for_each(|&life| assert_eq!(bus.story_of(rewinding, life), [unnamed(life)]));
     lives.into_iter().for_each(|life| assert_eq!(bus.story_of(desk, life), [unnamed(life)]));
     assert_eq!(bus.story(later), []);
 }
@@ -1967,9 +1969,11 @@ fn a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_when_it_
         }
         bus.run(ms(1000));
         bus.net.heal();
+        // A rewind has its notice at the call. Heartbeats then show an unknown name, and bring another.
+        let notices = vec![GoneFrom(old, 1); if rewind.is_zero() || is_known { 1 } else { 2 }];
         for time in [ms(500), ms(12_000)] {
             bus.run(time);
-            assert_eq!(bus.account(desk, old, if is_known { "b" } else { ">" }), [GoneFrom(old, 1)], "{rewind:?}");
+            assert_eq!(bus.account(desk, old, if is_known { "b" } else { ">" }), notices, "{rewind:?}");
         }
         bus.assert_got_all(desk, last, "a");
     }

@@ -345,7 +345,7 @@ fn what_was_skipped_of_a_closed_publisher_is_named_though_nothing_had_hinted_at_
 }
 
 #[test]
-fn a_rewind_reaches_back_as_far_as_asked_and_stops_at_the_window_without_a_notice() {
+fn a_rewind_reaches_back_as_far_as_asked_and_names_what_has_left_the_window() {
     let (mut bus, feed, _) = Bus::pair();
     bus.keep_publishing(feed, "a", 100, ms(1000));
     bus.run(ms(20_500));
@@ -355,7 +355,7 @@ fn a_rewind_reaches_back_as_far_as_asked_and_stops_at_the_window_without_a_notic
     bus.subscribe(far, "a", Duration::MAX);
     bus.run(ms(250));
     assert_eq!(bus.story(near), [NewEpoch(feed), Got(feed, 18..=20)]);
-    assert_eq!(bus.story(far), [NewEpoch(feed), Got(feed, 11..=20)]);
+    assert_eq!(bus.story(far), [NewEpoch(feed), Expired(feed, 1..=10), Got(feed, 11..=20)]);
 }
 
 #[test]

@@ -41,6 +41,7 @@ mod right_of_way;
 mod rights;
 mod routed;
 mod scopes;
+mod short_rewinds;
 mod silence;
 mod sleepers;
 mod subscriptions;

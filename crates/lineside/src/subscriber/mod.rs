@@ -77,7 +77,7 @@ impl Subscriber {
         self.subscribe_from(pattern, Duration::ZERO)
     }
 
-    /// Like [`subscribe`](Self::subscribe), but starts up to `rewind` ago, as far as the publishers' windows reach.
+    /// Like [`subscribe`](Self::subscribe), but starts `rewind` ago. What has left the publishers' windows is named in notices.
     /// If a stream has already delivered later messages, the earlier ones are named in a notice instead, as
     /// [overtaken](crate::Cause::Overtaken).
     pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {

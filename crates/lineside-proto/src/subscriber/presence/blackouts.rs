@@ -42,11 +42,32 @@ pub struct Blackouts {
     /// Of the youngest life that was met late.
     late_birth: Instant,
     pub cuts: Cuts,
+    /// The same search through the time that rewinds reach, and the latest of their calls.
+    rewound: Option<(Box<Self>, Instant)>,
 }
 
 impl Blackouts {
     pub fn new(now: Instant) -> Self {
-        Self { covered_until: now, late_birth: now, cuts: Cuts::default() }
+        Self { covered_until: now, late_birth: now, cuts: Cuts::default(), rewound: None }
+    }
+
+    /// A subscription that is made now reaches back to this time.
+    pub fn note_rewind(&mut self, now: Instant, from: Instant) {
+        let from = self.rewound.as_ref().map_or(from, |(search, _)| search.covered_until.min(from));
+        self.rewound = Some((Box::new(Self::new(from)), now));
+    }
+
+    /// As [`next`](Self::next), but gives the length of the next spell that a rewind reaches.
+    pub fn next_rewound(
+        &mut self,
+        read_until: Instant,
+        unproven_birth: Instant,
+        lives: impl Iterator<Item = Lifetime> + Clone,
+    ) -> Option<Duration> {
+        let (search, called_at) = self.rewound.as_mut()?;
+        let length = search.next(read_until, unproven_birth, lives).map(|(from, until)| until.min(*called_at) - from);
+        self.rewound.take_if(|(search, called_at)| search.covered_until >= *called_at);
+        length.filter(|&it| it >= SHORTEST)
     }
 
     /// A life of this age is heard for the first time.

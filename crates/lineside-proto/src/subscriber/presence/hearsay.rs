@@ -75,6 +75,8 @@ pub struct Hearsay {
     /// The lives that have had their notice with no feed to remember it, and the same in that order.
     told: HashSet<Epoch>,
     order: VecDeque<Epoch>,
+    /// When each life was last named on a witness's word. A rewind that is made later needs another notice.
+    named_at: BTreeMap<Epoch, Instant>,
 }
 
 impl Hearsay {
@@ -146,6 +148,19 @@ impl Hearsay {
         self.told.contains(&epoch)
     }
 
+    pub fn named_at(&self, epoch: Epoch) -> Instant {
+        self.named_at.get(&epoch).copied().unwrap_or_default()
+    }
+
+    /// A life has had its notice on a witness's word. If too many have, one may get a needless second.
+    pub fn note_named(&mut self, now: Instant, epoch: Epoch) {
+        self.tell(epoch);
+        if self.named_at.len() == MAX_TOLD {
+            self.named_at.pop_first();
+        }
+        self.named_at.insert(epoch, now);
+    }
+
     pub fn note_end(&mut self, epoch: Epoch) {
         self.sought.remove(&epoch);
     }
@@ -173,9 +188,18 @@ pub struct EndsRead {
     pub all_read_at: Option<Instant>,
     /// The last unknown life among those that are unread, and the `count` that it made.
     last_unread: Option<(u64, Rumour)>,
+    /// The uptime that rewinds have reached back to since the last heartbeat.
+    rewound_to: Option<Duration>,
+    /// So many had been read before a rewind, and must be asked for again.
+    reread_until: u64,
 }
 
 impl EndsRead {
+    /// A subscription reaches back to this uptime. Ends are not kept, so those that it reaches are read again.
+    pub fn note_rewind(&mut self, uptime: Duration) {
+        self.rewound_to = Some(self.rewound_to.map_or(uptime, |earlier| earlier.min(uptime)));
+    }
+
     pub fn is_unread(&self, last: LastEnd<'_>) -> bool {
         last.count > self.count
     }
@@ -183,6 +207,10 @@ impl EndsRead {
     /// Takes in a heartbeat, and says whether it is news that its last end `is_settled`: that life is known, as nearly all
     /// are, or owed nothing. If no other is unread, nothing need be asked. Else the living get time to be met first.
     pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_settled: bool, stagger: Duration) -> bool {
+        if self.rewound_to.take().is_some_and(|uptime| uptime <= last.gone_by) {
+            self.reread_until = self.reread_until.max(std::mem::take(&mut self.count));
+        }
+        let is_settled = is_settled && self.count >= self.reread_until;
         let is_news = is_settled && last.count > self.count.max(self.settled);
         self.settled = if is_news { last.count } else { self.settled };
         self.count += u64::from(is_settled && last.count == self.count + 1);

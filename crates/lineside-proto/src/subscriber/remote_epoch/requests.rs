@@ -41,8 +41,9 @@ impl RemoteEpoch {
         if let Some((first, token)) = self.life.ends_read.poll(now).zip(self.contact.token())
             && desk.ration.try_spend(now, Urgency::Needed)
         {
-            let since = desk.subscriptions.spans().map(|(join, _)| join.since).fold(self.life.found_at, Instant::min);
-            let recall = Body::Recall(Recall { token, first, since: self.contact.uptime_before(since, SIGHTED_FOR) });
+            let starts = desk.subscriptions.spans().map(|(join, _)| join.uptime(&self.contact));
+            let since = starts.fold(self.contact.uptime_at(self.life.found_at), Duration::min);
+            let recall = Body::Recall(Recall { token, first, since: since.saturating_sub(SIGHTED_FOR) });
             return Some(Transmit::unicast(
                 self.contact.address,
                 recall.start(self.epoch, buffer).finish(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
-use crate::subscriber::streams::{Clocks, Ended, JoinPoint, Stream, Subscriptions};
+use crate::subscriber::streams::{Clocks, Ended, JoinPoint, Stream, Subscriptions, gone_by};
 use crate::time::ms;
 use crate::wire::{End, Located};
 use crate::{Instant, TopicId};
@@ -18,10 +18,7 @@ impl RemoteEpoch {
     pub fn was_owed(&self, end: &End<'_>, after: Instant, subscriptions: &Subscriptions) -> bool {
         let [born_at, closed_at] = [end.lived, end.lingered].map(|time| end.gone_by.saturating_sub(time));
         subscriptions.spans().filter(|(join, _)| join.since >= after).any(|(join, ended_at)| {
-            let since = self.contact.uptime_at(join.since);
-            since <= end.gone_by
-                && since.saturating_sub(join.rewind) <= closed_at
-                && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
+            join.uptime(&self.contact) <= closed_at && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
         })
     }
 
@@ -46,8 +43,31 @@ impl RemoteEpoch {
         // A rewind reaches one that has closed for as long as it lingers. But it has only one turn.
         if self.is_over() && self.liveness.has_closed() && !self.liveness.has_left(now) {
             self.reach_behind_end(now, desk);
+        } else if self.is_over() && !join.rewind.is_zero() {
+            self.name_for_rewind(pattern, join, desk);
+        }
+        if !join.rewind.is_zero() && self.may_publish(pattern) {
+            self.streams.name_forgotten_for(join, &self.contact, &mut desk.sink());
+        }
+        if !join.rewind.is_zero() {
+            self.life.ends_read.note_rewind(join.uptime(&self.contact));
         }
         self.follow_up_calls(now, desk);
+    }
+
+    /// It has crashed, or closed and left, and its window has gone with it. Names what a rewind reaches of its life.
+    fn name_for_rewind(&mut self, pattern: &str, join: JoinPoint, desk: &mut Desk) {
+        let sent_until = self.life.closed_at.unwrap_or(gone_by(&self.contact));
+        // The merge knows whether other members stood in for one that crashed.
+        let is_up_to_merge = self.survey.is_merged && !self.liveness.has_closed();
+        if join.reaches_back_to(sent_until, &self.contact) && !is_up_to_merge {
+            self.streams.forgo_rewinds(sent_until, &mut desk.sink());
+            let names = self.directory();
+            let may_have_more = self.may_lack_wanted_names() || (!self.liveness.has_closed() && names.may_grow());
+            if may_have_more && !names.has_all_matching(pattern) && self.may_publish(pattern) {
+                desk.tell_of_missed(self.source(), join.since - join.rewind);
+            }
+        }
     }
 
     /// An application may make thousands of calls in a row, so they are followed up together.
@@ -59,7 +79,7 @@ impl RemoteEpoch {
     }
 
     fn reaches_close(&self, join: JoinPoint) -> bool {
-        self.life.closed_at.is_none_or(|closed_at| join.start(&self.contact).uptime() <= closed_at)
+        self.life.closed_at.is_none_or(|closed_at| join.reaches_back_to(closed_at, &self.contact))
     }
 
     /// Once it has closed, its end does not wait for subscriptions after this time.

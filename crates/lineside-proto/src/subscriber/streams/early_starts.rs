@@ -44,11 +44,11 @@ impl EarlyStarts {
 
     /// Asks of every stream, since none has a name yet. There are no more of them than topics.
     pub fn write(&mut self, epoch: Epoch, nonce: Tag, question: Question, buffer: &mut [u8]) -> usize {
-        let Question { join, uptime, topics } = *self.question.get_or_insert(question);
+        let Question { uptime, topics, .. } = *self.question.get_or_insert(question);
         self.heartbeats = 0;
         let locate = Locate { token: Tag::default(), nonce, topics, streams: List::default() };
         let mut writer = Body::Locate(locate).start(epoch, buffer);
-        _ = (0..topics).all(|index| writer.try_put(&Since { stream: StreamId(index), uptime, rewind: join.rewind }));
+        _ = (0..topics).all(|index| writer.try_put(&Since { stream: StreamId(index), uptime, rewind: Duration::ZERO }));
         writer.finish()
     }
 
@@ -64,7 +64,7 @@ impl EarlyStarts {
         for (stream, join) in Vec::from_iter(streams.locating()) {
             if let Ok(place) = starts.binary_search_by_key(&stream, |start| start.stream)
                 && (join.since >= asked.join.since && join.rewind == asked.join.rewind)
-                && contact.uptime_at(join.since).abs_diff(asked.uptime) < SAME_MOMENT
+                && join.uptime(contact).abs_diff(asked.uptime) < SAME_MOMENT
             {
                 streams.start(&starts[place], join, contact, sink);
             }

@@ -61,7 +61,7 @@ pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
 pub(super) use self::merge::{Carrier, Merger, Reading, Vitals};
 pub(super) use self::promotion::Promotion;
-pub(super) use self::set::Streams;
+pub(super) use self::set::{Streams, gone_by};
 pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;
 pub(super) use self::stalls::Stalls;

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use super::endings::Ending;
-use super::{Clocks, Interest, QueuedEvent, Sink, Stream, Streams, Subscriptions};
+use super::{Clocks, Interest, JoinPoint, QueuedEvent, Sink, Stream, Streams, Subscriptions};
 use crate::growth::push_sparingly;
+use crate::subscriber::presence::Contact;
 use crate::wire::{Catalog, CatalogEntry, CatalogItem, Gap, Heartbeat, List, Retirement, Stamp, TopicHistory};
 use crate::{Cause, StreamId, TopicId, TopicKind};
 
@@ -151,7 +152,7 @@ impl Streams {
         self.name_for_ended(topic, &history.dropped, retired_at, clocks, sink);
         self.limit_ages(topic, &history.taken_over, clocks, subscriptions);
         if let Some(join) = history.join
-            && retired_at.is_none_or(|at| self.reaches(join, at, clocks.contact))
+            && retired_at.is_none_or(|at| join.reaches_back_to(at, clocks.contact))
         {
             self.name_scan.reconsider();
             self.streams[id.index()].skip_passed_over();
@@ -160,7 +161,7 @@ impl Streams {
             // A name that is used again begins where it last ended, so there is no need to ask.
             let first = generation.base + self.last_before(topic) + 1;
             if (was_idle && first > generation.base + 1 && first == self.streams[id.index()].next().seq)
-                && (join.rewind.is_zero() && self.reaches(join, declared_after, clocks.contact))
+                && (join.rewind.is_zero() && join.reaches_back_to(declared_after, clocks.contact))
                 && self.has_forgotten(0)
             {
                 self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
@@ -213,12 +214,13 @@ impl Streams {
         let Some(id) = self.directory.stream_of(topic) else { return };
         let retired_by =
             self.directory.retired_at(topic).unwrap_or(self.turnover.retired_by(clocks.contact, self.directory.window));
+        self.turnover.forgotten_until = self.turnover.forgotten_until.max(Some(retired_by));
         let is_kept = self.refusals.contain(topic)
             && !self.streams[id.index()].has_told_end_of(topic, retired_by)
             && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
         if self.directory.is_wanted(topic) {
             let is_owed = match self.wake(id).interest() {
-                Interest::Locating(join) => self.reaches(join, retired_by, clocks.contact),
+                Interest::Locating(join) => join.reaches_back_to(retired_by, clocks.contact),
                 _ => self.directory.kind(topic) != TopicKind::Snapshots,
             };
             if is_owed {
@@ -238,21 +240,34 @@ impl Streams {
     /// Topics may have come and gone whose names will never be known. One notice serves for all that were retired before it.
     fn pass_gap(&mut self, gap: Gap, clocks: Clocks<'_>, subscriptions: &Subscriptions, sink: &mut Sink<'_>) {
         self.add_streams_through(gap.last_stream);
+        self.turnover.forgotten_until = self.turnover.forgotten_until.max(Some(gap.retired_by));
         if self.hides_what_is_owed(gap, clocks, subscriptions) {
             self.turnover.gap_told_at = Some(clocks.contact.uptime().max(gap.retired_by));
-            if sink.merger.has(self.slot) {
-                sink.merger.doubt_list(self.slot, clocks.contact.time_of(gap.retired_by), Cause::Expired);
-            } else {
-                sink.counters.loss_notices += 1;
-                sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Expired));
-            }
+            self.name_forgotten(gap.retired_by, clocks.contact, sink);
+        }
+    }
+
+    /// A rewind may reach topics that have been retired and forgotten. A notice for `>` that still waits serves for it too.
+    pub fn name_forgotten_for(&self, rewind: JoinPoint, contact: &Contact, sink: &mut Sink<'_>) {
+        let until = self.turnover.forgotten_until.filter(|&at| rewind.reaches_back_to(at, contact));
+        if let Some(until) = until.filter(|_| !sink.inbox.has_loss_of_unnamed(self.slot)) {
+            self.name_forgotten(until, contact, sink);
+        }
+    }
+
+    fn name_forgotten(&self, retired_by: Duration, contact: &Contact, sink: &mut Sink<'_>) {
+        if sink.merger.has(self.slot) {
+            sink.merger.doubt_list(self.slot, contact.time_of(retired_by), Cause::Expired);
+        } else {
+            sink.counters.loss_notices += 1;
+            sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Expired));
         }
     }
 
     fn hides_what_is_owed(&self, gap: Gap, clocks: Clocks<'_>, subscriptions: &Subscriptions) -> bool {
         self.turnover.gap_told_at < Some(gap.retired_by)
             && subscriptions.spans().any(|(join, ended_at)| {
-                self.reaches(join, gap.retired_by, clocks.contact)
+                join.reaches_back_to(gap.retired_by, clocks.contact)
                     && ended_at.is_none_or(|at| clocks.owed_before(at).uptime() > self.declared_after())
             })
     }

@@ -1,7 +1,7 @@
 //! The messages that a stream has passed without a word, because no subscription wanted them then.
 //!
 //! A later one may rewind to them. They are then fetched if that keeps the order, and otherwise named in a notice.
-//! So the record is exact as far back as a rewind can reach.
+//! So the record is exact as far back as the window reaches.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::TopicId;
 
-/// Of what has left the window, which only a subscription that a frozen clock made late can be owed. Beyond this the
+/// Of what has left the window, which only a long rewind, or a subscription that a frozen clock made late, can be owed. Beyond this the
 /// oldest are joined, with what was delivered between them.
 const OLD_RANGES: usize = 16;
 

@@ -16,6 +16,8 @@ pub struct Turnover {
     pub forgotten: u32,
     /// The uptime at which the application was last told that topics had come and gone unseen.
     pub gap_told_at: Option<Duration>,
+    /// No topic whose name has been forgotten, or was never known, had a message after this uptime.
+    pub forgotten_until: Option<Duration>,
     /// The uptime of the last retirement in the catalog so far. Any topic that follows it there is younger.
     pub last_retired_at: Duration,
     /// Those that are not forgotten here, each with the count of items up to its retirement.

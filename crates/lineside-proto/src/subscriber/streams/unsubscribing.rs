@@ -88,7 +88,7 @@ impl Streams {
         clocks: Clocks<'_>,
         sink: &mut Sink<'_>,
     ) {
-        let owed = dropped.iter().find(|it| until.is_none_or(|at| self.reaches(it.join, at, clocks.contact)));
+        let owed = dropped.iter().find(|it| until.is_none_or(|at| it.join.reaches_back_to(at, clocks.contact)));
         if let Some((id, &ended)) = self.directory.stream_of(topic).zip(owed) {
             let first = self.streams[id.index()].first_untold();
             sink.outlet(&self.directory, self.slot).unsubscribed(topic, first, ended);

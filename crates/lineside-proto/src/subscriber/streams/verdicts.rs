@@ -54,7 +54,7 @@ impl Streams {
         for topic in admitted {
             let Some((first, stamp)) = self.refusals.forgotten.remove(&topic) else { continue };
             let join = subscriptions.join_point(self.directory.names(topic).0);
-            if is_delivering && join.is_some_and(|join| self.reaches(join, stamp.uptime(), clocks.contact)) {
+            if is_delivering && join.is_some_and(|join| join.reaches_back_to(stamp.uptime(), clocks.contact)) {
                 sink.outlet(&self.directory, self.slot).ended_while_refused(topic, first, stamp);
             }
             sink.outlet(&self.directory, self.slot).forget(topic);

@@ -351,3 +351,21 @@ fn a_publisher_that_has_forgotten_the_most_plain_topics_can_declare_one_of_state
     let (subscriber, now) = bus.subscriber(desk);
     assert!(subscriber.freshness(now, "s").is_some_and(|it| !it.is_behind));
 }
+
+#[test]
+fn a_rewind_that_reaches_a_forgotten_topic_gets_the_notice_for_unnamed_topics() {
+    let mut bus = Bus::new();
+    let (feed, early) = (bus.start_publisher("feed"), start_desk(&mut bus, "b"));
+    publish(&mut bus, feed, "b", 0);
+    retire(&mut bus, feed, "a", 3);
+    bus.run(ms(30_000));
+    for desk in [early, start_desk(&mut bus, "b")] {
+        bus.run(ms(500));
+        bus.subscribe(desk, "a", ms(5000));
+        bus.run(ms(500));
+        assert_eq!(told(&mut bus, desk), [""; 0]);
+        bus.subscribe(desk, "a", ms(60_000));
+        bus.run(ms(500));
+        assert_eq!(told(&mut bus, desk), ["> 1.. Expired"]);
+    }
+}

@@ -138,6 +138,6 @@ impl Streams {
 }
 
 /// An uptime that a publisher did not reach, if it has died.
-fn gone_by(contact: &Contact) -> Duration {
+pub fn gone_by(contact: &Contact) -> Duration {
     contact.uptime() + HEARTBEAT_INTERVAL * 2
 }

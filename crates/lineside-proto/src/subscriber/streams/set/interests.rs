@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use super::table::Streams;
 use crate::subscriber::presence::Contact;
-use crate::subscriber::streams::subscriptions::OWED_UNTIL;
 use crate::subscriber::streams::{Clocks, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
 use crate::wire::Start;
 use crate::{Instant, StreamId, TopicId};
@@ -27,15 +26,8 @@ impl Streams {
         asking.filter_map(|(id, stream)| Some((id, stream.question()?)))
     }
 
-    /// Whether a subscription could be owed what was published at this uptime.
-    pub fn reaches(&self, join: JoinPoint, uptime: Duration, contact: &Contact) -> bool {
-        let kept_for = self.directory.window.saturating_add(self.lateness.most());
-        let rewind = if self.directory.window.is_zero() { join.rewind } else { join.rewind.min(kept_for) };
-        JoinPoint { rewind, ..join }.start(contact).uptime() <= uptime
-    }
-
     fn was_retired_before(&self, topic: TopicId, join: JoinPoint, contact: &Contact) -> bool {
-        self.directory.retired_at(topic).is_some_and(|at| !self.reaches(join, at, contact))
+        self.directory.retired_at(topic).is_some_and(|at| !join.reaches_back_to(at, contact))
     }
 
     /// A subscription with this pattern has begun.
@@ -59,7 +51,8 @@ impl Streams {
             self.limit_ages_from(topic, join.start(clocks.contact), subscriptions);
             let stream = self.take_up(topic, join, clocks);
             if !join.rewind.is_zero() && subscriptions.is_furthest(self.directory.names(topic).0, join) {
-                self.streams[stream.index()].rewind(join, join.start(clocks.contact));
+                let is_past_window = join.rewind > self.directory.window;
+                self.streams[stream.index()].rewind(join, join.start(clocks.contact), is_past_window);
             }
         }
     }
@@ -119,7 +112,7 @@ impl Streams {
         let outlet = &mut sink.outlet(&self.directory, self.slot);
         for id in self.errands.iter() {
             let stream = &mut self.streams[id.index()];
-            if is_owed_everything(stream, contact, (self.directory.window, self.asks_until)) {
+            if is_owed_everything(stream, contact, self.asks_until) {
                 stream.start_at(1, outlet);
             }
             stream.review_endings(outlet);
@@ -128,9 +121,7 @@ impl Streams {
 
     /// The streams that are known to be owed something that has not come, whether or not they have been started.
     pub fn lacking_ahead(&self, contact: &Contact) -> impl Iterator<Item = (StreamId, &Stream)> {
-        let owed = self.awake().filter(|(_, it)| {
-            it.has_hole() || is_owed_everything(it, contact, (self.directory.window, self.asks_until))
-        });
+        let owed = self.awake().filter(|(_, it)| it.has_hole() || is_owed_everything(it, contact, self.asks_until));
         owed.filter(|(_, it)| it.holes(it.due()).next().is_some())
     }
 
@@ -200,10 +191,9 @@ impl Streams {
     }
 }
 
-fn is_owed_everything(stream: &Stream, contact: &Contact, (window, asks_until): (Duration, Instant)) -> bool {
+fn is_owed_everything(stream: &Stream, contact: &Contact, asks_until: Instant) -> bool {
     let Interest::Locating(join) = stream.interest() else { return false };
-    let reach =
-        if join.since <= asks_until { join.rewind.min(window.saturating_sub(OWED_UNTIL)) } else { Duration::ZERO };
+    let reach = if join.since <= asks_until { join.rewind } else { Duration::ZERO };
     contact.uptime_at(join.since).saturating_sub(reach) <= stream.born_after
 }
 

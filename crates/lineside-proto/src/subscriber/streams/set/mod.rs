@@ -5,5 +5,6 @@ mod interests;
 mod lists;
 mod table;
 
+pub use self::ends::gone_by;
 pub(super) use self::interests::is_owed_nothing_by;
 pub use self::table::Streams;

@@ -30,7 +30,7 @@ pub(super) struct Rewind {
     pub(super) start: Stamp,
     /// The most that it can be owed of what the stream has passed.
     pub(super) within: Range<u64>,
-    /// No skip before this is named. Older ones had left the window, and are not recorded exactly.
+    /// No skip before this is named. Older ones are not recorded exactly, so they count only if it may reach them.
     pub(super) names_from: u64,
     /// The stream's `listed` at the call or, if that is too late to be a bound, its `last_shown`.
     pub(super) listed: (Stamp, u64),

@@ -142,11 +142,11 @@ impl Stream {
         }
     }
 
-    /// Names all that is untold of the last window, if a rewind reaches back to the close.
+    /// Names all that a rewind may reach and that is untold, if it reaches back to the epoch's last message.
     pub fn forgo_rewind(&mut self, closed_at: Duration, is_exact: bool, outlet: &mut Outlet<'_>) {
         if let Some(rewind) = self.rewind.take_if(|rewind| rewind.start.uptime() <= closed_at) {
-            self.go_back(rewind.within.start, &rewind, outlet);
-            self.skip_to(rewind.within.start);
+            self.go_back(rewind.earliest(), &rewind, outlet);
+            self.skip_to(rewind.earliest());
             self.forgo(is_exact, outlet);
         }
     }

@@ -38,28 +38,29 @@ impl Stream {
     }
 
     /// A new subscription, which `want` has been told of, is owed what was published from `start` on.
-    pub fn rewind(&mut self, join: JoinPoint, start: Stamp) {
+    pub fn rewind(&mut self, join: JoinPoint, start: Stamp, is_past_window: bool) {
         let is_following = self.interest == Interest::Following;
         if is_following && self.skips.is_empty() {
             return;
         }
-        let within = self.oldest..if is_following { self.next.seq } else { u64::MAX };
+        let oldest = if is_past_window { 1 } else { self.oldest };
+        let within = oldest..if is_following { self.next.seq } else { u64::MAX };
         let listed = if self.listed.0 < start { self.listed } else { self.last_shown };
         self.rewind = Some(Box::new(match self.rewind.take() {
             Some(earlier) => Rewind {
                 join: earlier.join.earliest(join),
                 start: earlier.start.min(start),
-                within: earlier.within.start..within.end.max(earlier.within.end),
-                names_from: earlier.names_from,
+                within: earlier.within.start.min(oldest)..within.end.max(earlier.within.end),
+                names_from: earlier.names_from.min(oldest),
                 listed: earlier.listed,
             },
-            None => Rewind { join, start, within, names_from: self.oldest, listed },
+            None => Rewind { join, start, within, names_from: oldest, listed },
         }));
     }
 
     /// The same for an old subscription that may have begun late. It is also owed what has since left the window.
     pub fn begin_again(&mut self, join: JoinPoint, start: Stamp) {
-        self.rewind(join, start);
+        self.rewind(join, start, false);
         self.rewind.iter_mut().for_each(|rewind| rewind.names_from = 0);
     }
 
@@ -76,6 +77,10 @@ impl Stream {
         }
         if self.interest == Interest::Locating(asked) && self.rewind.is_none() {
             self.start_at(seq, outlet);
+        }
+        // What a rewind reaches beyond the window is named at once, so that none of it is asked for.
+        if !asked.rewind.is_zero() {
+            self.settle_before(self.oldest, Cause::Expired, outlet);
         }
     }
 

@@ -1,0 +1,132 @@
+//! A rewind that falls short says so, with the range where that is known.
+
+use crate::harness::Told::*;
+use crate::harness::{Bus, NOW, Node, ms, unnamed};
+
+const MINUTE: std::time::Duration = ms(60_000);
+
+/// A publisher that has lived for over a minute, and has published one message in each of the last 30 seconds.
+fn after_30_messages() -> (Bus, Node) {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.run(ms(40_000));
+    bus.keep_publishing(feed, "a", 100, ms(1000));
+    bus.run(ms(30_500));
+    bus.stop_publishing();
+    (bus, feed)
+}
+
+/// A publisher of "a" has published five messages and ended, beside a witness. A desk that wanted nothing may have seen that.
+fn after_an_end(end: fn(&mut Bus, Node), has_desk: bool) -> (Bus, Node, Option<Node>) {
+    let mut bus = Bus::new();
+    bus.start_publisher("witness");
+    let desk = has_desk.then(|| bus.start_subscriber("other"));
+    bus.run(MINUTE * 2);
+    let old = bus.start_publisher("feed");
+    bus.publish(old, "a", 5);
+    bus.run(ms(2000));
+    end(&mut bus, old);
+    bus.run(ms(1000));
+    bus.start_publisher("feed");
+    bus.run(ms(12_000));
+    (bus, old, desk)
+}
+
+#[test]
+fn a_rewind_past_the_window_names_exactly_what_has_expired() {
+    for (rewind, first) in [(MINUTE, 1), (ms(20_000), 11)] {
+        let (mut bus, feed) = after_30_messages();
+        let desk = bus.start_subscriber("other");
+        bus.subscribe(desk, "a", rewind);
+        bus.run(ms(1000));
+        assert_eq!(bus.account(desk, feed, "a"), [Expired(feed, first..=20), Got(feed, 21..=30)]);
+        assert_eq!(bus.screen(desk).blackouts, []);
+    }
+}
+
+#[test]
+fn a_rewind_past_the_window_names_nothing_if_nothing_was_published_then() {
+    let (mut bus, feed) = after_30_messages();
+    bus.run(ms(30_000));
+    bus.publish(feed, "a", 1);
+    let desk = bus.start_subscriber("other");
+    bus.subscribe(desk, "a", ms(25_000));
+    bus.run(ms(1000));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 31..=31)]);
+}
+
+#[test]
+fn a_rewind_past_the_window_of_a_stream_that_is_followed_names_all_that_it_passed_over() {
+    let (mut bus, feed) = after_30_messages();
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(500));
+    bus.publish(feed, "a", 1);
+    bus.run(ms(500));
+    bus.subscribe(desk, "a", MINUTE);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 31..=31), Overtaken(feed, 1..=30)]);
+}
+
+#[test]
+fn a_new_desks_rewind_over_an_end_that_a_witness_saw_gets_the_open_notice() {
+    for end in [Bus::crash, Bus::close] {
+        for (rewind, is_reached) in [(MINUTE, true), (ms(11_000), false)] {
+            let (mut bus, old, _) = after_an_end(end, false);
+            let desk = bus.start_subscriber("other");
+            bus.subscribe(desk, "a", rewind);
+            bus.run(ms(1500));
+            assert_eq!(bus.story_of(desk, old), Vec::from_iter(is_reached.then_some(unnamed(old))));
+        }
+    }
+}
+
+#[test]
+fn a_later_rewind_over_an_end_from_before_the_desks_start_gets_one_open_notice() {
+    let (mut bus, old, _) = after_an_end(Bus::crash, false);
+    let desk = bus.start_subscriber("a");
+    for notices in 1..=2 {
+        bus.run(ms(2000));
+        bus.subscribe(desk, "b", NOW);
+        bus.subscribe(desk, "a", MINUTE);
+        bus.run(ms(1500));
+        assert_eq!(bus.story_of(desk, old), vec![unnamed(old); notices]);
+    }
+}
+
+#[test]
+fn a_rewind_over_an_end_that_the_desk_saw_names_its_stream() {
+    for is_crash in [true, false] {
+        let (mut bus, old, desk) = after_an_end(if is_crash { Bus::crash } else { Bus::close }, true);
+        let desk = desk.unwrap();
+        bus.subscribe(desk, "a", MINUTE);
+        bus.run(ms(1500));
+        assert_eq!(bus.account(desk, old, "a"), [if is_crash { GoneFrom(old, 1) } else { Gone(old, 1..=5) }]);
+    }
+}
+
+#[test]
+fn a_rewind_over_a_close_that_the_desk_has_forgotten_gets_the_open_notice() {
+    let (mut bus, old, desk) = after_an_end(Bus::close, true);
+    bus.run(ms(70_000));
+    bus.subscribe(desk.unwrap(), "a", MINUTE * 2);
+    bus.run(ms(1500));
+    assert_eq!(bus.story_of(desk.unwrap(), old), [unnamed(old)]);
+}
+
+#[test]
+fn a_rewind_to_before_any_known_publisher_is_told_that_time_as_a_blackout() {
+    let mut bus = Bus::new();
+    bus.run(MINUTE);
+    let old = bus.start_publisher("feed");
+    bus.publish(old, "a", 5);
+    bus.run(ms(1000));
+    bus.crash(old);
+    bus.start_publisher("feed");
+    bus.run(ms(5000));
+    let desk = bus.start_subscriber("other");
+    bus.subscribe(desk, "a", ms(20_000));
+    bus.run(ms(1000));
+    let blackouts = &bus.screen(desk).blackouts;
+    assert!(matches!(blackouts[..], [length] if (ms(15_000)..ms(15_100)).contains(&length)), "{blackouts:?}");
+    assert!(!bus.subscriber(desk).0.cuts().has_ended_blackout, "it was taken for a cut");
+}
