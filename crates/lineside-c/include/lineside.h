@@ -457,7 +457,7 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_REFUSED 10
 
 /**
- * The messages could not be handed over within the subscription's `max_age_ns`.
+ * The messages could not be shown to be within the subscription's `max_age_ns`. Ages err old.
  */
 #define LINESIDE_CAUSE_TOO_OLD 11
 

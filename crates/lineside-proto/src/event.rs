@@ -233,7 +233,8 @@ pub enum Cause {
     /// `publishers_file` has changed. An open notice says that the publisher may no longer publish the topic, and one
     /// with an end names what was refused before it was let in.
     Refused,
-    /// They could not be handed over within the subscription's `max_age`, or would have kept later ones from that.
+    /// They could not be shown to be within the subscription's `max_age` when handed over, or would have kept later ones
+    /// from that. Ages err old, so one may in truth have been younger.
     TooOld,
     /// The topic's last subscription ended while it was behind. The notice is open, and names what was still to come.
     Unsubscribed,

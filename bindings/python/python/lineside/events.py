@@ -41,7 +41,7 @@ class Loss(PublisherNotice):
     cause: str
     """Why: "expired" from the publisher's window, "publisher_gone" with it, or "overtaken" by later messages before a
     rewind asked for them, or before a frozen clock was found to have hidden them. With "no_member", no member of the
-    feed has published them. With "too_old", they could not come within `max_age`. With "refused", `publishers_file` has
+    feed has published them. With "too_old", they were not shown to be young. With "refused", `publishers_file` has
     changed, and does not or did not let the publisher publish them. With "unsubscribed", the topic was dropped while it
     was behind. With "overdue", the stream cannot be shown to be within a window of the present, and may yet go on.
     Later versions add causes."""

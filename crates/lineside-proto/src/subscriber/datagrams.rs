@@ -115,7 +115,10 @@ impl Subscriber {
             let unheard = beat.uptime.saturating_sub(feed.liveness.beat_uptime);
             self.hush.hear(feed.voice(sent_at - unheard.saturating_sub(beat.stopped_for.unwrap_or_default())), sent_at);
         }
+        let (is_welcome, lacked_boot) = (matches!(body, Body::Welcome(_)), feed.life.boot.is_none());
         feed.handle(now, from, body, &mut self.desk);
+        let has_news_of_clock =
+            feed.survey.clock.is_unsure() && (is_welcome || (lacked_boot && feed.life.boot.is_some()));
         self.timers.set(slot, feed.deadline());
         let ends_rest = self.rests.has(slot) && feed.rests_until(now).is_none();
         if let Some(freeze) = feed.contact.freeze.take() {
@@ -125,6 +128,9 @@ impl Subscriber {
                 unseen_freeze::suspect(slot, &mut self.feeds, &self.desk);
             }
             self.settle_names(now);
+        }
+        if has_news_of_clock {
+            self.narrow_ages(now, slot);
         }
         if ends_rest {
             self.rests.end(slot);

@@ -23,6 +23,7 @@ mod late_sends;
 mod limits;
 mod linger_steps;
 mod long_lists;
+mod loose_ages;
 mod many_desks;
 mod max_age;
 mod memory;

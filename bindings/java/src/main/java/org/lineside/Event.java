@@ -74,7 +74,7 @@ public interface Event {
         public static final Cause NO_MEMBER = new Cause("NO_MEMBER");
         /** The setting {@code publishers_file} has changed, and does not or did not let the publisher publish them. */
         public static final Cause REFUSED = new Cause("REFUSED");
-        /** The messages could not be handed over within the subscription's {@code maxAge}. */
+        /** The messages could not be shown to be within the subscription's {@code maxAge}. Ages err old. */
         public static final Cause TOO_OLD = new Cause("TOO_OLD");
         /** The topic's last subscription ended while it was behind. The loss is open, and names what was to come. */
         public static final Cause UNSUBSCRIBED = new Cause("UNSUBSCRIBED");
