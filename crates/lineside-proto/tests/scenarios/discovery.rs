@@ -163,7 +163,8 @@ fn a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing() {
     let bug = KnownBug::new("A new desk loses the first messages of a publisher that takes 6 s to answer");
     bug.breaks("its first messages expired", 1).in_script(|| {
         let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
-        assert_eq!(bus.account(desk, feed, "a"), [Got(feed, 4..=203)], "its first messages expired");
+        let account = bus.account_beside_overdue(desk, feed, "a");
+        assert_eq!(account, [Got(feed, 4..=203)], "its first messages expired");
     });
 }
 

@@ -495,7 +495,11 @@ fn assert_nothing_is_lost_behind_a_sudden_queue(delay: Duration) {
     let account = bus.account(desk, feed, "a");
     assert!(matches!(account.last(), Some(Got(..))), "{account:?}");
     // Nothing is believed until a late answer has shown the publisher alive, so the stream can lag by over a window.
-    let is_whole = matches!(account[..], [Got(..)] | [Got(..), OverdueFrom(..), Got(..)]);
+    let is_whole = match account[..] {
+        [Got(..)] => delay < ms(4000),
+        [Got(..), OverdueFrom(..), Got(..)] => delay >= ms(4000),
+        _ => false,
+    };
     assert!(is_whole, "what came before the first late answer was lost: {account:?}");
 }
 

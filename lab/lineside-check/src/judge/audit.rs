@@ -246,14 +246,30 @@ impl<'a> Audit<'a> {
         }
     }
 
-    /// Whether a message, which may be known by its epoch and number, had been named as overdue when it fell due. A notice
-    /// for `>` gives way to the stream's own within a second of its name.
-    fn was_named_by(&self, stream: usize, message: Option<(u64, u64)>, due: Nanos) -> bool {
+    /// Whether a message had been named as overdue by this time. A notice for `>` gives way to the stream's own within a
+    /// second of its name.
+    fn was_named_by(&self, (stream, epoch, seq): (usize, u64, u64), at: Nanos) -> bool {
         self.lag_notices.get(&stream).into_iter().flatten().any(|it| {
             let until = it.stood.until.min(FOREVER - SECOND) + if it.topic.is_none() { SECOND } else { 0 };
-            (it.stood.from..=until).contains(&due)
-                && message.is_none_or(|(epoch, seq)| it.epoch == epoch && it.first <= seq)
+            (it.stood.from..=until).contains(&at) && it.epoch == epoch && it.first <= seq
         })
+    }
+
+    /// Whether anything shows that the desk had trouble in the window before this time: a fault at either end, or a
+    /// message or exact notice that was on its way for long. Without any, an overdue stream is simply stuck.
+    fn had_trouble_before(&self, publisher: usize, at: Nanos) -> bool {
+        let (lately, record) = (Span { from: at - self.plan().window - SECOND, until: at }, self.record);
+        let mut troubles = record.timing.behind.iter().chain([&self.impaired[publisher]]);
+        troubles.any(|it| it.gaps_in(lately) != [lately])
+            || record.holes.iter().any(|it| it.noticed && it.last.is_some() && lately.contains(it.at))
+    }
+
+    /// The stream, epoch and number of the message that was scheduled at this time.
+    fn message_at(&self, stream: usize, scheduled: Nanos) -> Option<(usize, u64, u64)> {
+        let (lives, timetable) =
+            (&self.world.lives[self.plan().streams[stream].publisher], self.plan().timetable(stream));
+        let life = lives.iter().rfind(|it| it.span.from <= scheduled)?;
+        Some((stream, life.epoch, timetable.count_before(scheduled + 1) - timetable.count_before(life.span.from)))
     }
 
     /// Whether a publisher may have been unheard for the window before this time.
@@ -312,7 +328,7 @@ impl<'a> Audit<'a> {
             let mut lifted =
                 self.record.lifted.iter().filter(|it| (it.stream, it.epoch) == (debt.stream, debt.life.epoch));
             notice.at > due
-                && !self.was_named_by(debt.stream, Some((debt.life.epoch, notice.first)), due)
+                && !self.was_named_by((debt.stream, debt.life.epoch, notice.first), due)
                 && !lifted
                     .any(|it| it.first <= notice.first && it.stood.from <= due && notice.at <= it.stood.until + SECOND)
         };
@@ -384,15 +400,16 @@ impl<'a> Audit<'a> {
 
         self.waiting |= (left == FOREVER || !left_first && self.stopped.is_none()) && !never_heard_of && !hopeless;
         let is_unfinished = impaired.contains(plan.end) && self.record.until <= oldest + plan.window + SECOND;
-        // A living publisher's stream may go on from such a notice, so the run still waits for it.
-        let is_named = self.was_named_by(debt.stream, Some((first.1, first.2)), self.record.until.min(left));
-        let is_let_off = is_named || left_first || never_heard_of || is_away || is_out_of_reach || is_unfinished;
+        // What was named as overdue and never came is lost. While trouble lasts, that at least is no silent gap.
+        let given_up = self.record.until.min(left);
+        let is_named = self.was_named_by(first, given_up) && self.had_trouble_before(debt.publisher, given_up);
+        let is_let_off = left_first || never_heard_of || is_away || is_out_of_reach || is_unfinished;
         let known = self.losses.len();
         self.lose(debt, tail.clone(), Some(if never_heard_of { debt.life.span.until } else { left }));
         if is_let_off {
             self.let_off += length(&common(&tail, &debt.scored));
             self.losses[known..].iter_mut().for_each(|lost| lost.is_pending = !left_first && !never_heard_of);
-        } else {
+        } else if !is_named {
             let detail = format_args!("{} were owed, and neither delivered nor noticed", debt.numbers(&tail));
             self.flag(Breach::Unsettled, oldest, debt.stream, detail);
         }
@@ -521,7 +538,9 @@ impl<'a> Audit<'a> {
         for overdue in &self.record.timing.overdue {
             let publisher = self.plan().streams[overdue.stream].publisher;
             let due = self.deadline(publisher, overdue.scheduled);
-            if overdue.delivered > due && !self.was_named_by(overdue.stream, None, due) {
+            let was_named =
+                || self.message_at(overdue.stream, overdue.scheduled).is_some_and(|it| self.was_named_by(it, due));
+            if overdue.delivered > due && !was_named() {
                 let (scheduled, due) = (seconds(overdue.scheduled), seconds(due));
                 let detail = format_args!("a message scheduled at {scheduled:.3} s was due by {due:.3} s");
                 self.flag(Breach::Late, overdue.delivered, overdue.stream, detail);

@@ -533,3 +533,13 @@ fn an_overdue_notice_excuses_lateness_only_if_it_is_on_time_and_names_the_first_
         assert_breaches(&bus, breaches);
     }
 }
+
+#[test]
+fn an_overdue_notice_does_not_excuse_a_stream_that_stays_stuck_with_no_trouble() {
+    let mut bus = Bus::with(&[]);
+    let first = bus.withhold(0, 3.0, 12.0)[0].seq;
+    bus.add(3.2, Event::Poll);
+    bus.add(3.25, Event::Told { topic: 0, is_behind: true });
+    bus.add(5.5, Event::Overdue(first));
+    assert_breaches(&bus, &[Unsettled]);
+}

@@ -31,7 +31,8 @@ impl Streams {
             let is_kept = subscriptions.join_point(self.directory.names(topic).0).is_some();
             let Some(id) = self.directory.stream_of(topic).filter(|_| !is_kept) else { continue };
             let is_behind = sent_until.is_some_and(|until| self.is_behind((topic, id), ended.at, until, clocks));
-            let may_withdraw = !self.directory.is_retired(topic) && !self.refusals.contain(topic);
+            // A `Retired` that waits keeps the messages before it, and so does a notice of refusal.
+            let may_withdraw = !self.refusals.contain(topic) && (is_behind || !self.directory.is_retired(topic));
             let waiting = if may_withdraw { sink.inbox.choose_last(self.slot, topic) } else { Vec::new() };
             let (stream, base) = (&self.streams[id.index()], self.directory.base_of(topic));
             let oldest =
@@ -42,6 +43,7 @@ impl Streams {
                 let first = stream.first_of_rewind().map_or(base + oldest.seq, |it| it.min(base + oldest.seq));
                 outlet.inbox.replace(oldest.spot, outlet.notice_of_unsubscribe(topic, first));
                 replaced = Some(oldest.spot);
+                named.insert((id, self.directory.names(topic).0.to_owned()));
             } else if is_behind && named.insert((id, self.directory.names(topic).0.to_owned())) {
                 // The merge knows better whether a feed's topic is behind, once it has seen the subscription.
                 if !outlet.is_judged_by_merge(topic, ended.join.since) {

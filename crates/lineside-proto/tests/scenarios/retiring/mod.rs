@@ -369,3 +369,17 @@ fn a_rewind_that_reaches_a_forgotten_topic_gets_the_notice_for_unnamed_topics() 
         assert_eq!(told(&mut bus, desk), ["> 1.. Expired"]);
     }
 }
+
+#[test]
+fn unsubscribing_withdraws_the_messages_of_a_retired_topic_whose_end_waits_behind_a_gap() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), start_desk(&mut bus, "unused"));
+    let subscription = bus.subscribe(desk, "a", NOW);
+    publish(&mut bus, feed, "a", 2);
+    bus.run(ms(500));
+    bus.net.lose(|it| it.purpose != lineside_proto::Purpose::Control);
+    retire(&mut bus, feed, "a", 1);
+    bus.run(ms(500));
+    bus.unsubscribe(desk, subscription);
+    assert_eq!(told(&mut bus, desk), ["a 1.. Unsubscribed"]);
+}
