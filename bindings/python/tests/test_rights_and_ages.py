@@ -34,3 +34,10 @@ def test_a_message_that_waits_beyond_max_age_is_a_notice(publisher: lineside.Pub
             subscriber.subscribe("a", max_age=0)
         with pytest.raises(ValueError, match="not both"):
             subscriber.subscribe("a", max_age=1, rewind=1)
+
+
+def test_a_publisher_refuses_a_topic_outside_its_scope() -> None:
+    with lineside.Publisher("timetable", scope=["timetable.>", "alarm"]) as publisher:
+        assert publisher.publish("timetable.today", b"") == 1
+        with pytest.raises(ValueError, match="scope"):
+            publisher.publish("signal.17", b"")

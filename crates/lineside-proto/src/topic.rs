@@ -61,6 +61,18 @@ pub fn matches(pattern: &str, topic: &str) -> bool {
     tokens.next().is_none()
 }
 
+/// Whether some topic matches both of two checked patterns.
+pub(crate) fn overlap(one: &str, other: &str) -> bool {
+    let (mut one, mut other) = (one.split('.'), other.split('.'));
+    loop {
+        match (one.next(), other.next()) {
+            (None, None) | (Some(">"), Some(_)) | (Some(_), Some(">")) => return true,
+            (Some(a), Some(b)) if a == b || a == "*" || b == "*" => {}
+            _ => return false,
+        }
+    }
+}
+
 /// Whether a checked pattern can select more than one topic.
 pub fn has_wildcard(pattern: &str) -> bool {
     pattern.contains(['*', '>'])
@@ -87,6 +99,23 @@ mod tests {
         assert!(matches("signal.>", "signal.north.017"));
         assert!(!matches("signal.>", "signal"));
         assert!(!matches("signal.north", "signal.northwest"));
+    }
+
+    #[test]
+    fn two_patterns_overlap_exactly_if_a_topic_matches_both() {
+        let names = |tokens: &'static [&str], most| {
+            let longer = |all: &Vec<String>| {
+                Some(all.iter().flat_map(|it| tokens.iter().map(move |end| format!("{it}.{end}"))).collect())
+            };
+            let shortest = Vec::from_iter(tokens.iter().map(|&it| it.to_owned()));
+            Vec::from_iter(std::iter::successors(Some(shortest), longer).take(most).flatten())
+        };
+        let (topics, mut patterns) = (names(&["a", "b"], 4), names(&["a", "b", "*", ">"], 3));
+        patterns.retain(|it| check_pattern(it).is_ok());
+        for (one, other) in patterns.iter().flat_map(|one| patterns.iter().map(move |other| (one, other))) {
+            let share_a_topic = topics.iter().any(|it| matches(one, it) && matches(other, it));
+            assert_eq!(overlap(one, other), share_a_topic, "{one} and {other}");
+        }
     }
 
     #[test]

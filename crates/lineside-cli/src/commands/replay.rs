@@ -76,7 +76,8 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
                 bus != recording.header.bus,
                 "desks on `{bus}` would take old messages for live ones; name another bus"
             );
-            let config = Config { bus, ..config };
+            // Its publishers have whatever topics were recorded.
+            let config = Config { bus, scope: Vec::new(), ..config };
             Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, until, open)?))
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),

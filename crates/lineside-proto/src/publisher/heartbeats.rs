@@ -225,6 +225,8 @@ impl Publisher {
             neighbour: None,
             boot: None,
             neighbour_uptime: None,
+            scope: self.scope.to_wire(),
+            sighting_scope: None,
             keepers: Some(self.witness.keepers).filter(|&it| it > 0),
             sighting: None,
             turnover: self.catalog.turnover(self.snapshots.count()),
@@ -243,7 +245,9 @@ impl Publisher {
             (self.settings.is_keyed || self.is_dated(now)) && self.other_formats.first().is_none()
         });
         let boot = boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after });
-        let heartbeat = Heartbeat { neighbour, sighting, last_end, stopped_for, boot, ..self.heartbeat(now) };
+        let sighting_scope = named.and_then(|epoch| self.witness.scope_of(epoch));
+        let heartbeat =
+            Heartbeat { neighbour, sighting, sighting_scope, last_end, stopped_for, boot, ..self.heartbeat(now) };
         let heartbeat = heartbeat.within(buffer.len() - StreamState::MAX_BYTES);
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));

@@ -22,6 +22,7 @@ use super::window::Window;
 use crate::other_formats::OtherFormats;
 use crate::rate::Rate;
 use crate::roll_call::RollCall;
+use crate::scope::Scope;
 use crate::time::ms;
 use crate::{Epoch, Error, Instant, Membership, PublisherCounters, Settings, topic};
 
@@ -32,6 +33,7 @@ const FOREIGNER_LASTS: Duration = ms(1000);
 #[derive(Debug)]
 pub struct Publisher {
     pub(super) settings: Settings,
+    pub(super) scope: Scope,
     pub(super) name: String,
     pub(super) epoch: Epoch,
     pub(super) born_at: Instant,
@@ -107,6 +109,7 @@ impl Publisher {
             lanes.open_at(now);
         }
         Ok(Self {
+            scope: Scope::new(&settings.scope)?,
             name: name.to_owned(),
             epoch,
             born_at: now,

@@ -26,6 +26,7 @@ impl Publisher {
         if self.is_member() && topics != [stream] {
             return Err(Error::SharedStream);
         }
+        topics.iter().try_for_each(|topic| self.scope.check(topic))?;
         let ids = self.catalog.declare(now, stream, topics)?;
         self.open_new_streams(now);
         if self.announcer.has_news(&self.catalog) {
@@ -42,6 +43,7 @@ impl Publisher {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
+        self.scope.check(topic)?;
         let id = self.catalog.declare_state(now, topic)?;
         self.snapshots.add(self.snapshot_stream(id), id);
         self.open_new_streams(now);

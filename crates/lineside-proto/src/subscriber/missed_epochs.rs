@@ -7,6 +7,7 @@ use super::freshness::Notice;
 use super::parts::{Subscriber, is_found};
 use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER, Standing};
 use super::remote_epoch::RemoteEpoch;
+use crate::scope::Scope;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
 use crate::wire::{self, Ends, Heartbeat, LastEnd};
@@ -61,6 +62,7 @@ impl Subscriber {
             // A publisher that wakes from a pause reads old heartbeats, and cannot tell those of a stranger from new ones.
             if !is_found(epoch, &self.slots, &self.feeds, (&self.forgotten, &self.desk.merger))
                 && (life.has_answered || !is_known)
+                && Scope::from_wire(beat.sighting_scope).overlaps_any(self.desk.subscriptions.patterns())
             {
                 // One that may have died before we began is looked for, but is owed no notice yet.
                 let due_by = beat.uptime.saturating_sub(life.unheard_for) + HEARTBEAT_INTERVAL * 2;
@@ -101,6 +103,9 @@ impl Subscriber {
                 continue;
             }
             self.hearsay.note_end(epoch);
+            if !Scope::from_wire(end.scope).overlaps_any(self.desk.subscriptions.patterns()) {
+                continue;
+            }
             let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);
             let was_owed = |since| witness.is_some_and(|it| it.was_owed(&end, since, subscriptions));
             if let Some(witness) = witness

@@ -88,6 +88,10 @@ layout! {
         24 => pub is_merged: bool,
         /// The application flushes what it publishes, so subscribers should not let it wait either.
         25 => pub is_hurried: bool,
+        /// Present if it has promised that each of its topics will match one of these patterns, which have a space between them.
+        26 => pub scope: Option<&'a str>,
+        /// The same for the life in `sighting`.
+        27 => pub sighting_scope: Option<&'a str>,
     }
 }
 
@@ -124,10 +128,12 @@ impl Heartbeat<'_> {
     }
 
     /// Leaves out sections until the packet fits in `room` bytes. Only the longest names, in a greeting or in the shortest
-    /// datagrams, call for this. Tuning hints go first, and then news of other publishers that later heartbeats repeat.
+    /// datagrams, call for this. Scopes go first, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
     #[must_use]
     pub fn within(mut self, room: usize) -> Self {
-        let cuts: [fn(&mut Self); 4] = [
+        let cuts: [fn(&mut Self); 6] = [
+            |it| it.sighting_scope = None,
+            |it| it.scope = None,
             |it| (it.typical_loss_ppm, it.message_bytes, it.linger) = Default::default(),
             |it| (it.audience, it.askers, it.replayed, it.shadow_speed) = Default::default(),
             |it| it.neighbour = None,

@@ -105,6 +105,10 @@ layout! {
         /// How many of its topics kept state.
         pub state_topics: u32,
     }
+    sections {
+        /// As in its heartbeats.
+        1 => pub scope: Option<&'a str>,
+    }
 }
 
 impl Ends<'_> {

@@ -1,5 +1,7 @@
 //! A publisher that can have no wanted topic casts no doubt when it falls silent or dies.
 
+use lineside_proto::Error;
+
 use crate::harness::{Bus, NOW, Node, ms, unnamed};
 use crate::rights::set_list;
 
@@ -23,6 +25,16 @@ fn listed() -> (Bus, [Node; 2], Node) {
     let (mut bus, publishers, desk) = signals_beside_commands(Bus::new());
     set_list(&mut bus, desk, &LIST);
     (bus, publishers, desk)
+}
+
+fn bus_whose_next_publisher_has_only_commands() -> Bus {
+    let mut bus = Bus::new();
+    bus.settings.scope = vec!["command.>".to_owned(), "alarm".to_owned()];
+    bus
+}
+
+fn scoped() -> (Bus, [Node; 2], Node) {
+    signals_beside_commands(bus_whose_next_publisher_has_only_commands())
 }
 
 fn is_behind(bus: &mut Bus, desk: Node, pattern: &str) -> bool {
@@ -95,4 +107,67 @@ fn a_list_that_lets_a_silent_publisher_in_brings_the_doubt_and_then_its_notice()
     assert!(bus.screen(desk).is_behind(">"));
     bus.run(ms(10_000));
     assert!(bus.story_of(desk, commands) == [unnamed(commands)] && !bus.screen(desk).is_behind(">"));
+}
+
+#[test]
+fn a_topic_outside_the_scope_is_refused_and_nothing_is_declared() {
+    let (mut bus, [_, commands], _) = scoped();
+    let (publisher, now) = bus.publisher(commands);
+    let is_refused = |error| matches!(error, Some(Error::BadTopic { topic, .. }) if topic == "signal.north");
+    assert!(is_refused(publisher.declare(now, "signal.north").err()));
+    assert!(is_refused(publisher.declare_state(now, "signal.north").err()));
+    assert!(is_refused(publisher.declare_stream(now, "both", &["command.south", "signal.north"]).err()));
+    assert_eq!(publisher.topics_from(0).count(), 1);
+    assert!(publisher.declare_stream(now, "any-name", &["command.south", "alarm"]).is_ok());
+}
+
+#[test]
+fn the_crash_of_a_publisher_whose_scope_has_no_wanted_topic_goes_unnoticed() {
+    assert_a_crash_goes_unnoticed(scoped());
+}
+
+#[test]
+fn a_crash_casts_doubt_only_within_the_scope() {
+    assert_a_crash_casts_doubt_only_on_its_topics(scoped());
+}
+
+#[test]
+fn a_later_subscription_within_a_silent_publishers_scope_gets_the_notice() {
+    assert_a_later_subscription_gets_the_notice(scoped());
+}
+
+/// Only `signals` hears it, as a sighting while it lives and as an end afterwards.
+#[test]
+fn a_life_that_the_desk_never_hears_brings_doubt_and_a_notice_only_within_its_scope() {
+    for (scope, is_wanted) in [("command.>", false), ("signal.south", true)] {
+        let (mut bus, [signals, _], desk) = scoped();
+        (bus.net.host, bus.settings.scope) = (5, vec![scope.to_owned()]);
+        let hidden = bus.start_publisher("hidden");
+        bus.net.lose(move |it| it.from == hidden && it.to != signals);
+        bus.run(ms(2000));
+        assert_eq!(bus.screen(desk).is_behind(">"), is_wanted);
+        bus.crash(hidden);
+        bus.run(ms(15_000));
+        assert_eq!(bus.story_of(desk, hidden), Vec::from_iter(is_wanted.then(|| unnamed(hidden))));
+    }
+}
+
+/// A command that is stopping waits for this to be small, and gives 3 if it stays large.
+#[test]
+fn the_silence_of_a_host_of_no_concern_adds_no_lag_unless_nobody_is_heard() {
+    let (mut bus, [signals, commands], desk) = scoped();
+    let lag_after = |bus: &mut Bus| {
+        bus.run(ms(2000));
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.lag(now).unwrap_or_default()
+    };
+    bus.stop_publishing();
+    bus.net.cut(commands);
+    assert!(lag_after(&mut bus) < ms(100));
+    bus.net.heal();
+    bus.close(signals);
+    bus.run(ms(12_000));
+    assert!(lag_after(&mut bus) < ms(100));
+    bus.net.cut(desk);
+    assert!(lag_after(&mut bus) > ms(1000), "a wanted publisher may have begun during the cut");
 }

@@ -17,6 +17,7 @@ mod recordings;
 mod retiring;
 mod reused_names;
 mod rights;
+mod scopes;
 mod screen;
 mod shared_histories;
 mod shared_topics;

@@ -17,6 +17,7 @@ use super::Reply;
 use super::fellows::Fellows;
 use crate::budget::Budget;
 use crate::lans::Lans;
+use crate::scope::Scope;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::wire::{
@@ -63,6 +64,7 @@ const NEWBORN_FOR: Duration = ms(1000);
 #[derive(Debug)]
 struct Life {
     name: CompactString,
+    scope: Scope,
     address: SocketAddrV4,
     /// Where it is heard from on each of two LANs. A subscriber may be on either alone.
     aliases: Option<[SocketAddrV4; 2]>,
@@ -92,6 +94,7 @@ struct Life {
 struct Ended {
     epoch: Epoch,
     name: CompactString,
+    scope: Scope,
     gone_by: Duration,
     lived: Duration,
     lingered: Duration,
@@ -149,6 +152,7 @@ impl Witness {
         }
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.zip(beat.leaving_in.map(|left| beat.uptime + left)));
+        life.scope.learn(beat.scope);
         life.state_topics = life.state_topics.max(beat.state_topics());
         life.is_member |= beat.pledge.is_some_and(|it| it.is_member);
         if beat.uptime >= life.uptime {
@@ -256,6 +260,10 @@ impl Witness {
         })
     }
 
+    pub fn scope_of(&self, epoch: Epoch) -> Option<&str> {
+        self.lives.get(&epoch)?.scope.to_wire()
+    }
+
     pub fn has_answered(&self, epoch: Epoch) -> bool {
         self.lives.get(&epoch).is_some_and(|life| life.proof.is_some())
     }
@@ -273,7 +281,8 @@ impl Witness {
         let (mut writer, mut until) = (Writer::new(&mut lives), recall.first.max(self.forgotten_ends));
         for it in self.ends.iter().skip((until - self.forgotten_ends).try_into().unwrap_or(usize::MAX)) {
             let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, state_topics, .. } = *it;
-            let end = End { epoch: Tag(epoch), name: &it.name, gone_by, lived, lingered, state_topics };
+            let (name, scope) = (it.name.as_str(), it.scope.to_wire());
+            let end = End { epoch: Tag(epoch), name, scope, gone_by, lived, lingered, state_topics };
             if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
                 break;
             }
@@ -322,6 +331,7 @@ impl Witness {
         if is_taken {
             let life = Life {
                 name: beat.name.into(),
+                scope: Scope::default(),
                 address,
                 nonce: Tag(self.rng.random()),
                 aliases: None,
@@ -373,6 +383,7 @@ impl Life {
         Ended {
             epoch,
             name: self.name.clone(),
+            scope: self.scope.clone(),
             gone_by,
             lived,
             lingered,

@@ -21,7 +21,8 @@ const SETTING_OUT: Duration = ms(300);
 #[derive(Debug, Clone, Copy)]
 pub struct Voice {
     pub host: Ipv4Addr,
-    pub has_answered: bool,
+    /// It has answered, and may have a wanted topic.
+    pub is_needed: bool,
     pub found_at: Instant,
     /// When its latest heartbeat was sent, or else when it was born.
     pub heard_until: Instant,
@@ -68,9 +69,9 @@ impl Hush {
         (until - since > SHORTEST).then_some(since)
     }
 
-    /// One that may be a recording shows nothing of its host.
+    /// One that may be a recording shows nothing of its host. One of no concern must not make its host one.
     fn is_apart(&self, voice: Voice) -> bool {
-        voice.has_answered && voice.host != self.latest.0
+        voice.is_needed && voice.host != self.latest.0
     }
 
     /// When the last one began, if the publishers may have more to tell of it.

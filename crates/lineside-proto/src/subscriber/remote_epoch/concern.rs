@@ -1,18 +1,20 @@
 //! Whether an epoch could have any topic that the desk wants. If not, its silence or death casts no doubt.
 //!
 //! A publisher may declare a new topic at any time, so the desk must doubt every subscription that could select one.
-//! The desk's list of who may publish what narrows that.
+//! Two things narrow that: the scope that the publisher states, and the desk's list of who may publish what.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use super::parts::RemoteEpoch;
+use crate::scope::Scope;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::streams::Subscriptions;
 use crate::{Instant, Rights};
 
 #[derive(Debug, Default)]
 pub(super) struct Concern {
+    scope: Scope,
     /// The desk's list, and the addresses by which that judges the epoch.
     rights: Option<(Arc<Rights>, [Ipv4Addr; 2])>,
     /// Whether any subscription, past or present, could select a topic of the epoch. It is `None` until worked out.
@@ -21,15 +23,18 @@ pub(super) struct Concern {
 
 impl Concern {
     fn is_narrowed(&self) -> bool {
-        self.rights.is_some()
+        self.scope.is_stated() || self.rights.is_some()
     }
 }
 
 impl RemoteEpoch {
     /// Whether it may have, or come to have, a topic that this pattern selects.
     pub fn may_publish(&self, pattern: &str) -> bool {
-        let rights = self.admission.concern.rights.as_ref();
-        rights.is_none_or(|(rights, hosts)| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern)))
+        let Concern { scope, rights, .. } = &self.admission.concern;
+        scope.overlaps(pattern)
+            && rights
+                .as_ref()
+                .is_none_or(|(rights, hosts)| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern)))
     }
 
     /// Whether it can have no topic that is wanted, or ever was. This costs nothing to ask.
@@ -61,6 +66,14 @@ impl RemoteEpoch {
         if was_of_no_concern && !self.is_of_no_concern() {
             // If it has died meanwhile, the doubt that begins now must end with a notice.
             self.life.leaves_open_at = self.life.leaves_open_at.min(now + self.liveness.window());
+        }
+    }
+
+    /// Takes in the scope that a heartbeat states.
+    pub(super) fn hear_scope(&mut self, now: Instant, scope: Option<&str>, desk: &Desk) {
+        if self.admission.concern.scope.learn(scope) {
+            self.admission.concern.is_wanted.take_if(|is_wanted| *is_wanted);
+            self.review_concern(now, desk);
         }
     }
 

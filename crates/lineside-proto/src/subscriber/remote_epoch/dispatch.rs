@@ -36,7 +36,10 @@ impl RemoteEpoch {
             self.tell(desk);
         }
         match body {
-            Body::Heartbeat(beat) | Body::Greeting(beat) => self.handle_heartbeat(now, from, &beat, desk),
+            Body::Heartbeat(beat) | Body::Greeting(beat) => {
+                self.hear_scope(now, beat.scope, desk);
+                self.handle_heartbeat(now, from, &beat, desk);
+            }
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),
             Body::Filler(_) | Body::Ends(_) | Body::Beacon(_) => {}
             // If its clock has stood still, the question may have been too late.

@@ -44,8 +44,9 @@ impl RemoteEpoch {
     }
 
     pub fn voice(&self, heard_until: Instant) -> Voice {
-        let (host, has_answered) = (*self.contact.address.ip(), self.contact.token().is_some());
-        Voice { host, has_answered, found_at: self.life.found_at, heard_until }
+        let (host, is_needed) =
+            (*self.contact.address.ip(), self.contact.token().is_some() && !self.is_of_no_concern());
+        Voice { host, is_needed, found_at: self.life.found_at, heard_until }
     }
 
     /// False only of an epoch that closed before anything that is wanted of it.

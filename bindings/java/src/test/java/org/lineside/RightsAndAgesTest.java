@@ -44,6 +44,15 @@ class RightsAndAgesTest extends OnPrivateBus {
                 new Event.Loss("north", publisher.epoch(), "position", 1, OptionalLong.of(1), Event.Cause.TOO_OLD));
     }
 
+    @Test
+    void aPublisherRefusesATopicOutsideItsScope() throws Exception {
+        try (Publisher timetable = Publisher.open(CONFIG.with("scope", "timetable.>,alarm"), "timetable")) {
+            timetable.declare("timetable.today");
+            Exception refusal = assertThrows(IllegalArgumentException.class, () -> timetable.declare("signal.17"));
+            assertTrue(refusal.getMessage().contains("scope"));
+        }
+    }
+
     private static void awaitWithoutMessages(Subscriber desk, Event notice) throws Exception {
         List<Event> seen = new ArrayList<>();
         while (!seen.contains(notice)) {
