@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use lineside_proto::wire::{Body, List, Locate, Packet, Since, Tag, Verdict};
+use lineside_proto::wire::{Body, LingerStep, List, Locate, Packet, Since, Tag, Verdict};
 use lineside_proto::{Position, Purpose, StreamId};
 
 use crate::harness::siege::{Siege, TICK, stranger};
@@ -91,6 +91,7 @@ fn one_host_that_poses_as_many_desks_does_not_decide_the_price_of_all() {
                 let genuine = siege.hello(token);
                 let Body::Hello(mut hello) = Packet::parse(&genuine).unwrap().body else { unreachable!() };
                 (hello.report.verdict, hello.interests) = (verdict, &[1]);
+                hello.report.wanted_step = LingerStep::new(if verdict == Verdict::Congested { 3 } else { 0 });
                 let bytes = siege.encode(Body::Hello(hello), 0..0u64);
                 let (publisher, now) = siege.bus.publisher(siege.feed);
                 publisher.handle_datagram(now, poser.address(), &bytes);
@@ -98,12 +99,12 @@ fn one_host_that_poses_as_many_desks_does_not_decide_the_price_of_all() {
             siege.bus.run(ms(100));
         }
         let prices = siege.sent.take().into_iter().filter_map(|it| match it.body() {
-            Body::Heartbeat(beat) => Some(beat.linger_step.is_longest()),
+            Body::Heartbeat(beat) => Some(beat.linger_step.index()),
             _ => None,
         });
         prices.max().unwrap()
     });
-    assert_eq!([peace, war], [false; 2], "the posers have set the price");
+    assert_eq!([peace, war], [0; 2], "the posers have set the price");
 }
 
 #[test]
