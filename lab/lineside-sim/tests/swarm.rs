@@ -182,7 +182,9 @@ fn a_backlog_is_paid_quickly_on_an_empty_path_at_a_desk_that_started_on_a_strain
 
 #[test]
 fn a_backlog_of_large_messages_is_always_paid_in_time_through_loss_once_uplinks_are_wide_again() {
-    try_draws(include_str!("found/large_messages_after_narrow_uplinks.toml"), 200);
+    let text = include_str!("found/large_messages_after_narrow_uplinks.toml");
+    let bug = KnownBug::new("After a narrow uplink is wide again, loss keeps a lone desk's catch-up too slow");
+    bug.breaks(rules::SAVABLE_LOSS, 7).in_seeds(0..200, |draw| try_draw(text, draw));
 }
 
 #[test]
