@@ -39,7 +39,7 @@ local layouts = {
             [16] = "message_bytes number", [17] = "linger time", [18] = "audience number",
             [19] = "typical_loss_ppm number", [20] = "askers number", [21] = "replayed number",
             [22] = "shadow_speed number", [23] = "linger_step number", [24] = "is_merged flag", [25] = "is_hurried flag",
-            [26] = "scope text", [27] = "other_scope text",
+            [26] = "scope text", [27] = "other_scope text", [28] = "others_on_host number",
         },
     },
     Boot = { "boot_id tag", "born_after time" },

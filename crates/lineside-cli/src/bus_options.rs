@@ -70,7 +70,7 @@ fn key_and_value(text: &str) -> Result<(String, String), &'static str> {
 pub fn ensure_peers_answered(unanswered: &[String]) -> anyhow::Result<()> {
     anyhow::ensure!(
         unanswered.is_empty(),
-        "no publisher has answered from {} of `peers`, so any that are there are left out",
+        "{} of `peers` may have publishers that have not answered, so those are left out; try `lineside doctor`",
         unanswered.join(", ")
     );
     Ok(())

@@ -43,11 +43,9 @@ impl Observer {
             _ = link.transport.join(Group::BEACON);
         }
         link.transport.settle();
-        Ok(Self {
-            protocol: proto::observer::Observer::new(&settings, clock::seed()?)?,
-            link,
-            resolver: Resolver::start(config)?,
-        })
+        let mut protocol = proto::observer::Observer::new(&settings, clock::seed()?)?;
+        protocol.set_publisher_ports(config.publisher_ports().iter());
+        Ok(Self { protocol, link, resolver: Resolver::start(config)? })
     }
 
     /// Listens and asks for this long, or until a signal arrives. Nothing is learnt between calls.

@@ -96,7 +96,7 @@ fn first_dispute(entries: &[Entry<'_>]) -> Option<String> {
 fn shortfall(status: &Status, is_kept: bool, unreadable: &HashSet<String>) -> Option<String> {
     Some(if !status.waiting_for.is_empty() {
         let why = |name: &String| match name.starts_with(Status::PEER_PREFIX) {
-            true => " (from which no publisher has answered; take it out of `peers`, or use --expect)",
+            true => " (which has no publisher, or one that has not answered; mend `peers`, or use --expect)",
             false if unreadable.contains(name) => " (which speaks another wire format)",
             false => "",
         };

@@ -91,16 +91,28 @@ fn get_needs_only_one_address_of_a_peer_on_two_lans() {
 
 #[test]
 fn ls_with_peers_has_a_hosts_seventeenth_publisher() {
-    let bug = KnownBug::new("`ls --peers` succeeds without a host's seventeenth publisher");
-    bug.breaks("gave 0 without the seventeenth", 1).in_script(|| {
-        let network = Network::with_hosts(2).unwrap();
-        network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
-        let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
-        for _ in 0..10 {
-            let (code, out) = run(network.host(1), &format!("ls --json --peers {}", network.host(0).address()));
-            assert!(code != 0 || out.lines().count() == 17, "gave 0 without the seventeenth");
-        }
-    });
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
+    for _ in 0..10 {
+        let (code, out) = run(network.host(1), &format!("ls --json --peers {}", network.host(0).address()));
+        assert!(code != 0 || out.lines().count() == 17, "gave 0 without the seventeenth");
+    }
+}
+
+#[test]
+fn get_with_peers_waits_for_a_hosts_seventeenth_publisher() {
+    let network = Network::with_hosts(2).unwrap();
+    network.drop_matching(Link::Host(1), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let _boxes = Vec::from_iter((0..17).map(|it| signal_box(network.host(0), it, "")));
+    let get =
+        |pattern| run(network.host(1), &format!("get {pattern} --timeout 60s --peers {}", network.host(0).address()));
+    // The first wants nothing of the seventeenth, and gives the others time to count it.
+    assert_eq!(get("signal.0"), (0, "signal.0 S1=clear\n".to_owned()));
+    for _ in 0..5 {
+        let (code, out) = get("signal.>");
+        assert_eq!((code, out.lines().count()), (0, 17));
+    }
 }
 
 #[test]

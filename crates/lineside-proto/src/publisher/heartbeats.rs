@@ -227,6 +227,7 @@ impl Publisher {
             neighbour_uptime: None,
             scope: self.scope.to_wire(),
             sighting_scope: None,
+            others_on_host: self.witness.others_on_host,
             keepers: Some(self.witness.keepers).filter(|&it| it > 0),
             sighting: None,
             turnover: self.catalog.turnover(self.snapshots.count()),

@@ -62,7 +62,8 @@ impl Subscriber {
             // A publisher that wakes from a pause reads old heartbeats, and cannot tell those of a stranger from new ones.
             if !is_found(epoch, &self.slots, &self.feeds, (&self.forgotten, &self.desk.merger))
                 && (life.has_answered || !is_known)
-                && Scope::from_wire(beat.sighting_scope).overlaps_any(self.desk.subscriptions.patterns())
+                && (self.peers.is_short(*life.address.ip())
+                    || Scope::from_wire(beat.sighting_scope).overlaps_any(self.desk.subscriptions.patterns()))
             {
                 // One that may have died before we began is looked for, but is owed no notice yet.
                 let due_by = beat.uptime.saturating_sub(life.unheard_for) + HEARTBEAT_INTERVAL * 2;

@@ -33,7 +33,7 @@ impl Subscriber {
         self.peers.set(peers);
     }
 
-    /// The listed peers from which no publisher has answered. Any publishers there are unknown.
+    /// The listed peers from which no publisher has answered, or fewer than one of them counts there.
     pub fn unanswered_peers(&self) -> impl Iterator<Item = &str> {
         self.peers.unanswered()
     }
@@ -133,6 +133,8 @@ impl Subscriber {
         let proven = || present().filter(|feed| feed.contact.token().is_some());
         let doubts_multicast = proven().next().is_none() || proven().any(|it| it.path.reception.lacks_multicast());
         self.peers.review(now, proven().flat_map(|feed| feed.contact.proven_addresses()), doubts_multicast);
+        let heard = self.feeds.iter().flatten().filter(|it| it.contact.token().is_some() && !it.liveness.is_silent());
+        self.peers.count_publishers(heard.map(|it| (*it.contact.address.ip(), it.discovery.others_on_host)));
         let without_multicast = all().filter_map(|feed| Some((feed, feed.lacks_multicast_for(now)?)));
         let mut blind_for = None;
         for (feed, time) in without_multicast {

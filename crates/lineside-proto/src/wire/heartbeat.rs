@@ -92,6 +92,8 @@ layout! {
         26 => pub scope: Option<&'a str>,
         /// The same for the life in `sighting`.
         27 => pub sighting_scope: Option<&'a str>,
+        /// How many other lives on its own host have answered it, and are open. Some may have ports that nobody knocks at.
+        28 => pub others_on_host: u16,
     }
 }
 

@@ -396,7 +396,7 @@ fn a_watch_is_never_complete_while_a_peer_has_not_answered_and_names_that_peer()
 /// Knocks at hosts that are down stay in the socket's buffer, of which a stock one has room for some 160 more when it is renewed.
 #[test]
 fn peers_that_are_down_do_not_crowd_out_the_first_knocks_at_others() {
-    let (_, knocks) = knock_at_silent_hosts(40, 1500);
+    let (_, knocks) = knock_at_silent_hosts(40, 1200);
     let mut bursts = BTreeMap::<u64, usize>::new();
     knocks.values().flatten().for_each(|&at| *bursts.entry(at).or_default() += 1);
     let fitting = knocks.values().map(|times| times.iter().filter(|at| bursts[at] <= 160).count());

@@ -4,7 +4,7 @@
 //! So publishers greet each other as subscribers do, and tell of those that have answered.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -115,6 +115,10 @@ pub struct Witness {
     first_hellos: Budget,
     /// How many of the lives that it has not given up have answered and have topics of state, as of the last review.
     pub keepers: u16,
+    /// How many of them have answered from its own host and are open, as of the same review.
+    pub others_on_host: u16,
+    /// Where its own heartbeats come from.
+    host: Option<Ipv4Addr>,
     pub fellows: Fellows,
     last_named: Epoch,
     last_greeted: Epoch,
@@ -134,6 +138,8 @@ impl Witness {
             hellos_in_beat: 0,
             first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
             keepers: 0,
+            others_on_host: 0,
+            host: None,
             fellows: Fellows::of(name),
             last_named: epoch,
             last_greeted: epoch,
@@ -147,7 +153,11 @@ impl Witness {
         if beat.sighting.is_some_and(|it| it.epoch.0 == self.epoch.0 && it.has_answered) {
             self.named_at = now;
         }
-        if epoch == self.epoch || (!self.lives.contains_key(&epoch) && !self.meet(now, from, epoch, beat)) {
+        if epoch == self.epoch {
+            self.host = Some(*from.ip());
+            return;
+        }
+        if !self.lives.contains_key(&epoch) && !self.meet(now, from, epoch, beat) {
             return;
         }
         let Some(life) = self.lives.get_mut(&epoch) else { return };
@@ -220,6 +230,8 @@ impl Witness {
         });
         // One that has lost a few heartbeats on their way here still counts.
         let proven = self.lives.values().filter(|it| it.proof.is_some() && it.is_staying());
+        let is_open_here = |it: &&Life| it.closing.is_none() && Some(*it.address.ip()) == self.host;
+        self.others_on_host = proven.clone().filter(is_open_here).count() as u16;
         self.keepers = proven.filter(|it| it.keeps_state).count() as u16;
         let excess = self.ends.len().saturating_sub(MAX_ENDS);
         self.forgotten_ends += self.ends.drain(..excess).count() as u64;

@@ -17,6 +17,8 @@ pub(in crate::subscriber) struct Discovery {
     pub state_topics: u32,
     /// How many other publishers of state it hears, if the desk looks for all of those.
     pub keepers: u16,
+    /// How many other publishers it counts on its own host.
+    pub others_on_host: u16,
     pub snapshots: SnapshotRequests,
 }
 
@@ -30,6 +32,7 @@ impl Discovery {
             state: None,
             state_topics: 0,
             keepers: 0,
+            others_on_host: 0,
             snapshots: SnapshotRequests::new(),
         }
     }
