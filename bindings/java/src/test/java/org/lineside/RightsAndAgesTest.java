@@ -46,7 +46,7 @@ class RightsAndAgesTest extends OnPrivateBus {
 
     @Test
     void aPublisherRefusesATopicOutsideItsScope() throws Exception {
-        try (Publisher timetable = Publisher.open(CONFIG.with("scope", "timetable.>,alarm"), "timetable")) {
+        try (Publisher timetable = Publisher.open("timetable", CONFIG.with("scope", "timetable.>,alarm"))) {
             timetable.declare("timetable.today");
             Exception refusal = assertThrows(IllegalArgumentException.class, () -> timetable.declare("signal.17"));
             assertTrue(refusal.getMessage().contains("scope"));
