@@ -16,6 +16,7 @@ mod health;
 mod label;
 mod order;
 mod peer;
+mod reach;
 mod supervision;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ pub use self::label::{ABSENT, LABEL_BYTES, unlabelled};
 pub use self::order::Held;
 use self::order::LONGEST_WAIT;
 use self::peer::Peer;
+pub use self::reach::Reach;
 pub use self::supervision::Report;
 use self::supervision::{FRAME_BYTES, Frame};
 use self::trust::Trust;
@@ -75,20 +77,6 @@ pub enum Role {
     Observer,
 }
 
-/// What one of a publisher's two LANs is to its desks.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Reach {
-    /// No desk is heard on it.
-    #[default]
-    Nobody,
-    /// Each that is, is heard on the other too.
-    Shared,
-    /// Some desk has no other way at present.
-    Sole,
-    /// Some desk is on no other LAN.
-    Only,
-}
-
 /// One process's side of it. A process on one LAN has one too, to read the labels of those on two.
 #[derive(Debug)]
 pub struct Lans {
@@ -103,6 +91,7 @@ pub struct Lans {
     peers: FxHashMap<SocketAddrV4, Peer>,
     copies: Copies,
     distrusted_for: [u32; 2],
+    has_sent_all: [bool; 2],
     /// The peers that may have datagrams held, and when the first of those is due.
     holding: Vec<SocketAddrV4>,
     release_at: Instant,
@@ -161,6 +150,7 @@ impl Lans {
             nonces: None,
             peers: FxHashMap::default(),
             copies: Copies::default(),
+            has_sent_all: [false; 2],
             distrusted_for: [0; 2],
             holding: Vec::new(),
             release_at: Instant::NEVER,
@@ -430,7 +420,8 @@ impl Lans {
             path.expect(index == lan);
         }
         match frame {
-            Some(Frame::Question) if self.role == Role::Publisher && self.due.len() < MAX_DUE => {
+            Some(Frame::Question(faults)) if self.role == Role::Publisher && self.due.len() < MAX_DUE => {
+                peer.complaints = (peer.in_other_order(faults), peer.age);
                 let reports = [0, 1].map(|lan| Report { fault: peer.paths[lan].fault(), ..self.summary[lan] });
                 self.due.push((from, Frame::Answer(peer.in_other_order(reports))));
             }
@@ -530,7 +521,7 @@ impl Lans {
             };
             peer.reports = is_asked.then(|| peer.reports.unwrap_or_default());
             if is_asked && self.due.len() < MAX_DUE {
-                self.due.push((name, Frame::Question));
+                self.due.push((name, Frame::Question(peer.paths.map(|it| it.fault()))));
             }
         }
     }
@@ -562,29 +553,6 @@ impl Lans {
     /// groups there again. The protocol would not, since it misses nothing.
     pub fn reminder(&self, lan: usize) -> Option<Ipv4Addr> {
         self.peers.values().filter(|it| it.paths[lan].needs_reminder).find_map(|it| Some(*it.heard_from[lan]?.ip()))
-    }
-
-    /// What each LAN is to those of these peers that are on other hosts. One that is on a single LAN may have its
-    /// requests routed by the other, so `subnet_of` says which it is on, where its address shows that.
-    pub fn reach(
-        &self,
-        peers: impl Iterator<Item = SocketAddrV4>,
-        subnet_of: impl Fn(Ipv4Addr) -> Option<usize>,
-    ) -> [Reach; 2] {
-        let mut reach = [Reach::Nobody; 2];
-        let is_local =
-            |name: &SocketAddrV4| self.label.is_some_and(|own| own.addresses.iter().any(|it| it.ip() == name.ip()));
-        for (name, peer) in peers.filter(|it| !is_local(it)).filter_map(|name| self.peers.get_key_value(&name)) {
-            if let Some(lan) = peer.claims.is_none().then(|| subnet_of(*name.ip())).flatten() {
-                reach[lan] = Reach::Only;
-                continue;
-            }
-            let is_on = |lan: usize| peer.heard_from[lan].is_some() && peer.fault(lan) != Some(PathFault::Inbound);
-            for lan in (0..2).filter(|&lan| is_on(lan)) {
-                reach[lan] = reach[lan].max(if is_on(1 - lan) { Reach::Shared } else { Reach::Sole });
-            }
-        }
-        reach
     }
 
     /// Whether a peer is on two LANs, whether or not this process is.

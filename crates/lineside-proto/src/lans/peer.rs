@@ -9,6 +9,9 @@ use super::supervision::Report;
 use super::trust::Trust;
 use crate::PathFault;
 
+/// In reviews.
+const COMPLAINT_STANDS_FOR: u32 = 10;
+
 #[derive(Debug, Default)]
 pub(super) struct Peer {
     /// Where its datagrams have come from, on each of our LANs.
@@ -29,6 +32,8 @@ pub(super) struct Peer {
     pub is_followed: bool,
     /// Its last answer, while we ask it.
     pub reports: Option<[Report; 2]>,
+    /// What its last question said of the ways to it, and its `age` then.
+    pub complaints: ([Option<PathFault>; 2], u32),
     /// How many reviews there have been since it was first heard, and since it last was.
     pub age: u32,
     pub quiet_for: u32,
@@ -78,6 +83,19 @@ impl Peer {
     pub fn is_overtaken(&self, lan: usize, label: &Label) -> bool {
         let forgotten = self.latest[2][usize::from(label.is_multicast)];
         forgotten.is_some_and(|(number, by)| by != lan && is_at_or_before(label.number, number))
+    }
+
+    pub fn is_heard_on(&self, lan: usize) -> bool {
+        self.heard_from[lan].is_some() && self.fault(lan) != Some(PathFault::Inbound)
+    }
+
+    /// Whether it says that this LAN loses our datagrams, while the other works both ways.
+    pub fn is_deaf_only_on(&self, lan: usize) -> bool {
+        let (faults, at) = self.complaints;
+        // One that is paused has not changed its mind. One that asks another publisher may have.
+        let stands = self.age.saturating_sub(self.quiet_for).saturating_sub(at) <= COMPLAINT_STANDS_FOR;
+        let is_deaf = |lan: usize| stands && faults[lan] == Some(PathFault::Inbound);
+        is_deaf(lan) && !is_deaf(1 - lan) && self.is_heard_on(1 - lan)
     }
 
     pub fn fault(&self, lan: usize) -> Option<PathFault> {

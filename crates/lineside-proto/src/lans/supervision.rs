@@ -2,7 +2,7 @@
 //! and the answer says how its questions have been arriving. Questions are as long as answers, and amplify nothing.
 //!
 //! ```text
-//! | 'Q' | 14 zeros |
+//! | 'Q' | for each of the asker's LANs: fault of the way to the asker: u8 | 6 zeros |
 //! | 'A' | for each of the asker's LANs: fault: u8 | peers down: u16 | one of them: IPv4 |
 //! ```
 //!
@@ -31,7 +31,7 @@ pub struct Report {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Frame {
-    Question,
+    Question([Option<PathFault>; 2]),
     Answer([Report; 2]),
     Challenge(Claim),
     Confirmation(Claim),
@@ -60,7 +60,7 @@ impl Frame {
         match bytes[0] {
             b'C' => Some(Self::Challenge(claim)),
             b'Y' => Some(Self::Confirmation(claim)),
-            b'Q' => Some(Self::Question),
+            b'Q' => Some(Self::Question([report(&bytes[1..]).fault, report(&bytes[8..]).fault])),
             b'A' => Some(Self::Answer([report(&bytes[1..]), report(&bytes[8..])])),
             _ => None,
         }
@@ -68,7 +68,7 @@ impl Frame {
 
     pub fn to_bytes(self) -> [u8; FRAME_BYTES] {
         let (kind, reports) = match self {
-            Self::Question => (b'Q', Default::default()),
+            Self::Question(faults) => (b'Q', faults.map(|fault| Report { fault, ..Report::default() })),
             Self::Answer(reports) => (b'A', reports),
             Self::Challenge(claim) => return claim.to_bytes(b'C'),
             Self::Confirmation(claim) => return claim.to_bytes(b'Y'),

@@ -261,6 +261,26 @@ fn a_desk_on_one_lan_depends_on_that_though_its_requests_are_routed_by_the_other
     assert_eq!(feed.reach([desk].into_iter(), |_| None), [Reach::Nobody, Reach::Sole]);
 }
 
+/// For a second, every question comes by both LANs, and the feed's datagrams only by the second.
+#[test]
+fn a_lan_that_fails_only_towards_a_desk_does_not_reach_it_unless_the_publisher_left_that_lan_out() {
+    let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+    feed.believe_labels();
+    for now in (0..10).map(|step| Instant::default() + REVIEW_EVERY * step) {
+        (0..10).for_each(|_| _ = take(&mut desk, now, 1, address(1, 1), &labelled(&mut feed, LANE, b"long")));
+        _ = (desk.review(now), feed.review(now));
+        let mut buffer = [0; FRAME_BYTES];
+        while let Some(Transmit { to, .. }) = desk.poll_transmit(&mut buffer) {
+            let question = labelled(&mut desk, to, &buffer);
+            (0..2).for_each(|lan| _ = take(&mut feed, now, lan, address(lan, 2), &question));
+        }
+    }
+    for (has_sent_all, reach) in [([true; 2], [Reach::Nobody, Reach::Sole]), ([false, true], [Reach::Shared; 2])] {
+        feed.note_sent_all(has_sent_all);
+        assert_eq!(feed.reach([address(0, 2)].into_iter(), |_| None), reach);
+    }
+}
+
 #[test]
 fn a_desk_on_the_publishers_own_host_depends_on_no_lan() {
     let (mut feed, desk) = (on_both(Role::Publisher, 1), SocketAddrV4::new(*address(0, 1).ip(), 6000));

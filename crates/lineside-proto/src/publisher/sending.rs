@@ -70,7 +70,7 @@ impl Publisher {
         self.scheduler.note_full_link();
     }
 
-    /// For a driver on two LANs: what each is to the [listeners](Self::listeners).
+    /// For a driver on two LANs: what each is to those [listeners](Self::listeners) that are on both.
     pub fn note_reach(&mut self, reach: [Reach; 2]) {
         self.has_lost_a_lan = reach.contains(&Reach::Nobody) && reach.contains(&Reach::Sole);
     }
@@ -143,7 +143,7 @@ impl Publisher {
                 // A LAN that has failed may have carried far more than the other. New messages would only wait behind that.
                 if is_busy
                     && self.has_lost_a_lan
-                    && usize::from(self.catch_up.askers) >= self.audience.size()
+                    && usize::from(self.catch_up.askers) >= self.audience.reporting()
                     && let Some(backlog) = self.take_turn(now, Turn::CatchUp, buffer)
                 {
                     return Some(backlog);

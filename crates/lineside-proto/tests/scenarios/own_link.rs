@@ -123,6 +123,24 @@ fn what_a_quick_lan_lost_as_it_died_goes_before_the_rest_of_a_flood() {
     bus.assert_got_all_overdue(desk, feed, "a");
 }
 
+#[test]
+fn a_paused_desk_does_not_keep_what_a_dead_lan_lost_behind_the_rest_of_a_flood() {
+    let (mut bus, feed, _desk) = Bus::pair();
+    let paused = bus.start_subscriber("a");
+    bus.keep_publishing(feed, "a", 1100, ms(1) / 10);
+    bus.run(ms(500));
+    bus.pause(paused);
+    bus.net.lose(move |it| it.from == feed && it.purpose != lineside_proto::Purpose::Control);
+    bus.run(ms(700));
+    bus.net.heal();
+    bus.narrow_own_link(feed, 1000);
+    bus.publisher(feed).0.note_reach([Reach::Nobody, Reach::Sole]);
+    bus.run(ms(1000));
+    let new = bus.net.record(|it| it.purpose == lineside_proto::Purpose::Data);
+    bus.run(ms(1000));
+    assert!(new.borrow().len() < 100, "{} new packets went first", new.borrow().len());
+}
+
 /// On a slow link that several publishers fill, silences come again and again.
 #[test]
 fn a_desk_keeps_half_of_a_large_message_through_a_short_silence() {

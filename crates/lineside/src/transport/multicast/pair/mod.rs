@@ -29,6 +29,9 @@ const ABSENT_AFTER_READS: u8 = 8;
 /// As it returns, so many more batches of the other may go first.
 const MOST_READS_AHEAD: usize = 16;
 
+/// By then desks no longer hold a LAN's losses against it.
+const DESKS_FORGIVE_WITHIN: Duration = Duration::from_secs(2);
+
 type Open = fn(&Config) -> Result<Multicast>;
 
 pub(in crate::transport) struct Pair {
@@ -47,6 +50,8 @@ pub(in crate::transport) struct Pair {
     reach: [Reach; 2],
     /// When each side last failed to send messages that the other sent, while every desk seemed to have both.
     skipped_at: [Option<Instant>; 2],
+    /// The same, whatever the desks had.
+    left_out_at: [Option<Instant>; 2],
     opened_at: Instant,
     /// For each side, in how many reads the other has brought datagrams since it last did.
     quiet_reads: [u8; 2],
@@ -81,6 +86,7 @@ impl Pair {
             grace: Default::default(),
             reach: Default::default(),
             skipped_at: [None; 2],
+            left_out_at: [None; 2],
             opened_at: clock::now(),
             quiet_reads: [0; 2],
             sides,
@@ -175,6 +181,10 @@ impl Transport for Pair {
 
     fn room(&mut self) -> Room {
         self.find_room()
+    }
+
+    fn has_sent_all(&self) -> [bool; 2] {
+        self.left_out_at.map(|at| at.is_none_or(|at| clock::now() - at >= DESKS_FORGIVE_WITHIN))
     }
 
     fn note_reach(&mut self, reach: [Reach; 2]) {

@@ -171,6 +171,7 @@ impl Pair {
                 self.refusals.note_sent(now, &[*datagram]);
                 let lacking = (0..2).find(|&lan| !has(sent[lan]));
                 if let Some(lan) = lacking.filter(|_| is_multicast(datagram) && datagram.purpose == Purpose::Data) {
+                    self.left_out_at[lan] = Some(now);
                     match self.reach[lan] {
                         Reach::Sole | Reach::Only => self.note_dropped(now, lan),
                         Reach::Shared if self.sides[lan].iter().any(Multicast::is_taking) => {
