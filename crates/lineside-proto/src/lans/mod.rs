@@ -478,6 +478,7 @@ impl Lans {
         self.peers.retain(|_, peer| {
             (peer.age, peer.quiet_for) = (peer.age.saturating_add(1), peer.quiet_for + 1);
             peer.paths.iter_mut().zip(&mut self.totals).for_each(|(path, total)| total.add(path.review()));
+            peer.review_reach(self.has_sent_all);
             peer.quiet_for <= patience || peer.is_holding
         });
         let Some(own) = self.label else { return };

@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub reports: Option<[Report; 2]>,
     /// What its last question said of the ways to it, and its `age` then.
     pub complaints: ([Option<PathFault>; 2], u32),
+    /// For how many reviews each LAN has failed to reach it while the other has.
+    pub cut_off_for: [u32; 2],
     /// How many reviews there have been since it was first heard, and since it last was.
     pub age: u32,
     pub quiet_for: u32,
@@ -85,12 +87,24 @@ impl Peer {
         forgotten.is_some_and(|(number, by)| by != lan && is_at_or_before(label.number, number))
     }
 
-    pub fn is_heard_on(&self, lan: usize) -> bool {
+    /// Its word that a LAN loses datagrams counts only if they have all been sent there.
+    pub fn is_reached_by(&self, lan: usize, has_sent_all: [bool; 2]) -> bool {
+        self.is_heard_on(lan) && !(has_sent_all[lan] && self.is_deaf_only_on(lan))
+    }
+
+    pub fn review_reach(&mut self, has_sent_all: [bool; 2]) {
+        let is_reached = [0, 1].map(|lan| self.is_reached_by(lan, has_sent_all));
+        for (lan, reviews) in self.cut_off_for.iter_mut().enumerate() {
+            *reviews = if !is_reached[lan] && is_reached[1 - lan] { reviews.saturating_add(1) } else { 0 };
+        }
+    }
+
+    fn is_heard_on(&self, lan: usize) -> bool {
         self.heard_from[lan].is_some() && self.fault(lan) != Some(PathFault::Inbound)
     }
 
     /// Whether it says that this LAN loses our datagrams, while the other works both ways.
-    pub fn is_deaf_only_on(&self, lan: usize) -> bool {
+    fn is_deaf_only_on(&self, lan: usize) -> bool {
         let (faults, at) = self.complaints;
         // One that is paused has not changed its mind. One that asks another publisher may have.
         let stands = self.age.saturating_sub(self.quiet_for).saturating_sub(at) <= COMPLAINT_STANDS_FOR;

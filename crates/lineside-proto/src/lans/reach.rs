@@ -34,13 +34,18 @@ impl Lans {
         let mut reach = [Reach::Nobody; 2];
         let is_local =
             |name: &SocketAddrV4| self.label.is_some_and(|own| own.addresses.iter().any(|it| it.ip() == name.ip()));
-        for (name, peer) in peers.filter(|it| !is_local(it)).filter_map(|name| self.peers.get_key_value(&name)) {
+        let desks = Vec::from_iter(peers.filter(|it| !is_local(it)).filter_map(|name| self.peers.get_key_value(&name)));
+        let on_both = || desks.iter().map(|it| it.1).filter(|it| it.claims.is_some());
+        let failed_for = [0, 1].map(|lan| on_both().map(|it| it.cut_off_for[lan]).filter(|&it| it > 0).min());
+        for &(name, peer) in &desks {
             if let Some(lan) = peer.claims.is_none().then(|| subnet_of(*name.ip())).flatten() {
                 reach[lan] = Reach::Only;
                 continue;
             }
-            let is_on = |lan: usize| peer.is_heard_on(lan) && !(self.has_sent_all[lan] && peer.is_deaf_only_on(lan));
-            for lan in (0..2).filter(|&lan| is_on(lan)) {
+            let is_on = |lan: usize| peer.is_reached_by(lan, self.has_sent_all);
+            // A desk that has been quiet since before a LAN failed for another may be paused, and shows nothing of that LAN.
+            let is_unproven = |lan: usize| failed_for[lan].is_some_and(|reviews| peer.quiet_for > reviews + 1);
+            for lan in (0..2).filter(|&lan| is_on(lan) && !(is_on(1 - lan) && is_unproven(lan))) {
                 reach[lan] = reach[lan].max(if is_on(1 - lan) { Reach::Shared } else { Reach::Sole });
             }
         }

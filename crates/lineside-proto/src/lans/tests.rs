@@ -282,6 +282,33 @@ fn a_lan_that_fails_only_towards_a_desk_does_not_reach_it_unless_the_publisher_l
 }
 
 #[test]
+fn a_paused_desk_does_not_keep_a_lan_alive_that_has_failed_for_another() {
+    let (mut feed, mut desks) =
+        (on_both(Role::Publisher, 1), [2, 3].map(|host| (host, on_both(Role::Subscriber, host))));
+    feed.believe_labels();
+    let mut now = Instant::default();
+    // For each desk, the LANs by which a request comes before each review.
+    let mut run = |reviews, lans: [&[usize]; 2]| {
+        for _ in 0..reviews {
+            now += REVIEW_EVERY;
+            for ((host, desk), lans) in desks.iter_mut().zip(lans) {
+                let beat = labelled(&mut feed, LANE, b"beat");
+                (0..2).for_each(|lan| _ = take(desk, now, lan, address(lan, 1), &beat));
+                let request = labelled(desk, Destination::Peer(address(0, 1)), b"request");
+                lans.iter().for_each(|&lan| _ = take(&mut feed, now, lan, address(lan, *host), &request));
+            }
+            feed.review(now);
+        }
+        feed.reach([address(0, 2), address(0, 3)].into_iter(), |_| None)
+    };
+    assert_eq!(run(5, [&[0, 1], &[0, 1]]), [Reach::Shared; 2]);
+    assert_eq!(run(8, [&[1], &[]]), [Reach::Nobody, Reach::Sole]);
+    // It was only between two reports, and the fault is the first desk's own.
+    run(1, [&[1], &[0, 1]]);
+    assert_eq!(run(20, [&[1], &[]]), [Reach::Shared, Reach::Sole]);
+}
+
+#[test]
 fn a_desk_on_the_publishers_own_host_depends_on_no_lan() {
     let (mut feed, desk) = (on_both(Role::Publisher, 1), SocketAddrV4::new(*address(0, 1).ip(), 6000));
     take(&mut feed, Instant::default(), 0, desk, b"hello");
