@@ -140,7 +140,7 @@ impl Recording {
         while let Some(text) = self.lines.next()? {
             let damaged = || format!("line {} of the recording is damaged", text.number);
             let line = match serde_json::from_slice::<Line<'_>>(text.bytes) {
-                Err(_) if text.bytes.is_empty() => continue,
+                Err(_) if lineside_seal::is_blank(text.bytes) => continue,
                 // A part of a last line is what a recorder leaves when it is killed.
                 Err(_) if !text.has_newline => break,
                 parsed => parsed.with_context(damaged)?,
