@@ -7,7 +7,7 @@ One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first table of the known issues. Members come first: the worlds that still fail are not traced, and some of [the searches' allowances](changed-tests-after-9a082615.md) are too wide. That page also lists the promises that fixes have narrowed.
 2. **A feed that has fallen behind** [stays behind beside copies](bugs/a-feed-that-falls-behind-stays-behind.md). e21b98bc has a mend, which needs a tester and a trace of its one bad run in 28.
-   3b2a1428 has a mend for `close` on a shared queue, and 423ac361 a partial one for unequal LANs. Together they passed 50 of 50 fresh seeds of `own_links.py`. Neither has had the whole suite or a tester.
+   Publishers that flood one slow queue together [lose a few messages](bugs/a-shared-queue-reports-success-and-drops.md).
 3. **Recovery:** the third and fourth tables. [Catch-up crawls after heavy loss](bugs/catch-up-crawls-after-heavy-loss.md), for three known causes, which is most of what `swarm --retiring` finds (15 worlds of 71,233).
    9db83fd2 and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md) that are still to be judged.
 4. **Size and overload.** The losses on 240 machines, and of ten stalled applications, are not reproduced. No simulated run at full size and rate has been as long as a window. Three ratios of the benchmark `queue` are 2 to 10, where 1.5 is wanted.

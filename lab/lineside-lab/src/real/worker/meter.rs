@@ -164,6 +164,22 @@ impl Transport for Metered {
         self.transport.note_desks(desks, is_one_local);
     }
 
+    fn allow_trains(&mut self, is_allowed: bool) {
+        self.transport.allow_trains(is_allowed);
+    }
+
+    fn has_made_trains(&self) -> bool {
+        self.transport.has_made_trains()
+    }
+
+    fn note_knock(&mut self, host: std::net::Ipv4Addr) {
+        self.transport.note_knock(host);
+    }
+
+    fn has_sent_all(&self) -> [bool; 2] {
+        self.transport.has_sent_all()
+    }
+
     fn note_reach(&mut self, reach: [lineside::transport::Reach; 2]) {
         self.transport.note_reach(reach);
     }
