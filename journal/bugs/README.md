@@ -33,6 +33,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
+- [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
+- [Memory limits that others share, or that throttle](memory-limits-that-others-share.md)
+- [The host is not as the library assumed](the-host-is-not-as-the-library-assumed.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
@@ -552,6 +555,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
 - [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
 - [A loss notice for `>` is not counted, so no alarm fires](unnamed-losses-are-not-counted.md)
+- [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)

@@ -130,8 +130,13 @@ impl Recording {
     /// Returns `None` unless it begins as a recording does.
     pub fn read(input: impl Read + 'static) -> Result<Option<Self>> {
         let mut lines = Lines::new(BufReader::new(Box::new(input) as Box<dyn Read>), usize::MAX);
-        let header = lines.next()?.and_then(|line| serde_json::from_slice::<Header>(line.bytes).ok());
-        Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, lines }))
+        while let Some(line) = lines.next()? {
+            if !lineside_seal::is_blank(line.bytes) {
+                let header = serde_json::from_slice::<Header>(line.bytes).ok();
+                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, lines }));
+            }
+        }
+        Ok(None)
     }
 
     /// Hands over each line, for as long as `visit` returns true.
@@ -155,7 +160,7 @@ impl Recording {
                 // What happened between two recordings is in neither, so they cannot be played as one.
                 while let Some(more) = self.lines.next()? {
                     ensure!(
-                        more.bytes.trim_ascii().is_empty(),
+                        lineside_seal::is_blank(more.bytes),
                         "line {} follows the end of the recording; play each recording by itself",
                         more.number
                     );

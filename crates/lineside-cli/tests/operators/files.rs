@@ -143,7 +143,7 @@ fn keys_and_settings_in_utf16_are_refused_for_not_being_utf8() {
 fn a_recording_of_the_first_release_opens_whole_even_from_windows() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let lines = parse_lines(RECORDING);
-    let with_blanks = RECORDING.replace('\n', &format!("\n{BLANKS}\n")).into_bytes();
+    let with_blanks = format!("\n{RECORDING}").replace('\n', &format!("\n{BLANKS}\n")).into_bytes();
     for bytes in [RECORDING.into(), from_windows(RECORDING), from_windows(RECORDING.trim_end()), with_blanks] {
         let file = save(directory.path(), "recording", bytes);
         let (code, text) = run(&host, &format!("replay {file} --speed max --json"));
