@@ -25,6 +25,7 @@ The user asks for a time, and takes the absence of a notice to mean that all of 
 - **No change on the wire.** A subscriber takes the rewind off the uptime that it asks about, as if it had subscribed then. The window's edge then names the rest, as it does after a long cut.
   The other way was a second number in each answer, for where the rewind would have begun.
 - **Ends are read again, and not kept.** A desk could remember every end that it has read, but each publisher already keeps 4,096. It asks again only if a rewind reaches a publisher's last end.
+- **`>` is behind until those ends are read,** which takes up to a second. At first it was not, so `sub --rewind` with a short `--timeout` or a `--count` left before the notice, and gave 0.
 - **The time before any publisher is a `Blackout`, and no `Loss`.** A bus that was simply empty looks the same, and `pub` followed by `sub --rewind` must not fail.
 
 ## Costs

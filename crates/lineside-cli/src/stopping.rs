@@ -11,10 +11,10 @@ use crate::interrupt::Interrupt;
 use crate::state_output::Patterns;
 
 /// How long a command that has been told to stop goes on, for what was published before that.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The heartbeat that says that nothing is missing makes no event.
-const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub const STOPPED_BEHIND: &str = "stopped while BEHIND, so the last messages may be missing";
 

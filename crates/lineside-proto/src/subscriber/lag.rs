@@ -185,6 +185,7 @@ impl Subscriber {
         unnamed
             .chain(undiscovered)
             .chain(unheard)
+            .chain(self.lag_of_rewinds(now))
             .chain(self.freshness(now, ">").map(|it| it.lag))
             .chain(self.age_of_unread(now))
             .max()
@@ -207,6 +208,19 @@ impl Subscriber {
         Some(Freshness { lag, is_behind: self.monitor.is_too_much(lag) || feed.liveness.has_closed() })
     }
 
+    /// How far back the rewinds reach that may be owed the notice of an end that a witness has yet to be asked about.
+    fn lag_of_rewinds(&self, now: Instant) -> Option<Duration> {
+        let subscriptions = &self.desk.subscriptions;
+        let witnesses = self.active_feeds().filter(|it| it.life.ends_read.may_have_unread() && !it.is_past_asking(now));
+        let lags = witnesses.flat_map(|RemoteEpoch { life, contact, .. }| {
+            let rewinds = subscriptions.spans().filter(|(join, ended_at)| !join.rewind.is_zero() && ended_at.is_none());
+            rewinds
+                .filter(|(it, _)| life.ends_read.has_unread_between(it.uptime(contact), contact.uptime_at(it.since)))
+                .map(|(join, _)| (now - join.since).saturating_add(join.rewind))
+        });
+        lags.max()
+    }
+
     /// A publisher that has not been heard, cannot be read or finds no room may have any topic. Absent unless that is too much.
     fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
         let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
@@ -219,7 +233,8 @@ impl Subscriber {
         let passed_over =
             succession::has_passed_over_newborn(now, self.active_feeds(), &self.feeds, limit, subscriptions)
                 .then_some(limit);
-        let lag = since.map(|since| now - since).max(passed_over)?.min(subscriptions.owed_for(now)?);
+        let lag = since.map(|since| now - since).max(passed_over).max(self.lag_of_rewinds(now))?;
+        let lag = lag.min(subscriptions.owed_for(now)?);
         self.monitor.is_too_much(lag).then_some(lag)
     }
 }

@@ -81,6 +81,25 @@ fn a_new_desks_rewind_over_an_end_that_a_witness_saw_gets_the_open_notice() {
 }
 
 #[test]
+fn a_rewind_over_an_end_is_behind_until_its_notice_has_come() {
+    for desk_age in [ms(200), ms(3000)] {
+        let (mut bus, old, _) = after_an_end(Bus::crash, false);
+        let desk = bus.start_subscriber("other");
+        bus.run(desk_age);
+        bus.subscribe(desk, "a", MINUTE);
+        let is_behind = |bus: &mut Bus| {
+            let (subscriber, now) = bus.subscriber(desk);
+            subscriber.freshness(now, "a").is_some_and(|it| it.is_behind)
+        };
+        for _ in 0..150 {
+            assert!(is_behind(&mut bus) || bus.story_of(desk, old) == [unnamed(old)]);
+            bus.run(ms(10));
+        }
+        assert!(!is_behind(&mut bus));
+    }
+}
+
+#[test]
 fn a_later_rewind_over_an_end_from_before_the_desks_start_gets_one_open_notice() {
     let (mut bus, old, _) = after_an_end(Bus::crash, false);
     let desk = bus.start_subscriber("a");

@@ -192,12 +192,26 @@ pub struct EndsRead {
     rewound_to: Option<Duration>,
     /// So many had been read before a rewind, and must be asked for again.
     reread_until: u64,
+    /// The uptime by which the last of them had gone.
+    last_gone_by: Option<Duration>,
+    /// The same of the last that a heartbeat named when some were first found unread. Zero if they are read again.
+    first_gone_by: Duration,
 }
 
 impl EndsRead {
     /// A subscription reaches back to this uptime. Ends are not kept, so those that it reaches are read again.
     pub fn note_rewind(&mut self, uptime: Duration) {
         self.rewound_to = Some(self.rewound_to.map_or(uptime, |earlier| earlier.min(uptime)));
+    }
+
+    pub fn may_have_unread(&self) -> bool {
+        self.last_gone_by.is_some() && (self.rewound_to.is_some() || self.is_behind())
+    }
+
+    /// Whether an end that has yet to be read may lie between these uptimes.
+    pub fn has_unread_between(&self, from: Duration, until: Duration) -> bool {
+        let has_unread = self.rewound_to.is_some() || (self.is_behind() && self.first_gone_by <= until);
+        has_unread && self.last_gone_by.is_some_and(|it| from <= it)
     }
 
     pub fn is_unread(&self, last: LastEnd<'_>) -> bool {
@@ -207,7 +221,12 @@ impl EndsRead {
     /// Takes in a heartbeat, and says whether it is news that its last end `is_settled`: that life is known, as nearly all
     /// are, or owed nothing. If no other is unread, nothing need be asked. Else the living get time to be met first.
     pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_settled: bool, stagger: Duration) -> bool {
+        self.last_gone_by = Some(last.gone_by);
+        if !self.is_behind() {
+            self.first_gone_by = last.gone_by;
+        }
         if self.rewound_to.take().is_some_and(|uptime| uptime <= last.gone_by) {
+            self.first_gone_by = Duration::ZERO;
             self.reread_until = self.reread_until.max(std::mem::take(&mut self.count));
         }
         let is_settled = is_settled && self.count >= self.reread_until;
