@@ -38,7 +38,9 @@ A publisher that has yet to answer now gets its window, or 15 s, and another pub
 
 The two counts of what was late are not alike: the later judge lets an `Overdue` notice that is on time stand for them.
 
-Three simulated tests that were expected to fail now pass: a queue of over a second, an overfull port after a publisher's pauses, and desks that cannot even read the heartbeats.
+Two simulated tests that were expected to fail now pass: a queue of over a second, and desks that cannot even read the heartbeats.
+
+A third, an overfull port after a publisher's pauses, still fails in one draw of 60, where it failed in one of ten. In that draw two messages were scheduled during a pause, and came 10.6 s after its end. The judge counts its 11 s from the schedule, and the desk from the publication, so the judge may be the one at fault.
 
 ## Costs
 
