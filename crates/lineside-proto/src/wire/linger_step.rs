@@ -41,6 +41,11 @@ impl LingerStep {
         self == Self::LONGEST
     }
 
+    /// Whether it is one of the steps in between, at which all lanes share a turn every few milliseconds.
+    pub fn is_short_round(self) -> bool {
+        self != Self::SHORTEST && self != Self::LONGEST
+    }
+
     /// The time between a lane's turns, or zero if packets do not wait for turns.
     pub fn round(self) -> Duration {
         ROUNDS[self.index()]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::Purpose;
-use lineside_proto::wire::Body;
+use lineside_proto::wire::{Body, Data};
 
 use crate::harness::{Bus, Fate, Node, ms};
 
@@ -38,10 +38,11 @@ fn crowd_hosts(bus: &mut Bus, desks: [Node; 2]) -> Rc<Cell<bool>> {
     let (is_crowded, mut uptime) = (Rc::new(Cell::new(true)), Duration::ZERO);
     let is_still_crowded = is_crowded.clone();
     bus.net.filter(move |datagram, _| {
-        if let Body::Data(data) = datagram.body() {
-            uptime = data.lane.sent_at;
+        if let Body::Data(Data { lane, .. }) | Body::Probe(lane) = datagram.body() {
+            uptime = lane.sent_at;
         }
-        let wait = ms(15) - Duration::from_micros(uptime.as_micros() as u64 % 5000);
+        // Each clump takes half a millisecond, so that packets keep their order.
+        let wait = ms(15) - Duration::from_micros(uptime.as_micros() as u64 % 5000 * 9 / 10);
         if is_still_crowded.get() && desks.contains(&datagram.to) { Fate::Late(wait) } else { Fate::Arrives }
     });
     is_crowded
@@ -98,8 +99,8 @@ fn a_crowded_publisher_sends_the_packets_of_all_its_lanes_together() {
     assert!(sending_times(&mut bus) > 1000);
 
     let (publisher, now) = bus.publisher(feed);
-    (0..20).for_each(|_| publisher.note_wake_up(now, ms(1)));
-    bus.run(ms(100));
+    (0..20).for_each(|_| publisher.note_wake_up(now, Duration::from_micros(600)));
+    bus.run(ms(10));
     assert_eq!(sending_times(&mut bus), 200);
     assert_eq!(bus.publisher(feed).0.counters().cheapest, 0);
     bus.stop_publishing();
@@ -107,21 +108,48 @@ fn a_crowded_publisher_sends_the_packets_of_all_its_lanes_together() {
     desks.iter().enumerate().for_each(|(topic, &desk)| bus.assert_got_all(desk, feed, &format!("t.{topic}")));
 }
 
-/// A desk whose packets have lately waited loses one, and its first NAK too.
+/// A desk whose packets wait loses one, and its first NAK too. The gap and the repair each take up to 15 ms to reach it,
+/// and it allows as long for the answer to the first NAK. On a full link it would wait 25 ms more.
 #[test]
-fn a_lost_nak_is_repeated_within_milliseconds_after_short_waits() {
-    let (mut bus, feed, [_, crowded @ ..]) = busy_bus();
-    let is_crowded = crowd_hosts(&mut bus, crowded);
+fn a_lost_nak_is_repeated_promptly_while_packets_only_wait() {
+    let (mut bus, _, [_, crowded @ ..]) = busy_bus();
+    let to_lose = Rc::new(Cell::new(None));
+    let next = to_lose.clone();
+    bus.net.lose(move |it| {
+        let is_lost = next.get() == Some(it.purpose) && [it.from, it.to].contains(&crowded[0]);
+        if is_lost {
+            next.set((it.purpose == Purpose::Data).then_some(Purpose::Nak));
+        }
+        is_lost
+    });
+    crowd_hosts(&mut bus, crowded);
     bus.run(ms(100));
-    is_crowded.set(false);
-    bus.run(ms(60));
-    let mut left = 0..1;
-    bus.net.lose(move |it| it.purpose == Purpose::Data && it.to == crowded[0] && left.next().is_some());
-    bus.net.lose_next(1, Purpose::Nak);
     let mended = bus.subscriber(crowded[0]).0.counters().packets_mended;
-    bus.run(ms(8));
-    bus.stop_publishing();
-    bus.run(ms(2));
+    to_lose.set(Some(Purpose::Data));
+    bus.run(ms(50));
+    assert_eq!(to_lose.get(), None);
     assert_eq!(bus.subscriber(crowded[0]).0.counters().packets_mended, mended + 1);
-    bus.assert_got_all(crowded[0], feed, "t.busy");
+}
+
+/// So many quiet lanes need more probes than the publisher can spare.
+#[test]
+fn a_crowded_publisher_shows_a_loss_on_any_of_its_quiet_lanes_within_20_ms() {
+    let mut bus = Bus::new();
+    let desks = Vec::from_iter((0..30).map(|topic| bus.start_subscriber(&format!("t.{topic}"))));
+    let feed = bus.start_publisher("feed");
+    (0..30).for_each(|topic| bus.keep_publishing(feed, &format!("t.{topic}"), 200, ms(40 + topic)));
+    bus.run(ms(3000));
+    let (publisher, now) = bus.publisher(feed);
+    (0..20).for_each(|_| publisher.note_wake_up(now, Duration::from_micros(600)));
+    bus.run(ms(2000));
+    bus.stop_publishing();
+    bus.run(ms(1));
+    for (topic, &desk) in desks.iter().enumerate().take(10) {
+        let mut left = 0..1;
+        bus.run(ms(2));
+        bus.net.lose(move |it| it.purpose == Purpose::Data && it.to == desk && left.next().is_some());
+        (0..30).for_each(|topic| _ = bus.try_publish(feed, &format!("t.{topic}"), 200).unwrap());
+        bus.run(ms(20));
+        bus.assert_got_all(desk, feed, &format!("t.{topic}"));
+    }
 }
