@@ -1,6 +1,6 @@
 # A desk that is offered more than it can read delivers a fraction of that
 
-Status: partly fixed
+Status: partly fixed. [The collapse under load](../collapse-under-load.md) changes when a desk leaves its lanes, and has later figures.
 
 **Found by:** an outside test of load, on real processes.
 

@@ -1,4 +1,4 @@
-//! Desks with a stock socket buffer that are sent more than their cores can read.
+//! Desks that are sent more than their cores can read. Unless a test says otherwise, they have a stock socket buffer.
 
 use std::sync::Arc;
 
@@ -10,8 +10,12 @@ use lineside_workload::{Plan, SECOND, Scale, Workload};
 /// A desk can then take 106,000 messages a second.
 const RECEIVE_NS: f64 = 40_000.0;
 
-fn judged((seed, receive_ns): (u64, f64), text: &str, progress: impl FnMut(Moment)) -> Report {
-    let text = format!("seed = {seed}\nnetwork = {{ socket_kib = 416 }}\n{text}");
+fn judged(run: (u64, f64), text: &str, progress: impl FnMut(Moment)) -> Report {
+    judged_with_socket(416, run, text, progress)
+}
+
+fn judged_with_socket(kib: u32, (seed, receive_ns): (u64, f64), text: &str, progress: impl FnMut(Moment)) -> Report {
+    let text = format!("seed = {seed}\nnetwork = {{ socket_kib = {kib} }}\n{text}");
     let plan = Arc::new(Plan::new(&Workload::parse(&text).unwrap(), Scale::default()));
     let charges = Charges { receive_ns, ..Charges::default() };
     let options = Options { charges, kernel_sockets: true, ..Options::default() };
@@ -45,6 +49,62 @@ fn desks_that_were_swamped_together_go_back_to_their_lanes() {
     for seed in 1..=3 {
         let report = judged((seed, RECEIVE_NS), text, drop);
         assert!(report.kept_promises() && report.notices == 0, "{report}");
+        assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
+    }
+}
+
+/// Their sockets used to overflow all over the feed. The repairs then took more of their cores than the feed did.
+#[test]
+fn desks_that_are_overloaded_for_half_a_second_are_sent_next_to_nothing_twice() {
+    let text = r#"
+        duration_s = 4
+        warmup_s = 2
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000, profile = [[0.5, 1], [0.5, 0.25]] }]
+        desks = [{ name = "desk", count = 4, racks = [1, 1], topics = 200 }]
+    "#;
+    for seed in 1..=3 {
+        let report = judged_with_socket(4096, (seed, RECEIVE_NS), text, drop);
+        assert!(report.kept_promises() && report.notices == 0, "{report}");
+        assert!(report.publisher_wire_ratio.is_some_and(|ratio| ratio < 1.25), "{report}");
+        assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
+    }
+}
+
+/// With a deep socket, replays used to wait in it until a heartbeat had called them lost, and the desk delivered a third.
+#[test]
+fn a_desk_that_is_a_whole_window_behind_delivers_most_of_what_it_reads() {
+    let text = r#"
+        duration_s = 9
+        window_s = 2
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000 }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 200 }]
+    "#;
+    for seed in 1..=3 {
+        let mut counts = Vec::new();
+        let note = |moment: Moment| counts.push((moment.at, moment.delivered()));
+        let report = judged_with_socket(4096, (seed, RECEIVE_NS), text, note);
+        let [first, last] = [6, 9].map(|second| counts.iter().find(|it| it.0 >= second * SECOND).unwrap().1);
+        assert!((last - first) / 3 > 80_000, "it delivered {} a second", (last - first) / 3);
+        assert!(report.kept_promises(), "{report}");
+    }
+}
+
+/// The overload lasts for three windows, so the desk falls a whole window behind. Then the feed slows to a quarter.
+#[test]
+fn a_desk_that_is_overloaded_for_longer_than_the_window_names_what_it_cannot_take_and_recovers() {
+    let text = r#"
+        duration_s = 12
+        window_s = 2
+        warmup_s = 11
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000, profile = [[6, 1], [6, 0.25]] }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 200 }]
+    "#;
+    for seed in 1..=3 {
+        let mut counts = Vec::new();
+        let report = judged((seed, RECEIVE_NS), text, |moment| counts.push((moment.at, moment.delivered())));
+        let delivered = counts.iter().find(|it| it.0 >= 6 * SECOND).unwrap().1;
+        assert!(delivered / 6 > 96_000, "it delivered {} a second", delivered / 6);
+        assert!(report.kept_promises() && report.notices > 0, "{report}");
         assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
     }
 }

@@ -37,6 +37,7 @@ impl Subscriber {
         self.desk.counters.packets_received += 1;
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
         self.desk.swamp.note_datagram(bytes.len());
+        self.desk.unread.note_datagram(now - self.desk.came_at);
         self.desk.width.note_datagram(self.desk.came_at, bytes.len());
         let Packet { epoch, body } = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
@@ -142,6 +143,7 @@ impl Subscriber {
     /// until then no publisher is called silent, since its heartbeats may be waiting there.
     pub fn note_drained(&mut self, at: Instant) {
         self.reading.note_drained(at);
+        self.desk.unread.note_drained();
     }
 
     /// So many more datagrams were dropped because a socket was full. Heartbeats may have been among them.

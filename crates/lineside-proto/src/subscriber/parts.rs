@@ -141,6 +141,7 @@ impl Subscriber {
                 came_at: now,
                 width: WidthMeter::default(),
                 swamp: Default::default(),
+                unread: Default::default(),
                 ration: Ration::default(),
                 awaits_many: false,
                 rest: Duration::ZERO,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::catch_up;
 use super::catch_up::Signs;
 use super::parts::Subscriber;
-use super::path::{Room, Traffic};
+use super::path::{OwnQueue, Room, Traffic};
 use super::presence::{Listened, Standing, Urgency};
 use super::remote_epoch::RemoteEpoch;
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
@@ -60,6 +60,12 @@ impl Subscriber {
         self.timers.earliest().min(review_at).min(self.monitor.due_at())
     }
 
+    /// Whether a driver that is behind should read ahead, within the limits of [`Spooling`](crate::Spooling). A subscriber
+    /// that has left its lanes is sent only what it asks for, and steers that better by a short queue.
+    pub fn should_read_ahead(&self) -> bool {
+        !self.desk.swamp.keeps_off_lanes()
+    }
+
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
     pub fn is_hurried(&self) -> bool {
         self.is_hurried
@@ -96,8 +102,14 @@ impl Subscriber {
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
         signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(RemoteEpoch::queue));
+        // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
+        let own_queue = self.desk.unread.review();
+        if !self.desk.controller.has_just_stopped() {
+            let is_at_edge = self.desk.swamp.is_at_edge(now, self.desk.counters.messages_lost);
+            signs.queue = signs.queue.max(if is_at_edge { own_queue.0 } else { own_queue.if_long() });
+        }
         self.desk.controller.review(now, signs);
-        self.review_swamp(now, elapsed, &signs);
+        self.review_swamp(now, elapsed, own_queue, &signs);
         let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
         self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
@@ -201,11 +213,11 @@ impl Subscriber {
         }
     }
 
-    fn review_swamp(&mut self, now: Instant, elapsed: Duration, signs: &Signs) {
+    fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
         if self.desk.controller.has_just_stopped() {
             self.desk.swamp.note_stop();
         }
-        if let Some(room) = self.desk.swamp.review(now, elapsed, signs.has_large_debt) {
+        if let Some(room) = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt) {
             let unit =
                 self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
             match room {

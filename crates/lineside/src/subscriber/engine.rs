@@ -217,7 +217,9 @@ impl Engine {
             allowance.note_held(self.protocol.held_bytes() + self.spool.bytes());
             self.held_bytes = allowance.bytes();
         }
-        self.protocol.set_held_bytes(self.spool.share(self.held_bytes, self.protocol.held_bytes()));
+        let spare_bytes = self.held_bytes.saturating_sub(self.protocol.held_bytes());
+        let spare_bytes = if self.protocol.should_read_ahead() { spare_bytes } else { 0 };
+        self.protocol.set_held_bytes(self.spool.share(self.held_bytes, spare_bytes));
         let mut turn = Turn::new(&mut self.link, &mut self.spool, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;
         self.first_came_at = turn.first_came_at;

@@ -29,20 +29,14 @@ struct Entry {
     len: usize,
 }
 
-/// Datagrams in order of arrival, stored end to end. None spans two chunks.
 #[derive(Default)]
-struct Queue {
+pub(super) struct Spool {
+    /// In the order of reading.
     entries: VecDeque<Entry>,
+    /// Their bytes, end to end. No datagram spans two chunks.
     chunks: VecDeque<Vec<u8>>,
     /// Where the first entry begins in the first chunk.
     start: usize,
-}
-
-#[derive(Default)]
-pub(super) struct Spool {
-    /// What all subscribers are sent, and the answers to this one's requests. An answer does not wait behind live data, just
-    /// as it does not in the sockets. Otherwise its request would be repeated, and its round trip would seem long.
-    queues: [Queue; 2],
     spare: Vec<Vec<u8>>,
     /// The most that one read can add: a batch from each of two sockets on each of two LANs.
     read_bytes: usize,
@@ -54,10 +48,19 @@ impl Spool {
         Self { read_bytes: 4 * BATCH * max_datagram, ..Self::default() }
     }
 
-    /// Takes its part of `held_bytes`, of which the protocol is using some. Returns what the protocol may use.
-    pub(super) fn share(&mut self, held_bytes: usize, used_bytes: usize) -> usize {
-        self.limit_bytes = (held_bytes / Spooling::PART_OF_HELD_BYTES).min(held_bytes.saturating_sub(used_bytes));
+    /// Takes its part of `held_bytes`, as far as the protocol can spare that. Returns what the protocol may use.
+    pub(super) fn share(&mut self, held_bytes: usize, spare_bytes: usize) -> usize {
+        self.limit_bytes = (held_bytes / Spooling::PART_OF_HELD_BYTES).min(spare_bytes);
         held_bytes.saturating_sub(self.bytes())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// The memory that waiting datagrams occupy.
+    pub(super) fn bytes(&self) -> usize {
+        self.chunks.len() * CHUNK_BYTES + self.entries.len() * size_of::<Entry>()
     }
 
     /// Hands the oldest datagrams to `handle`, as [`Link::receive_through_queue`] does, and keeps any others that are
@@ -68,73 +71,62 @@ impl Spool {
         mut handle: impl FnMut(Instant, Duration, SocketAddrV4, &[u8]) -> bool,
     ) -> io::Result<usize> {
         if self.is_empty() {
-            let count = link.receive_through_queue(handle)?;
+            let count = link.receive_through_queue(&mut handle)?;
             if count >= BATCH {
-                self.read_ahead(link)?;
+                self.read_ahead(link, &mut handle)?;
             }
             return Ok(count);
         }
-        let (are_sockets_empty, now) = (self.read_ahead(link)?, clock::now());
-        let count = self.take_batch(|came_at, from, bytes| _ = handle(now, now - came_at, from, bytes));
+        let (are_sockets_empty, now) = (self.read_ahead(link, &mut handle)?, clock::now());
+        let count = self.entries.len().min(BATCH);
+        for Entry { came_at, from, len } in self.entries.drain(..count) {
+            if self.start + len > self.chunks[0].len() {
+                recycle(self.chunks.pop_front(), &mut self.spare);
+                self.start = 0;
+            }
+            handle(now, now - came_at, from, &self.chunks[0][self.start..][..len]);
+            self.start += len;
+        }
+        if self.is_empty() {
+            recycle(self.chunks.pop_front(), &mut self.spare);
+            self.entries.shrink_to(MOST_SPARE_CHUNKS * BATCH);
+            self.start = 0;
+        }
         Ok(if are_sockets_empty && self.is_empty() { count.min(BATCH - 1) } else { BATCH })
     }
 
     /// Says whether it emptied the sockets.
-    fn read_ahead(&mut self, link: &mut Link) -> io::Result<bool> {
+    fn read_ahead(
+        &mut self,
+        link: &mut Link,
+        handle: &mut impl FnMut(Instant, Duration, SocketAddrV4, &[u8]) -> bool,
+    ) -> io::Result<bool> {
         for _ in 0..Spooling::MOST_BATCHES {
             if !self.has_room(clock::now()) {
                 break;
             }
-            if link.receive(|now, waited, from, bytes| self.push(now - waited, from, bytes))? < BATCH {
+            let count = link.receive(|now, waited, from, bytes| match is_answer(bytes) {
+                true => _ = handle(now, waited, from, bytes),
+                false => self.push(now - waited, from, bytes),
+            })?;
+            if count < BATCH {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.entries.is_empty())
-    }
-
-    /// The memory that waiting datagrams occupy.
-    pub(super) fn bytes(&self) -> usize {
-        self.queues.iter().map(|it| it.chunks.len() * CHUNK_BYTES + it.entries.len() * size_of::<Entry>()).sum()
-    }
-
     fn has_room(&self, now: Instant) -> bool {
-        let mut oldest = self.queues.iter().filter_map(|queue| queue.entries.front());
         self.bytes() + self.read_bytes <= self.limit_bytes
-            && oldest.all(|entry| now - entry.came_at < Spooling::LONGEST_WAIT)
+            && self.entries.front().is_none_or(|oldest| now - oldest.came_at < Spooling::LONGEST_WAIT)
     }
 
     fn push(&mut self, came_at: Instant, from: SocketAddrV4, bytes: &[u8]) {
-        let queue = &mut self.queues[usize::from(is_answer(bytes))];
-        if queue.chunks.back().is_none_or(|last| last.len() + bytes.len() > CHUNK_BYTES) {
-            queue.chunks.push_back(self.spare.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)));
+        if self.chunks.back().is_none_or(|last| last.len() + bytes.len() > CHUNK_BYTES) {
+            self.chunks.push_back(self.spare.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)));
         }
-        queue.chunks.back_mut().expect("there is a chunk with room").extend_from_slice(bytes);
-        queue.entries.push_back(Entry { came_at, from, len: bytes.len() });
-    }
-
-    /// Hands over the oldest batch of each queue, each datagram with when it came. Returns how many there were.
-    fn take_batch(&mut self, mut handle: impl FnMut(Instant, SocketAddrV4, &[u8])) -> usize {
-        let count = self.queues.iter().map(|queue| queue.entries.len().min(BATCH)).sum();
-        for queue in &mut self.queues {
-            for Entry { came_at, from, len } in std::iter::from_fn(|| queue.entries.pop_front()).take(BATCH) {
-                if queue.start + len > queue.chunks[0].len() {
-                    recycle(queue.chunks.pop_front(), &mut self.spare);
-                    queue.start = 0;
-                }
-                handle(came_at, from, &queue.chunks[0][queue.start..][..len]);
-                queue.start += len;
-            }
-            if queue.entries.is_empty() {
-                recycle(queue.chunks.pop_front(), &mut self.spare);
-                queue.entries.shrink_to(MOST_SPARE_CHUNKS * BATCH);
-                queue.start = 0;
-            }
-        }
-        count
+        self.chunks.back_mut().expect("there is a chunk with room").extend_from_slice(bytes);
+        self.entries.push_back(Entry { came_at, from, len: bytes.len() });
     }
 }
 
@@ -145,7 +137,8 @@ fn recycle(chunk: Option<Vec<u8>>, spare: &mut Vec<Vec<u8>>) {
     }
 }
 
-/// Whether the datagram is of a kind that only one subscriber is sent, and that says nothing of how far the lanes have got.
+/// Whether the datagram answers a request of this subscriber's. It is handled as soon as it is read, just as it does not wait
+/// behind live data in the sockets. Otherwise its request would be repeated, and its round trip would seem long.
 fn is_answer(datagram: &[u8]) -> bool {
     match Packet::parse(datagram).map(|packet| packet.body) {
         Ok(Body::Resend(data)) => data.is_private,
@@ -161,7 +154,7 @@ mod tests {
     use std::sync::mpsc;
 
     use lineside_proto::lans::Role;
-    use lineside_proto::wire::{List, Replay};
+    use lineside_proto::wire::{Data, LaneHeader, List, Replay, Trail};
     use lineside_proto::{Epoch, Group};
 
     use super::*;
@@ -216,7 +209,7 @@ mod tests {
             let (socket, config) = (Socket(receiver, waited, File::open("/dev/null").unwrap()), Config::default());
             let (link, _) = Link::new(&config, Role::Subscriber, Box::new(socket)).unwrap();
             let mut spool = Spool::new(config.max_datagram);
-            spool.share(held_bytes, 0);
+            spool.share(held_bytes, held_bytes);
             Self { spool, link, handled: Vec::new() }
         }
 
@@ -230,7 +223,7 @@ mod tests {
         }
 
         fn spooled(&self) -> usize {
-            self.spool.queues.iter().map(|queue| queue.entries.len()).sum()
+            self.spool.entries.len()
         }
     }
 
@@ -257,7 +250,7 @@ mod tests {
             let mut desk = Desk::with_waiting(&datagrams, Duration::ZERO, held_bytes);
             while !desk.take_turn() {
                 assert!(desk.spool.bytes() <= held_bytes / 4);
-                assert_eq!(desk.spool.share(held_bytes, 0) + desk.spool.bytes(), held_bytes);
+                assert_eq!(desk.spool.share(held_bytes, held_bytes) + desk.spool.bytes(), held_bytes);
             }
             assert_eq!(desk.handled, datagrams);
         }
@@ -274,13 +267,21 @@ mod tests {
     }
 
     #[test]
-    fn an_answer_does_not_wait_behind_live_data() {
-        let mut replay = vec![0; 100];
-        let body = Replay { sent_at: Duration::ZERO, number: 1, is_apart: false, records: List::default() };
-        let len = Body::Replay(body).start(Epoch(1), &mut replay).finish();
-        replay.truncate(len);
-        let mut desk = Desk::with_waiting(&[numbered(900), vec![replay.clone()]].concat(), Duration::ZERO, 1 << 30);
-        (0..2).for_each(|_| assert!(!desk.take_turn()));
-        assert_eq!(desk.handled.last(), Some(&replay));
+    fn answers_do_not_wait_behind_live_data() {
+        let (sent_at, records) = (Duration::ZERO, List::default);
+        let lane = LaneHeader { group: Group(1), number: 1, listeners: 1, sent_at, trail: Trail::default() };
+        let [replay, repair] = [
+            Body::Replay(Replay { sent_at, number: 1, is_apart: false, records: records() }),
+            Body::Resend(Data { lane, patience: Duration::ZERO, is_private: true, records: records() }),
+        ]
+        .map(|body| {
+            let mut bytes = [0; 100];
+            let len = body.start(Epoch(1), &mut bytes).finish();
+            bytes[..len].to_vec()
+        });
+        let datagrams = [numbered(900), vec![replay.clone(), repair.clone()]].concat();
+        let mut desk = Desk::with_waiting(&datagrams, Duration::ZERO, 1 << 30);
+        while !desk.take_turn() {}
+        assert_eq!(desk.handled[BATCH..][..2], [replay, repair]);
     }
 }

@@ -5,6 +5,9 @@ use lineside_workload::{Nanos, START};
 
 use crate::Options;
 
+/// `recvmmsg` takes about 840 ns of the 2,000 that a packet is charged by default.
+const KERNELS_PART_OF_RECEIVE: f64 = 0.4;
+
 pub(super) struct Cpu {
     /// When the work begun so far is finished.
     pub now: Nanos,
@@ -13,6 +16,8 @@ pub(super) struct Cpu {
     origin: u64,
     timer_tick: u64,
     pub receive: Nanos,
+    /// The part of that which is the kernel's, and is paid when a packet is read ahead.
+    pub read: Nanos,
     pub send: Nanos,
     pub message: Nanos,
     pub wake: Nanos,
@@ -25,7 +30,20 @@ impl Cpu {
         let timer_tick = timer_tick.max(0) as u64;
         let [receive, send, message] = [charges.receive_ns, charges.send_ns, charges.message_ns].map(|ns| ns as Nanos);
         let (wake, coded_byte_ns) = (charges.wake_ns as Nanos, charges.coded_byte_ns);
-        Self { now: START, busy: 0, origin, timer_tick, receive, send, message, wake, coded_byte_ns, coded_bytes: 0 }
+        let read = (charges.receive_ns * KERNELS_PART_OF_RECEIVE) as Nanos;
+        Self {
+            now: START,
+            busy: 0,
+            origin,
+            timer_tick,
+            receive,
+            read,
+            send,
+            message,
+            wake,
+            coded_byte_ns,
+            coded_bytes: 0,
+        }
     }
 
     #[inline]

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use lineside_check::Usage;
 use lineside_proto::lans::Lans;
-use lineside_proto::{Destination, Instant, Membership, Publisher, Purpose, Subscriber, Transmit};
+use lineside_proto::{Destination, Instant, Membership, Publisher, Purpose, Spooling, Subscriber, Transmit};
 use lineside_workload::Nanos;
 
 use super::cpu::Cpu;
 use super::sockets::Sockets;
-use crate::network::{Datagram, PacketStore, Route, socket_address};
+use super::spool::is_answer;
+use crate::network::{Datagram, PacketCopy, PacketStore, Route, socket_address};
 use crate::time::Agenda;
 use crate::traffic::checker_purpose;
 
@@ -32,17 +33,18 @@ pub(crate) struct Outbox {
 
 /// Either end of the protocol.
 pub(super) trait Endpoint {
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]);
+    fn handle_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]);
     fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit>;
     fn coded_bytes(&self) -> u64;
+    fn should_read_ahead(&self) -> bool;
 }
 
 macro_rules! impl_endpoint {
-    ($end:ty) => {
+    ($end:ty, $handle:expr, $should_read_ahead:expr) => {
         impl Endpoint for $end {
             #[inline]
-            fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
-                <$end>::handle_datagram(self, now, from, bytes);
+            fn handle_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
+                $handle(self, now, waited, from, bytes);
             }
 
             #[inline]
@@ -54,11 +56,16 @@ macro_rules! impl_endpoint {
             fn coded_bytes(&self) -> u64 {
                 self.counters().coded_bytes
             }
+
+            #[inline]
+            fn should_read_ahead(&self) -> bool {
+                $should_read_ahead(self)
+            }
         }
     };
 }
-impl_endpoint!(Publisher);
-impl_endpoint!(Subscriber);
+impl_endpoint!(Publisher, |it, now, _, from, bytes| Publisher::handle_datagram(it, now, from, bytes), |_| false);
+impl_endpoint!(Subscriber, Subscriber::handle_waiting_datagram, Subscriber::should_read_ahead);
 
 /// What a process can reach during one turn of its loop.
 pub(super) struct Io<'a> {
@@ -81,45 +88,86 @@ impl Io<'_> {
         self.cpu.now < self.interrupt
     }
 
-    /// Reads a batch from each socket, and shows each NAK to `on_nak`. Says whether that emptied them.
+    /// Handles a batch from each socket, and shows each NAK to `on_nak`. Says whether that left nothing.
+    ///
+    /// A desk that has left something then reads ahead. Each batch of that takes a turn, so that more can arrive meanwhile.
     #[inline]
     pub fn receive(&mut self, endpoint: &mut impl Endpoint, mut on_nak: impl FnMut(&[u8])) -> bool {
-        let began_at = self.cpu.instant();
-        for socket in 0..if self.lans.is_some() { 4 } else { 2 } {
+        let (began_at, sockets) = (self.cpu.instant(), if self.lans.is_some() { 4 } else { 2 });
+        let spool = &self.sockets.spool;
+        let has_room = endpoint.should_read_ahead() && spool.has_room(self.cpu.now, 4 * BATCH);
+        let reads_ahead = !spool.packets.is_empty() || (spool.batches_read > 0 && has_room);
+        let mut count = 0;
+        for socket in (0..sockets).filter(|_| has_room || !reads_ahead) {
             for _ in 0..BATCH {
                 if !self.may_go_on() {
                     return false;
                 }
                 let Some((copy, came_at)) = self.sockets.buffers[socket].read() else { break };
-                let datagram = self.store.get(copy);
-                self.cpu.charge(self.cpu.receive);
-                let mut hear_nak = |nak| {
-                    self.usage.heard_naks(self.cpu.now, 1);
-                    on_nak(nak);
-                };
-                let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
-                if let Some(lans) = &mut self.lans {
-                    let arrived_at = now - Duration::from_nanos((self.cpu.now - came_at) as u64);
-                    if let Some(arrival) = lans.screen(arrived_at, copy.lan.into(), datagram.from, &datagram.bytes) {
-                        is_nak.then(|| hear_nak(arrival.contents));
-                        if lans.admit(now, &arrival, arrival.contents) {
-                            endpoint.handle_datagram(now, arrival.from, arrival.contents);
-                        }
-                    }
-                    hand_over_held(now, lans, endpoint);
+                count += 1;
+                if reads_ahead && !is_answer(copy) {
+                    self.cpu.charge(self.cpu.read);
+                    self.sockets.spool.packets.push_back((copy, came_at));
                 } else {
-                    is_nak.then(|| hear_nak(&datagram.bytes));
-                    endpoint.handle_datagram(now, datagram.from, &datagram.bytes);
+                    self.handle((copy, came_at), self.cpu.receive, endpoint, &mut on_nak);
                 }
-                self.cpu.charge_coding(endpoint.coded_bytes());
+            }
+        }
+        if count >= BATCH && self.sockets.spool.batches_read < Spooling::MOST_BATCHES {
+            self.sockets.spool.batches_read += 1;
+        } else {
+            self.sockets.spool.batches_read = 0;
+            for _ in 0..BATCH {
+                if !self.may_go_on() {
+                    return false;
+                }
+                let Some(packet) = self.sockets.spool.packets.pop_front() else { break };
+                self.handle(packet, self.cpu.receive - self.cpu.read, endpoint, &mut on_nak);
             }
         }
         let is_drained = !self.sockets.is_readable();
+        self.sockets.spool.is_behind = !is_drained;
+        if is_drained {
+            self.sockets.spool.batches_read = 0;
+        }
         if let Some(lans) = &mut self.lans {
             lans.end_read(began_at, is_drained);
             hand_over_held(self.cpu.instant(), lans, endpoint);
         }
         is_drained
+    }
+
+    #[inline]
+    fn handle(
+        &mut self,
+        (copy, came_at): (PacketCopy, Nanos),
+        cost: Nanos,
+        endpoint: &mut impl Endpoint,
+        on_nak: &mut impl FnMut(&[u8]),
+    ) {
+        let datagram = self.store.get(copy);
+        self.cpu.charge(cost);
+        let mut hear_nak = |nak| {
+            self.usage.heard_naks(self.cpu.now, 1);
+            on_nak(nak);
+        };
+        let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
+        let waited = Duration::from_nanos((self.cpu.now - came_at) as u64);
+        // The library tells the protocol of every wait. Here only a desk that is behind is told.
+        let told_wait = if self.sockets.spool.is_behind { waited } else { Duration::ZERO };
+        if let Some(lans) = &mut self.lans {
+            if let Some(arrival) = lans.screen(now - waited, copy.lan.into(), datagram.from, &datagram.bytes) {
+                is_nak.then(|| hear_nak(arrival.contents));
+                if lans.admit(now, &arrival, arrival.contents) {
+                    endpoint.handle_datagram(now, told_wait, arrival.from, arrival.contents);
+                }
+            }
+            hand_over_held(now, lans, endpoint);
+        } else {
+            is_nak.then(|| hear_nak(&datagram.bytes));
+            endpoint.handle_datagram(now, told_wait, datagram.from, &datagram.bytes);
+        }
+        self.cpu.charge_coding(endpoint.coded_bytes());
     }
 
     /// Sends one packet, if there is one to send.
@@ -173,6 +221,6 @@ impl Io<'_> {
 
 fn hand_over_held(now: Instant, lans: &mut Lans, endpoint: &mut impl Endpoint) {
     while let Some(held) = lans.poll_held() {
-        endpoint.handle_datagram(now, held.from, &held.contents);
+        endpoint.handle_datagram(now, Duration::ZERO, held.from, &held.contents);
     }
 }

@@ -7,6 +7,7 @@ mod io;
 mod shared_loss;
 mod shared_spill;
 mod sockets;
+mod spool;
 mod watching;
 
 use std::net::SocketAddrV4;
@@ -27,6 +28,7 @@ pub(crate) use self::io::Outbox;
 use self::shared_loss::SharedLosses;
 pub(crate) use self::shared_spill::SharedSpill;
 use self::sockets::Sockets;
+use self::spool::Spool;
 use crate::chance::chance;
 use crate::network::{Datagram, PacketCopy, PacketStore, socket_address};
 use crate::options::{Options, settings};
@@ -245,6 +247,7 @@ impl Process {
                 Application::Feed(Box::new(Feed::start(plan, index, life, now, settings, seed, &self.cpu)))
             }
             workload::Process::Subscriber(index) => {
+                self.sockets.spool = Spool::for_desk(&settings);
                 let mut desk = Desk::start(plan, index, settings, seed, &self.cpu);
                 self.history.shared_spill.serve(&mut desk.subscriber);
                 if plan.needs_peers(index) {

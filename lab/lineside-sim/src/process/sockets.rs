@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use lineside_proto::{Group, Membership};
 use lineside_workload::{Nanos, Network};
 
+use super::spool::Spool;
 use crate::network::{PacketCopy, Route};
 use crate::time::Agenda;
 
@@ -16,6 +17,7 @@ pub(super) struct Sockets {
     joined: Vec<bool>,
     /// Multicast, then unicast, of each LAN.
     pub buffers: [Buffer; 4],
+    pub spool: Spool,
     capacity_bytes: usize,
     counts_as_kernel: bool,
     pub overflowed: u64,
@@ -56,6 +58,7 @@ impl Sockets {
             port: None,
             joined: Vec::new(),
             buffers,
+            spool: Spool::default(),
             capacity_bytes,
             counts_as_kernel,
             overflowed: 0,
@@ -70,7 +73,7 @@ impl Sockets {
     /// Returns the groups that the kernel leaves on the process's behalf.
     pub fn close(&mut self) -> impl Iterator<Item = Group> + use<> {
         self.port = None;
-        self.buffers = Default::default();
+        (self.buffers, self.spool) = Default::default();
         (0..=u16::MAX)
             .zip(std::mem::take(&mut self.joined))
             .filter_map(|(group, joined)| joined.then_some(Group(group)))
@@ -119,10 +122,11 @@ impl Sockets {
 
     #[inline]
     pub fn is_readable(&self) -> bool {
-        self.buffers.iter().any(|it| it.bytes > 0)
+        self.buffers.iter().any(|it| it.bytes > 0) || !self.spool.packets.is_empty()
     }
 
     pub fn copies(&self) -> impl Iterator<Item = &PacketCopy> {
-        self.arriving.items().chain(self.buffers.iter().flat_map(|buffer| &buffer.packets).map(|(copy, ..)| copy))
+        let waiting = self.buffers.iter().flat_map(|buffer| &buffer.packets).map(|(copy, ..)| copy);
+        self.arriving.items().chain(waiting).chain(self.spool.packets.iter().map(|(copy, _)| copy))
     }
 }

@@ -1,13 +1,20 @@
 //! Whether a desk that is running is sent more than it can read.
 //!
-//! Its own socket then drops packets all over the feed. What it does read waits behind those holes, and the kernel's work
-//! for the rest comes out of the same core. So it leaves its lanes, and fetches in order until it has caught up.
-//! What it read meanwhile is a speed that both its path and its core have room for.
+//! Datagrams then wait ever longer to be handled, until its socket drops packets all over the feed. What it does read waits
+//! behind those holes, and the kernel's work for the rest comes out of the same core. So it leaves its lanes, and fetches
+//! in order until it has caught up. What it read meanwhile is a speed that both its path and its core have room for.
 
 use std::time::Duration;
 
+use super::OwnQueue;
 use crate::Instant;
-use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, USUAL_AFTER};
+use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, USUAL_AFTER};
+
+/// A desk that is this far behind in its own sockets, and still losing ground, leaves its lanes before anything overflows.
+const LONGEST_OWN_QUEUE: Duration = Duration::from_secs(1);
+
+/// While a queue stands, a desk that is off its lanes asks for this part of what it handles.
+const DRAINING_SHARE: f64 = 0.9;
 
 #[derive(Debug, Default, Clone, Copy)]
 struct Tally {
@@ -15,6 +22,8 @@ struct Tally {
     read: f64,
     read_bytes: f64,
     dropped: f64,
+    /// A queue stood in its own sockets.
+    had_queue: bool,
 }
 
 impl Tally {
@@ -28,6 +37,7 @@ impl Tally {
             read: self.read + next.read,
             read_bytes: self.read_bytes + next.read_bytes,
             dropped: self.dropped + next.dropped,
+            had_queue: self.had_queue || next.had_queue,
         }
     }
 
@@ -48,10 +58,16 @@ pub struct Swamp {
     step: Tally,
     /// Of the latest steps, if the socket overflowed in each or the desk is off its lanes.
     spell: Tally,
+    /// While a queue stands in its own sockets: the steps since that began, and how long it was then.
+    queued: Option<(Tally, Duration)>,
     /// Until then the last overflow counts as recent.
     lasts_until: Instant,
     /// Present while it is off its lanes: the bytes a second that it had been reading.
     read_on_lanes: Option<f64>,
+    /// It has left its lanes with a long queue. Its debt shows only after that has been handled, and by this time.
+    empties_until: Instant,
+    /// How many messages it has lost in all, and until when the last of them counts as recent.
+    losses: (u64, Instant),
     /// Fetching brought far less than that, so until then it stays on them.
     stays_until: Instant,
 }
@@ -69,11 +85,20 @@ impl Swamp {
 
     /// The process was not running, which is all that this step's overflow shows.
     pub fn note_stop(&mut self) {
-        (self.step, self.spell) = Default::default();
+        (self.step, self.spell, self.queued) = Default::default();
     }
 
     pub fn keeps_off_lanes(&self) -> bool {
         self.read_on_lanes.is_some()
+    }
+
+    /// Whether it is off its lanes and a whole window behind. A message that waits in its socket is then reported lost by
+    /// the next heartbeat, and has been sent in vain, so it can afford no queue at all.
+    pub fn is_at_edge(&mut self, now: Instant, messages_lost: u64) -> bool {
+        if messages_lost > self.losses.0 {
+            self.losses = (messages_lost, now + USUAL_AFTER);
+        }
+        self.keeps_off_lanes() && now < self.losses.1
     }
 
     pub fn has_overflowed_lately(&self, now: Instant) -> bool {
@@ -81,18 +106,36 @@ impl Swamp {
     }
 
     /// Ends a step.
-    pub fn review(&mut self, now: Instant, time: Duration, has_large_debt: bool) -> Option<Room> {
-        let step = Tally { time, ..std::mem::take(&mut self.step) };
+    pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
+        let step = Tally { time, had_queue: own_queue.0 > STANDING_QUEUE * 2, ..std::mem::take(&mut self.step) };
+        let own_queue = own_queue.if_long();
         if step.dropped > 0.0 {
             self.lasts_until = now + LIMIT_LASTS;
         }
+        let (before, first_queue) = self.queued.take().unwrap_or((Tally::default(), own_queue));
+        let queued = before.followed_by(step);
+        self.queued = (!own_queue.is_zero()).then_some((queued, first_queue));
+        // What a pause has left in the socket is old too, but ever less so.
+        let is_losing_ground = queued.time >= USUAL_AFTER && own_queue > first_queue.max(LONGEST_OWN_QUEUE);
+        let (may_leave, is_emptying) = (now >= self.stays_until, now < self.empties_until);
+        if (is_losing_ground && may_leave) || (is_emptying && !own_queue.is_zero()) {
+            // By the time that the queue has gone, this rate allows for both reading and handling.
+            (self.read_on_lanes, self.spell) = (Some(queued.bytes_per_second()), Tally::default());
+            self.empties_until = now + USUAL_AFTER;
+            return None;
+        }
         match self.read_on_lanes {
+            Some(_) if is_emptying && !has_large_debt => None,
+            Some(on_lanes) if is_emptying => {
+                self.empties_until = now;
+                Some(Room::AtLeast(on_lanes))
+            }
             Some(on_lanes) if has_large_debt => self.review_off_lanes(now, step, on_lanes),
             Some(_) => {
                 (self.read_on_lanes, self.spell) = Default::default();
                 None
             }
-            None => self.review_on_lanes(step, has_large_debt && now >= self.stays_until),
+            None => self.review_on_lanes(step, has_large_debt && may_leave),
         }
     }
 
@@ -115,9 +158,10 @@ impl Swamp {
         let spell = std::mem::take(&mut self.spell).followed_by(step);
         if spell.time < USUAL_AFTER * 2 {
             self.spell = spell;
-        } else if spell.bytes_per_second() < on_lanes * CUT && !spell.is_heavy() {
+        } else if spell.bytes_per_second() < on_lanes * CUT && !spell.is_heavy() && !spell.had_queue {
             (self.read_on_lanes, self.stays_until) = (None, now + LIMIT_LASTS);
         }
-        step.is_heavy().then(|| Room::AtMost(step.bytes_per_second()))
+        let share = if step.had_queue { DRAINING_SHARE } else { 1.0 };
+        (step.had_queue || step.is_heavy()).then(|| Room::AtMost(step.bytes_per_second() * share))
     }
 }

@@ -158,7 +158,10 @@ impl RemoteEpoch {
         // Where any packet may be held up, a second try is better than a wait for the first.
         let patience =
             answer_time + self.live.lanes.longest_backoff().filter(|_| !self.live.backoff.reorders).unwrap_or_default();
+        // A repair that was multicast may be waiting behind other datagrams.
+        let patience = patience + desk.unread.wait();
         let was_fetching = self.recovery.catch_up.is_fetching();
+        let was_answered = self.recovery.catch_up.unanswered_since().is_none_or(|at| at > self.recovery.fetched_at);
         let mut lacking = self.recovery.catch_up.poll(
             now,
             &self.streams,
@@ -202,6 +205,10 @@ impl RemoteEpoch {
         }
         let mut fetch = self.recovery.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
         fetch.can_share &= has_shadows;
+        // A replay comes through another socket, so it does not show that what was sent on a shadow before it is lost.
+        if fetch.is_on_shadows && desk.unread.may_be_any() {
+            fetch.echo = fetch.echo.min(self.live.multicast_echo);
+        }
         fetch.is_congested |= self.live.is_cheapest() && self.live.calm.has_had_queue(now, true);
         fetch.is_congested &= self.recovery.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {
@@ -213,8 +220,10 @@ impl RemoteEpoch {
         if wants.by_ref().take(most).take_while(|want| writer.try_put(want)).count() < lacking.len() {
             self.recovery.catch_up.go_on_soon(now, &desk.controller);
         }
-        // A full socket leaves thousands of small holes, and says nothing against the path.
-        if desk.swamp.has_overflowed_lately(now) && wants.next().is_some() {
+        // A full socket leaves thousands of small holes, and says nothing against the path. But each fetch costs its
+        // publisher dearly, so they follow quickly only while both ends keep up.
+        let keeps_up = was_answered && !desk.unread.may_be_any();
+        if desk.swamp.has_overflowed_lately(now) && keeps_up && wants.next().is_some() {
             self.recovery.catch_up.hurry(now + STEP / 8);
         }
         self.recovery.catch_up.last_bytes = writer.finish();

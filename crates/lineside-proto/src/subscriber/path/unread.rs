@@ -1,0 +1,57 @@
+//! How far behind a desk is in reading its own sockets.
+//!
+//! The driver says how long each datagram has waited, so this is known and need not be inferred as a network's queue is.
+
+use std::time::Duration;
+
+use crate::time::ms;
+
+/// A desk that waits for a core now and then has shorter waits than this, and still has time to spare.
+const LONG_WAIT: Duration = ms(50);
+
+/// How long datagrams have waited in a step in which the desk's sockets were never empty. Otherwise it is zero.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct OwnQueue(pub Duration);
+
+impl OwnQueue {
+    /// Zero unless it shows that the desk is sent more than it can handle.
+    pub fn if_long(self) -> Duration {
+        if self.0 < LONG_WAIT { Duration::ZERO } else { self.0 }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Unread {
+    /// The longest waits in the last step and in this one. Absent while the sockets are known to be empty.
+    longest_waits: Option<[Duration; 2]>,
+    was_drained_in_step: bool,
+}
+
+impl Unread {
+    #[inline]
+    pub fn note_datagram(&mut self, waited: Duration) {
+        let [_, longest] = self.longest_waits.get_or_insert_default();
+        *longest = waited.max(*longest);
+    }
+
+    pub fn note_drained(&mut self) {
+        (self.longest_waits, self.was_drained_in_step) = (None, true);
+    }
+
+    /// Whether datagrams may be waiting in the sockets.
+    pub fn may_be_any(&self) -> bool {
+        self.longest_waits.is_some()
+    }
+
+    /// About how long a datagram that comes now will wait.
+    pub fn wait(&self) -> Duration {
+        self.longest_waits.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    /// Ends a step.
+    pub fn review(&mut self) -> OwnQueue {
+        let [_, wait] = self.longest_waits.unwrap_or_default();
+        self.longest_waits = self.longest_waits.map(|_| [wait, Duration::ZERO]);
+        OwnQueue(if std::mem::take(&mut self.was_drained_in_step) { Duration::ZERO } else { wait })
+    }
+}
