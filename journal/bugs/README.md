@@ -33,9 +33,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
-- [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
-- [Memory limits that others share, or that throttle](memory-limits-that-others-share.md)
-- [The host is not as the library assumed](the-host-is-not-as-the-library-assumed.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
@@ -95,6 +92,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Fixed
 
+- [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
+- [Memory limits that others share, or that throttle](memory-limits-that-others-share.md)
+- [The host is not as the library assumed](the-host-is-not-as-the-library-assumed.md)
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)

@@ -25,6 +25,7 @@ A queue holds the publisher back only if it is shown to be on the way to all des
 3. **A full socket buffer is replaced by a new socket,** unless the packets are in the publisher's own queue. The queues that hold the old ones have limits of their own.
 
 With these the same run delivers all 60,000, the latest by 25 ms (real, one run, on shared cores).
+A publisher in a container, on a macvlan over its host's VXLAN, with two dead remotes, delivered 10,191 of 45,000 before and all of them after, the latest by 40 ms (the same).
 
 ## Options not taken
 
@@ -36,7 +37,7 @@ With these the same run delivers all 60,000, the latest by 25 ms (real, one run,
 
 ## Costs
 
-- On a VXLAN, or a macvlan in a container, each packet brings two or three reports in place of one.
+- On a VXLAN, or a macvlan in a container, each packet brings two or three reports in place of one. What that costs in CPU was not measured.
 - A flood is not held back by an overlay whose first remote is dead, whose card has classes, or whose remotes are on several cards. Nor is it by a container's macvlan over a VLAN or a bond, unless that refuses packets. What the queue drops is repaired or named as any loss is.
 - With a stock socket buffer, `EAGAIN` used to hold back a flood on a bridge of several ports, whenever the uplink happened to get the socket's own packet. That has gone with the rest.
 - Bonds, VLANs and the other tunnels in the lists were judged from the kernel's behaviour as we know it, and not run: the test machine's kernel has none of them.

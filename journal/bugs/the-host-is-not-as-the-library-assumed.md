@@ -13,6 +13,8 @@ These came from trying situations that users of other buses have reported, and f
 | With 20,000 addresses, each change of one delayed messages by up to 118 ms | They were listed on the sending thread, with a new socket to name the interface of each | Names and flags are asked once for each interface, and a list of over 256 is made by another thread. A process that began with few addresses now starts to watch for changes once there are many | `a_host_that_gains_many_addresses_has_them_listed_by_another_thread_and_only_when_they_change` |
 | With over some 450 words of groups there was no socket filter, and the warning blamed `optmem_max` | Linux allows 4,096 instructions | A filter that is refused is made coarser, a bit for 2, 4, up to 32 groups, until it is taken. That serves a low `optmem_max` too | `scattered_groups_that_outgrow_an_exact_filter_are_passed_and_distant_ones_are_not` |
 
+**Measured.** Beside 20,000 addresses, of which one changes each second, a feed of 1,000 messages a second had a p99 of 165 ms and a worst delay of 199 ms on 72cf84a4. It now has 1 and 5 ms, and 1 and 4 ms with no changes (real, four cores, one run each).
+
 **Why the neighbour count is still ours.** The kernel keeps the number that its limit applies to (`gc_entries`), but tells only the total, which includes exempt entries.
 So the count can be wrong again, and the second half of the fix is what makes that harmless. It is limited to an eighth of the table, because a table that overflows stops multicast, and every host would then claim the direct way for good.
 
