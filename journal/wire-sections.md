@@ -23,5 +23,8 @@ These were rejected by argument, and none was built.
 **Costs.** Data, repair, probe, NAK and fetch packets have the same bytes as before, but for the version. A section costs two bytes, so the longest heartbeat has grown, and it was already close to the shortest datagram.
 `Heartbeat::within` now leaves out hints until it fits, where an overflow used to be a panic. A catalog's entry for a plain topic is one byte longer.
 
+In instructions for each packet, counted by Cachegrind in a release build: parsing a data packet of four messages took 1,158 before and 1,154 after, and writing one 513 and 506. Parsing a heartbeat of 50 streams took 4,624 and 4,126, and it had 378 and 374 bytes.
+The first version parsed data in 1,254, since it filled in sections after building the body and so copied that. Packets with sections now take a function of their own.
+
 **Tests.** In `lineside/src/link/later_release.rs` a publisher and a desk add an unknown section to every packet, and follow each control packet with one of an unknown kind.
 They run beside an ordinary pair through 10% loss: plain, under a key, and on two LANs.

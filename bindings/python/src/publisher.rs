@@ -122,9 +122,9 @@ impl Publisher {
         self.0.is_closing()
     }
 
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
+    fn close(&self, py: Python<'_>) -> PyResult<Option<(u32, u32, u32, String)>> {
         self.begin_close(py);
-        self.0.finish_close(py)
+        Ok(self.0.finish_close(py)?.map(|it| (it.confirmed, it.lost, it.unheard, it.to_string())))
     }
 }
 

@@ -25,7 +25,8 @@ fn publish(name: &str) -> Result<(), Box<dyn Error>> {
     for (line, &topic) in io::stdin().lines().zip(topics.iter().cycle()) {
         publisher.publish(topic, &hex::decode(line?)?)?;
     }
-    Ok(publisher.close()?)
+    publisher.close()?;
+    Ok(())
 }
 
 fn subscribe() -> Result<(), Box<dyn Error>> {

@@ -24,7 +24,7 @@ fn feed(publisher: Publisher) -> Result<()> {
     let topic = publisher.declare("scene")?;
     let publish = || (0..250).for_each(|_| _ = publisher.publish(topic, b"-").unwrap());
     std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(publish)));
-    publisher.close()
+    publisher.close().map(drop)
 }
 
 fn subscribe(mut subscriber: Subscriber, has_max_age: bool, must_stop: &AtomicBool) -> Result<()> {

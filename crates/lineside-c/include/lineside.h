@@ -277,6 +277,25 @@ typedef struct lineside_counter {
 } lineside_counter;
 
 /**
+ * Whether the desks got a publisher's messages, by their own reports. A desk that never reached the publisher cannot be
+ * counted, so compare `confirmed` with the number that you expect.
+ */
+typedef struct lineside_receipt {
+    /**
+     * Desks that received every message that they were owed.
+     */
+    uint32_t confirmed;
+    /**
+     * Desks that gave up on some, with a loss notice.
+     */
+    uint32_t lost;
+    /**
+     * Desks that said neither. They may have crashed, or be paused, cut off or still catching up.
+     */
+    uint32_t unheard;
+} lineside_receipt;
+
+/**
  * Takes one warning, which lasts only for the call. It may be called from any thread, and must not call the library.
  */
 typedef void (*lineside_warning_handler)(void *context, const char *warning);
@@ -877,9 +896,17 @@ enum lineside_status lineside_publisher_counters(const struct lineside_publisher
  * `close_linger`, and releases the publisher.
  * NULL is allowed.
  *
- * It is released even if the call fails, which means that messages may never have left this host.
+ * It is released even if the call fails, which means that messages may never have left this host. Success does not
+ * mean that desks got them: lineside_publisher_close_with_receipt() says that.
  */
 enum lineside_status lineside_publisher_close(struct lineside_publisher *publisher);
+
+/**
+ * Like lineside_publisher_close(), and takes no longer. If it succeeds, it stores what the desks have reported. `receipt`
+ * may be NULL. A NULL publisher has no desks.
+ */
+enum lineside_status lineside_publisher_close_with_receipt(struct lineside_publisher *publisher,
+                                                           struct lineside_receipt *receipt);
 
 /**
  * Explains this thread's latest failure. The string is never NULL, and lasts until the thread's next failure.

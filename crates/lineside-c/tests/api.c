@@ -457,6 +457,28 @@ static void a_refused_topic_and_a_message_over_max_age_are_notices(void) {
     unlink(path);
 }
 
+static void a_close_gives_the_desks_receipt(void) {
+    lineside_config *config;
+    lineside_publisher *publisher;
+    lineside_subscriber *subscriber;
+    lineside_receipt receipt = {7, 7, 7};
+    uint32_t topic;
+    OK(lineside_publisher_close_with_receipt(NULL, &receipt));
+    CHECK(receipt.confirmed == 0 && receipt.lost == 0 && receipt.unheard == 0);
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "close_linger", "3s"));
+    OK(lineside_subscriber_open(config, &subscriber));
+    OK(lineside_subscribe(subscriber, "orders", 0, NULL));
+    OK(lineside_publisher_open(config, "office", &publisher));
+    lineside_config_free(config);
+    OK(lineside_declare(publisher, "orders", &topic));
+    OK(lineside_publish(publisher, topic, "x", 1, NULL));
+    await_event(subscriber, LINESIDE_MESSAGE);
+    OK(lineside_publisher_close_with_receipt(publisher, &receipt));
+    CHECK(receipt.confirmed == 1 && receipt.lost == 0 && receipt.unheard == 0);
+    lineside_subscriber_close(subscriber);
+}
+
 static void a_retired_topic_ends_after_its_last_message(lineside_publisher *publisher, lineside_subscriber *subscriber) {
     uint32_t train;
     REFUSED(lineside_retire(NULL, 0));
@@ -533,6 +555,7 @@ int main(void) {
     a_stray_publisher_is_left_out_or_disputed();
     members_are_merged_with_notices_of_their_differences_and_spares();
     a_refused_topic_and_a_message_over_max_age_are_notices();
+    a_close_gives_the_desks_receipt();
     a_publisher_that_cannot_keep_up_waits_or_says_so();
     a_forked_child_gets_errors_and_can_open_its_own_publisher();
     a_child_that_is_forked_during_a_warning_gets_its_own();

@@ -171,8 +171,16 @@ fn subscribers_and_neighbours_of_a_publisher() -> usize {
     let epoch = publisher.epoch();
     let hello = |peer, token| {
         let (report, interests, lanes) = (Report::default(), &[0xff; 400], List::default());
-        let hello =
-            Hello { nonce: Tag(peer), stamp: Tag(0), token, report, needs: Default::default(), interests, lanes };
+        let hello = Hello {
+            nonce: Tag(peer),
+            stamp: Tag(0),
+            token,
+            report,
+            needs: Default::default(),
+            interests,
+            lanes,
+            cursors: None,
+        };
         encode(epoch, Body::Hello(hello), (0..).map(Group))
     };
     for peer in 0..20_000 {

@@ -74,6 +74,7 @@ impl Bus {
             needs: Default::default(),
             interests: &[1],
             lanes: List::default(),
+            cursors: None,
         };
         match Packet::parse(&self.ask(from, Body::Hello(hello))[0]).unwrap().body {
             Body::Welcome(welcome) => welcome.token,

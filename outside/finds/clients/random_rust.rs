@@ -158,7 +158,7 @@ fn publish(feed: &str, member: Option<&str>) -> Result<()> {
         }
         change(state, it.number, it.key, it.after[it.key])?;
     }
-    publisher.close()
+    publisher.close().map(drop)
 }
 
 /// What every desk has: its moods, and the record from which a wrong is explained.

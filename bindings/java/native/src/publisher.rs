@@ -136,8 +136,11 @@ extern "system" fn counters<'a>(env: EnvUnowned<'a>, _: JClass, mut open: Handle
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_closePublisher")]
-extern "system" fn close(env: EnvUnowned, _: JClass, open: Handle<Open>) {
-    guard(env, |_| Ok(open.take().publisher.close()?));
+extern "system" fn close<'a>(env: EnvUnowned<'a>, _: JClass, open: Handle<Open>) -> JString<'a> {
+    guard(env, |env| {
+        let receipt = open.take().publisher.close()?;
+        Ok(env.new_string(format!("{} {} {} {receipt}", receipt.confirmed, receipt.lost, receipt.unheard))?)
+    })
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_openPublisherAs")]

@@ -10,7 +10,7 @@ are events. Warnings, such as a socket buffer that is too small, go to standard 
 
 from . import _native
 from ._native import MAX_MESSAGE_BYTES
-from ._publisher import Publisher, StateFullError, WindowFullError
+from ._publisher import Publisher, Receipt, StateFullError, WindowFullError
 from ._state import Entry, LiveMap, Status, Watcher
 from ._subscriber import Freshness, Subscriber
 from .events import (
@@ -102,6 +102,7 @@ __all__ = [
     "Publisher",
     "PublisherNotice",
     "Put",
+    "Receipt",
     "Refused",
     "Removed",
     "Retired",

@@ -19,7 +19,7 @@ use std::process::ExitCode;
 
 use crate::bus_options::BusOptions;
 
-const EXIT_LOSS: u8 = 3;
+pub const EXIT_LOSS: u8 = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 
-use crate::closing::close_after;
+use crate::closing::{close_after, close_expecting};
 use crate::input::Input;
 use crate::interrupt::Interrupt;
 use crate::lines::Lines;
@@ -18,7 +18,9 @@ use crate::table::show;
 const NUMBER: &str = "{\x1b[0mn}";
 
 #[derive(clap::Args)]
-#[command(after_help = format!("Examples:
+#[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close.
+
+Examples:
   lineside pub signal.north.017 clear
   lineside pub train.1A23 'position {NUMBER}' --count 1000 --rate 100
   tail -F track.log | lineside pub track.log --name track-feed"))]
@@ -41,7 +43,10 @@ pub struct Arguments {
     /// Send all of standard input as one message, byte for byte
     #[arg(long, conflicts_with_all = ["message", "count"])]
     whole: bool,
-    /// When done, print what was published as JSON
+    /// Also give 3 unless at least this many desks confirm that they got every message
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    min_desks: u32,
+    /// When done, print what was published, and how many desks confirmed it, as JSON
     #[arg(long)]
     json: bool,
 }
@@ -69,13 +74,18 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     if let Err(error) = outcome {
         return close_after(Err(error), || publisher.close_in_background().wait());
     }
-    let summary = serde_json::json!({
+    let mut summary = serde_json::json!({
         "publisher": name,
         "epoch": publisher.epoch().to_string(),
         "topic": arguments.topic,
         "messages": feed.sent,
     });
-    let code = close_after(Ok(ExitCode::SUCCESS), || publisher.close_in_background().wait())?;
+    let code = close_expecting(arguments.min_desks, Ok(ExitCode::SUCCESS), || {
+        let receipt = publisher.close_in_background().wait()?;
+        summary["desks"] =
+            serde_json::json!({ "confirmed": receipt.confirmed, "lost": receipt.lost, "unheard": receipt.unheard });
+        Ok(receipt)
+    })?;
     if arguments.json {
         show(format_args!("{summary}\n")).context("cannot write the summary")?;
     }

@@ -35,10 +35,11 @@ impl<'a> Bus<'a> {
         Ok(Self { config, interrupt, started, publishers, leaving, first_failure: Ok(()), most_publishers })
     }
 
-    /// Waits for those that have closed, and fails if any could not send.
-    pub fn await_closes(mut self) -> Result<()> {
+    /// Waits for those that have closed, and fails if any could not send. The receipt is empty: a replay stages losses and
+    /// crashes on purpose, so desks' reports say nothing of the network.
+    pub fn await_closes(mut self) -> Result<lineside::Receipt> {
         self.join(self.leaving.len());
-        self.first_failure
+        self.first_failure.map(|()| lineside::Receipt::default())
     }
 
     /// To wait for a closing publisher's port would freeze all the others. Desks with `peers` hear of any other from them.
@@ -69,7 +70,7 @@ impl<'a> Bus<'a> {
         }
         publisher.stage_close();
         publisher.stage_stall(false);
-        self.leaving.push(thread::spawn(|| publisher.close()));
+        self.leaving.push(thread::spawn(|| publisher.close().map(drop)));
     }
 }
 

@@ -18,6 +18,7 @@ mod overlays;
 mod own_link;
 mod own_queue;
 mod pub_sub;
+mod receipts;
 mod recordings;
 mod rights;
 mod routing;

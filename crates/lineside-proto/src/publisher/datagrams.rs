@@ -114,6 +114,9 @@ impl Publisher {
                 if !believed.is_empty() && !believed.iter().any(|network| network.contains(from.ip())) {
                     hello.report.doubt_full_link();
                 }
+                self.receipts.hear(from, token, &hello);
+                let (topics, published) = (self.catalog.topic_count(), self.counters.messages_published);
+                self.receipts.hear_farewell(token, &hello, &self.window, topics, published);
                 if hello.token != token {
                     self.audience.count_newcomer(now, from, hello.token != wire::Hello::ONLOOKER);
                     self.audience.note_wrong_token(now, hello.token);

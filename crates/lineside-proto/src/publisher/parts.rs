@@ -14,6 +14,7 @@ use super::presence::{
     Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
+use super::receipts::Receipts;
 use super::scheduler::Scheduler;
 use super::snapshots::Snapshots;
 use super::unicast::{Copies, Roster};
@@ -61,6 +62,7 @@ pub struct Publisher {
     pub(super) heartbeat_timer: HeartbeatTimer,
     pub(super) digest: Digest,
     pub(super) audience: Audience,
+    pub(super) receipts: Receipts,
     pub(super) status: StatusCache,
     pub(super) rate_limiter: RateLimiter,
     pub(super) replies: Replies,
@@ -132,6 +134,7 @@ impl Publisher {
             quiet_start,
             digest: Digest::default(),
             audience: Audience::new(rng.random()),
+            receipts: Receipts::default(),
             status: StatusCache::new(),
             rate_limiter: RateLimiter::new(),
             replies: Replies::new(),
@@ -178,6 +181,11 @@ impl Publisher {
     /// What it has done so far. Gauges are as of the last heartbeat.
     pub fn counters(&self) -> &PublisherCounters {
         &self.counters
+    }
+
+    /// What its desks have reported so far. Until it has closed, those that follow it and have lost nothing are unheard.
+    pub fn receipt(&self) -> crate::Receipt {
+        self.receipts.receipt(self.counters.messages_published)
     }
 
     /// The memory that messages occupy.

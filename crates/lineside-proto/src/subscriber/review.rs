@@ -49,7 +49,7 @@ impl Subscriber {
     /// For a subscriber that is ending: tells one more publisher so, until all know. It is a courtesy, which saves
     /// operators from taking this subscriber for one that hangs.
     pub fn poll_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        self.feeds.iter_mut().flatten().find_map(|feed| feed.write_farewell(buffer))
+        self.feeds.iter_mut().flatten().find_map(|feed| feed.write_farewell(&self.desk, buffer))
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.

@@ -36,6 +36,7 @@ mod own_link;
 mod partings;
 mod probes;
 mod queue;
+mod receipts;
 mod recordings;
 mod retiring;
 mod right_of_way;

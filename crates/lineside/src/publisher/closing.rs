@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use crate::error::Doing;
 use crate::sync::Mutex;
-use crate::{Result, sys};
+use crate::{Receipt, Result, sys};
 
 /// A close that is under way. Await it, on any async runtime, or [`wait`](Self::wait) for it.
 ///
@@ -17,13 +17,13 @@ pub struct Closing(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    state: Mutex<(Option<Result<()>>, Option<Waker>)>,
+    state: Mutex<(Option<Result<Receipt>>, Option<Waker>)>,
     ended: Condvar,
 }
 
 impl Closing {
     /// With no thread to be had, `close` is dropped, which blocks as the dropping of its publisher does.
-    pub(super) fn start(close: impl FnOnce() -> Result<()> + Send + 'static) -> Self {
+    pub(super) fn start(close: impl FnOnce() -> Result<Receipt> + Send + 'static) -> Self {
         let shared = Arc::<Shared>::default();
         let theirs = Arc::clone(&shared);
         let thread = sys::spawn_without_signals("lineside-close", move || theirs.end(close()));
@@ -34,14 +34,14 @@ impl Closing {
     }
 
     /// Blocks until the close is over.
-    pub fn wait(self) -> Result<()> {
+    pub fn wait(self) -> Result<Receipt> {
         let state = self.0.ended.wait_while(self.0.state.lock(), |(outcome, _)| outcome.is_none());
         state.unwrap_or_else(PoisonError::into_inner).0.take().expect("it has ended")
     }
 }
 
 impl Future for Closing {
-    type Output = Result<()>;
+    type Output = Result<Receipt>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let (outcome, waker) = &mut *self.0.state.lock();
@@ -51,7 +51,7 @@ impl Future for Closing {
 }
 
 impl Shared {
-    fn end(&self, outcome: Result<()>) {
+    fn end(&self, outcome: Result<Receipt>) {
         let (_, waker) = std::mem::replace(&mut *self.state.lock(), (Some(outcome), None));
         self.ended.notify_all();
         waker.into_iter().for_each(Waker::wake);

@@ -328,6 +328,7 @@ impl Witness {
             needs: Default::default(),
             interests: &[],
             lanes: List::default(),
+            cursors: None,
         };
         Some(Transmit::unicast(life.address, Body::Hello(hello).start(epoch, buffer).finish(), Purpose::Control))
     }

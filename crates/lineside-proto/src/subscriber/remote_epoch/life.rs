@@ -149,14 +149,20 @@ impl RemoteEpoch {
 
     /// Whether it has closed, and has either given all that was asked of it or left.
     pub fn may_end(&self, now: Instant) -> bool {
-        let has_all = || self.streams.are_complete(self.served_until()) && !self.may_lack_wanted_names();
-        let is_done = || self.discovery.snapshots.is_empty() && self.is_clock_checked() && has_all();
+        let is_done = || self.is_clock_checked() && self.has_all();
         self.liveness.is_leaving()
             && self.life.standing == Standing::Current
             && (is_done() || self.liveness.has_left(now))
     }
 
-    /// Whether it may, and no watcher has the last word on that.
+    /// Whether all that is owed, up to the final ends of its streams, has been delivered or named in a notice.
+    pub(super) fn has_all(&self) -> bool {
+        self.discovery.snapshots.is_empty()
+            && self.streams.are_complete(self.served_until())
+            && !self.may_lack_wanted_names()
+    }
+
+    /// Whether it may end, and no watcher has the last word on that.
     pub fn is_done(&self, now: Instant, desk: &Desk) -> bool {
         self.may_end(now) && !(desk.has_watcher && self.discovery.state.is_some())
     }
@@ -173,6 +179,9 @@ impl RemoteEpoch {
         let owes_nothing = self.life.standing == Standing::Pending && !self.may_owe(now, &desk.subscriptions);
         let ends_early = self.life.standing == Standing::Current && self.sends_unowed_backlog(now, desk);
         let is_closed = self.liveness.is_leaving() || owes_nothing || ends_early;
+        if is_closed {
+            self.settle_receipt(now, owes_nothing || ends_early, desk);
+        }
         if self.life.standing == Standing::Current {
             self.give_up_on_clock(now, desk);
             self.discovery.snapshots.end(&mut self.streams, &mut desk.sink());

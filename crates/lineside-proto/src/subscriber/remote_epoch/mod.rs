@@ -14,6 +14,8 @@ mod maps;
 mod overdue;
 mod parts;
 mod pulses;
+mod receipt;
+mod receipt_state;
 mod recovery;
 mod repeats;
 mod requests;

@@ -9,6 +9,7 @@ use super::admission::Admission;
 use super::discovery::Discovery;
 use super::lifecycle::Lifecycle;
 use super::live_reception::LiveReception;
+use super::receipt_state::ReceiptState;
 use super::recovery::Recovery;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::path::Path;
@@ -47,6 +48,7 @@ pub(in crate::subscriber) struct RemoteEpoch {
     pub reviews: usize,
     pub(super) notices: EpochNotices,
     pub(super) streams: Streams,
+    pub(super) receipt: ReceiptState,
     pub(super) request_timeout: RequestTimeout,
     /// The desk's ration has had no room for one of its repeats, and the next try is then.
     pub(super) repeats_from: Instant,
@@ -86,6 +88,7 @@ impl RemoteEpoch {
             reviews: 0,
             notices: EpochNotices::new(slot),
             streams: Streams::new(slot),
+            receipt: ReceiptState::default(),
             request_timeout: RequestTimeout::default(),
             repeats_from: now,
             wake_at: now,

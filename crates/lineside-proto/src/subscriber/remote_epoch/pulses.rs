@@ -143,7 +143,9 @@ impl RemoteEpoch {
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
     pub(super) fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
         let (is_first, was_slow) = (self.contact.token().is_none(), self.contact.was_slow_once());
+        let token = self.contact.token();
         if self.contact.accept(now, welcome, &mut desk.rng) {
+            self.receipt.note_welcome(welcome, token);
             self.contact.hear(now, welcome.uptime);
             self.contact.allow_for_wait(now, desk.came_at, welcome.uptime);
             self.liveness.note_welcome(welcome.uptime);

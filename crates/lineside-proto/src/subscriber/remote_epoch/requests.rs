@@ -71,7 +71,10 @@ impl RemoteEpoch {
             return Some(Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         // Without multicast, only copies of its heartbeats can name a successor on another host.
-        if self.life.standing == Standing::Closed && self.lacks_multicast_for(now).is_none() {
+        if self.life.standing == Standing::Closed
+            && self.lacks_multicast_for(now).is_none()
+            && !self.owes_receipt(now, desk)
+        {
             return None;
         }
         if !self.liveness.is_within_reach(now) {
@@ -240,11 +243,6 @@ impl RemoteEpoch {
             && !(self.live.is_cheapest() || self.recovery.catch_up.has_large_debt || self.is_stale())
     }
 
-    pub fn write_farewell(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let len = Body::Hello(self.contact.farewell()?).start(self.epoch, buffer).finish();
-        Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
-    }
-
     fn write_hello(&mut self, now: Instant, desk: &Desk, buffer: &mut [u8]) -> usize {
         self.live.width = desk.width.get();
         self.path.size_check.note_hello();
@@ -265,7 +263,9 @@ impl RemoteEpoch {
             is_rationed: self.contact.way_back.is_full(),
             pause: self.contact.plan_pause(self.is_calm(desk), self.must_keep_reporting(desk)),
             name: desk.name,
+            outcome: self.outcome(desk),
         };
+        self.receipt.note_told(now, report.outcome);
         // A lost hello is only chance while NAKs get through.
         let loss = if self.live.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };
         let interests = self.streams.interests(buffer.len() / 4);

@@ -256,6 +256,7 @@ impl Streams {
     }
 
     fn name_forgotten(&self, retired_by: Duration, contact: &Contact, sink: &mut Sink<'_>) {
+        sink.inbox.note_loss(self.slot);
         if sink.merger.has(self.slot) {
             sink.merger.doubt_list(self.slot, contact.time_of(retired_by), Cause::Expired);
         } else {

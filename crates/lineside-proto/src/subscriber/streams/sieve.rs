@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::authors::{Author, Authors};
 use super::chunk::{Chunk, Entry, QueuedEvent, Scope, Spot};
@@ -40,6 +40,8 @@ pub struct Sieve<'a> {
     pub spent: Vec<Chunk>,
     /// For each topic, the numbers from a notice to the last message that it has taken in.
     pub merged: FxHashMap<(Author, TopicId), RangeInclusive<u64>>,
+    /// The authors of the messages that have been dropped.
+    pub dropped_from: FxHashSet<Author>,
     /// The notices that may still grow.
     growing: FxHashMap<Sequence, (Spot, Cause)>,
     /// The latest news of each epoch, which no notice may pass.
@@ -50,8 +52,8 @@ pub struct Sieve<'a> {
 
 impl<'a> Sieve<'a> {
     pub fn new(authors: &'a dyn Authors, counters: &'a mut SubscriberCounters) -> Self {
-        let (chunks, spent, merged, growing, news) = Default::default();
-        Self { chunks, spent, merged, growing, news, authors, counters }
+        let (chunks, spent, merged, dropped_from, growing, news) = Default::default();
+        Self { chunks, spent, merged, dropped_from, growing, news, authors, counters }
     }
 
     /// `verdict` says why a message must go, if it must. It is told the cause of any notice that could take that in.
@@ -71,6 +73,7 @@ impl<'a> Sieve<'a> {
             let (notice, earlier) = notice.filter(|it| !is_plain || self.news.get(&entry.author) < Some(&it.0)).unzip();
             if let Some(cause) = entry.event.as_message().and_then(|_| verdict(&entry, sequence, earlier)) {
                 has_dropped = true;
+                self.dropped_from.insert(entry.author);
                 if self.name(&mut entry, cause, notice) {
                     continue;
                 }

@@ -101,6 +101,10 @@ impl Outlet<'_> {
     ) {
         let only = only.filter(|&topic| self.directory.stream_of(topic).is_some());
         let Some(topic) = only.or(ends_next).or(self.directory.topics_of(stream).back().copied()) else { return };
+        // An overdue stream gives nothing up, and names exactly whatever it then loses.
+        if cause != Cause::Overdue {
+            self.inbox.note_loss(self.slot);
+        }
         let renumbered = |seq: u64| seq.saturating_sub(self.directory.base_of(topic));
         let (carrier, first, last) = (Carrier { slot: self.slot, topic }, renumbered(first), last.map(renumbered));
         if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {

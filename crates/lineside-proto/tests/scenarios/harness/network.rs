@@ -40,6 +40,16 @@ impl Datagram {
     pub fn body(&self) -> Body<'_> {
         Packet::parse(&self.bytes).unwrap().body
     }
+
+    /// A resend or parity, whether or not a NAK asked for it.
+    pub fn is_repair(&self) -> bool {
+        matches!(self.body(), Body::Resend(_) | Body::Parity(_))
+    }
+
+    /// Whether a desk could get a message from it: live, repaired or fetched.
+    pub fn carries_messages(&self) -> bool {
+        self.is_repair() || matches!(self.body(), Body::Data(_) | Body::Replay(_))
+    }
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -57,7 +57,8 @@ final class Native {
 
     static native String publisherCounters(long publisher);
 
-    static native void closePublisher(long publisher);
+    /** Returns the three counts of the receipt and its summary, with spaces between. */
+    static native String closePublisher(long publisher);
 
     static native long openSubscriber(String file, String[] settings) throws IOException;
 

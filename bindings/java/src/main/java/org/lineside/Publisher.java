@@ -30,11 +30,12 @@ public final class Publisher implements AutoCloseable {
 
     private final Handle handle;
     private final Epoch epoch;
+    private volatile Receipt receipt;
     /** For buffers that show no array. The handle guards it. */
     private byte[] scratch = {};
 
     private Publisher(long address) {
-        handle = new Handle(address, Native::closePublisher, new ReentrantLock());
+        handle = new Handle(address, closing -> receipt = Receipt.parse(Native.closePublisher(closing)), new ReentrantLock());
         epoch = new Epoch(handle.call(Native::epoch));
     }
 
@@ -194,6 +195,20 @@ public final class Publisher implements AutoCloseable {
     @Override
     public void close() {
         handle.close();
+    }
+
+    /**
+     * {@return what the desks have reported, after a {@linkplain #close close}} It closes the publisher first, if that is
+     * still open. So it may be called in place of {@code close}, or after a {@code try} block that has called it.
+     *
+     * @throws IllegalStateException if the kernel refused to send, so that messages may never have left this host
+     */
+    public Receipt closeWithReceipt() {
+        close();
+        if (receipt == null) {
+            throw new IllegalStateException("an earlier close failed, so there is no receipt");
+        }
+        return receipt;
     }
 
     /** Waits a moment before a call that was {@link #BUSY} is made again. */

@@ -1,0 +1,85 @@
+//! Tells a publisher whether this desk got its messages, for the receipt of its close.
+//!
+//! Every hello states the [`Outcome`] so far. Once the epoch has closed, hellos are repeated until one with the final
+//! outcome is answered, or the publisher has left.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::parts::RemoteEpoch;
+use crate::subscriber::desk::Desk;
+use crate::subscriber::presence::Standing;
+use crate::time::us;
+use crate::wire::{Body, Cursor, Cursors, Hello, List, Outcome, Report, Writer};
+use crate::{Instant, Purpose, Transmit};
+
+/// Receipts are spread so that the bus carries about one in this time, even if all its publishers close together.
+const RECEIPT_INTERVAL: Duration = us(100);
+
+/// But they are spread over no more than one part in this many of the publisher's stay, which leaves time for repeats.
+const SHARE_OF_LINGER: u32 = 4;
+
+/// Nothing answers a farewell, and a desk whose farewell is lost would count as unheard.
+const FAREWELLS: u8 = 3;
+
+/// The room for a farewell's cursors in the shortest datagram. A desk that has more leaves without confirming.
+const CURSOR_BYTES: usize = 320;
+
+impl RemoteEpoch {
+    pub(super) fn outcome(&self, desk: &Desk) -> Outcome {
+        match self.receipt.at_close {
+            _ if desk.inbox.has_lost(self.notices.slot) => Outcome::Lost,
+            Some(outcome) => outcome,
+            None if self.streams.wanted().next().is_some() || self.may_lack_wanted_names() => Outcome::Following,
+            None => Outcome::NotFollowing,
+        }
+    }
+
+    /// Call it as a closed epoch ends, before its streams are settled.
+    pub(super) fn settle_receipt(&mut self, now: Instant, is_owed_nothing: bool, desk: &mut Desk) {
+        let outcome = match self.outcome(desk) {
+            Outcome::Following if is_owed_nothing => Outcome::NotFollowing,
+            Outcome::Following if self.life.standing == Standing::Current && self.has_all() => Outcome::Complete,
+            Outcome::Following => Outcome::Lost,
+            outcome => outcome,
+        };
+        self.receipt.at_close = Some(outcome);
+        if self.owes_receipt(now, desk) {
+            let receipts = u32::from(self.proven_audience()) * desk.counters.publishers.clamp(1, 1000) as u32;
+            let stay = self.liveness.leaves_at().map_or(Duration::MAX, |at| at - now);
+            let spread = (RECEIPT_INTERVAL * receipts).min(stay / SHARE_OF_LINGER);
+            self.contact.report_by(now, now + spread.mul_f32(desk.rng.random()));
+            self.wake_at = now;
+        }
+    }
+
+    pub(super) fn owes_receipt(&self, now: Instant, desk: &Desk) -> bool {
+        let is_known = self.receipt.is_known(self.outcome(desk));
+        self.receipt.at_close.is_some() && !is_known && self.contact.token().is_some() && !self.liveness.has_left(now)
+    }
+
+    /// For a desk that is ending. Call it until it has no more.
+    pub fn write_farewell(&mut self, desk: &Desk, buffer: &mut [u8]) -> Option<Transmit> {
+        let farewell = self.contact.farewell().filter(|_| self.receipt.farewells_sent < FAREWELLS)?;
+        self.receipt.farewells_sent += 1;
+        let mut room = [0; CURSOR_BYTES];
+        let (outcome, cursors) = match self.outcome(desk) {
+            Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room)),
+            outcome => (outcome, None),
+        };
+        let hello = Hello { report: Report { outcome, name: desk.name, ..farewell.report }, cursors, ..farewell };
+        let len = Body::Hello(hello).start(self.epoch, buffer).finish();
+        Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
+    }
+
+    /// Absent unless it has all that it knows to be owed.
+    fn cursors<'a>(&self, room: &'a mut [u8]) -> Option<Cursors<'a>> {
+        let mut writer = Writer::new(room);
+        let are_all_written = (self.streams.wanted())
+            .all(|(stream, it)| it.is_settled() && writer.try_put(&Cursor { stream, next: it.next().seq }));
+        let len = writer.finish();
+        let is_whole = are_all_written && len > 0 && self.discovery.snapshots.is_empty();
+        is_whole.then(|| Cursors { topics: self.directory().topic_count(), streams: List::new(&room[..len]) })
+    }
+}
