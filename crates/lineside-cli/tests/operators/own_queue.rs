@@ -59,6 +59,12 @@ fn assert_fails_for(cause: &str, publisher: Process) {
     assert!(code == Some(1) && log.contains(cause), "{code:?}: {log}");
 }
 
+#[track_caller]
+fn assert_gives_3(words: &[&str], publisher: Process) {
+    let (code, log) = code_and_log(publisher);
+    assert!(code == Some(3) && words.iter().all(|it| log.contains(it)), "{code:?}: {log}");
+}
+
 #[test]
 fn pub_keeps_a_deep_queue_short() {
     let network = Network::with_hosts(1).unwrap();
@@ -178,7 +184,7 @@ fn pub_fails_if_its_firewall_shuts_out_one_desk_of_two() {
     // So the last answer is one to the other desk.
     shut_out.pause().unwrap();
     let _desk = listening(network.host(2), "news");
-    assert_fails_for("firewall", publisher);
+    assert_gives_3(&["firewall", &format!("1 unheard ({}:", network.host(1).address())], publisher);
 }
 
 #[test]
@@ -324,17 +330,18 @@ fn pub_on_two_lans_fails_if_the_cable_to_a_desks_only_lan_is_pulled() {
 
 #[test]
 fn pub_fails_if_its_bridges_uplink_is_pulled_while_a_guest_keeps_the_carrier() {
-    let network = Network::with_hosts(1).unwrap();
-    let bridge = "ip address flush dev eth0 && ip link add hub up type bridge mcast_snooping 0 && \
-                  ip link add port up master hub type veth peer name guest && ip link set guest up && \
-                  ip address add 192.0.2.1/24 dev hub";
-    network.host(0).shell(bridge).unwrap();
-    await_up(network.host(0), "hub");
-    network.host(0).shell("ip link set eth0 master hub").unwrap();
-    let mut publisher = publishing(&network, "--interface hub --set window=2s");
-    pull_cable(&network, "eth0");
-    feed(&mut publisher, "danger\n");
-    assert_fails_for("cable", publisher);
+    for has_desk in [true, false] {
+        let network = behind_a_bridge_with_a_guest();
+        let min_desks = u8::from(!has_desk);
+        let _desk = has_desk.then(|| start(network.host(1), "sub news"));
+        let mut publisher = publishing(&network, &format!("--interface hub --set window=2s --min-desks {min_desks}"));
+        if has_desk {
+            await_judged_lans(&publisher);
+        }
+        pull_cable(&network, "eth0");
+        feed(&mut publisher, "danger\n");
+        assert_gives_3(&["0 confirmed"], publisher);
+    }
 }
 
 #[test]
@@ -391,7 +398,7 @@ fn flood_a_bridges_uplink() -> (Option<i32>, bool) {
 #[test]
 fn pub_fails_if_a_desk_misses_what_its_bridges_uplink_has_dropped() {
     let outcome = flood_a_bridges_uplink();
-    assert!(matches!(outcome, (Some(1), _) | (Some(0), true)), "{outcome:?}");
+    assert!(matches!(outcome, (Some(3), _) | (Some(0), true)), "{outcome:?}");
 }
 
 #[test]
@@ -419,7 +426,7 @@ fn pub_fails_if_its_firewall_kept_a_new_desk_unanswered_until_its_messages_had_e
     await_more(&publisher, "socket_send_failures");
     network.host(0).shell("nft flush ruleset").unwrap();
     await_judged_lans(&publisher);
-    assert_fails_for("firewall", publisher);
+    assert_gives_3(&["firewall", "0 confirmed"], publisher);
 }
 
 #[test]

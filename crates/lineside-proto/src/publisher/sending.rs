@@ -75,16 +75,6 @@ impl Publisher {
         self.has_lost_a_lan = reach.contains(&Reach::Nobody) && reach.contains(&Reach::Sole);
     }
 
-    /// Whether, since the last call, a message has left the window while a subscriber waited for it to be sent again.
-    pub fn take_missed_request(&mut self) -> bool {
-        std::mem::take(&mut self.catch_up.has_missed)
-    }
-
-    /// Whether any subscriber is still fetching.
-    pub fn has_open_requests(&self, now: Instant) -> bool {
-        self.catch_up.is_asked(now)
-    }
-
     /// The size of the messages that have yet to be sent for the first time.
     pub fn unsent_bytes(&self) -> usize {
         self.lanes.playhead.first_waiting().map_or(0, |(stream, seq)| self.window.bytes_from(stream, seq))

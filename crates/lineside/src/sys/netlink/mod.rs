@@ -4,7 +4,6 @@
 //! structure that another kernel lays out differently, costs no other part of the answer.
 
 mod addresses;
-mod footing;
 mod links;
 mod neighbours;
 mod routes;
@@ -20,10 +19,9 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use socket2::{Domain, Socket, Type};
 
 pub(crate) use self::addresses::{Address, addresses, has_news, watch_addresses};
-pub(crate) use self::footing::{Footing, Port, PortKind, footing_of, has_carrier};
 pub(crate) use self::neighbours::{neighbour_table, neighbours};
 pub(crate) use self::routes::{try_way_in, way_out};
-pub(crate) use self::way::{Way, way_of};
+pub(crate) use self::way::{Way, rests_on_bridge, way_of};
 
 /// The kernel sends 32 KiB at a time, unless one interface needs more. Its alternative names may take 64 KiB.
 const ANSWER_BYTES: usize = 96 << 10;

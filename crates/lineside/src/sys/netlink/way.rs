@@ -110,6 +110,15 @@ pub(crate) fn way_of(index: u32) -> io::Result<Way> {
     Ok(Way::Forked)
 }
 
+/// Whether an interface is a bridge, or rests on one as a VLAN may. Even with one port, that can gain others.
+pub(crate) fn rests_on_bridge(index: u32) -> io::Result<bool> {
+    let link = Link::at(index)?;
+    match link.lower().filter(|_| STACKED.contains(&link.kind.as_str())) {
+        Some(lower) => rests_on_bridge(lower),
+        None => Ok(link.kind == "bridge"),
+    }
+}
+
 /// The interface by which a VXLAN reaches its far ends, if that is the same for all.
 fn underlay_of(tunnel: &Link) -> io::Result<Option<u32>> {
     let bound_to = tunnel.settings().number(IFLA_VXLAN_LINK).filter(|&index| index != 0);

@@ -259,16 +259,11 @@ impl Transport for Multicast {
 
     fn room(&mut self) -> Room {
         let now = crate::clock::now();
-        if self.follow_queue(now) {
-            self.refusals.note_dropped(now, &self.interface.name);
-        }
+        self.follow_queue(now);
         self.known_room(now)
     }
 
     fn drain(&mut self) {
-        if let Some(error) = self.take_last_look() {
-            self.refusals.note_last_refusal(crate::clock::now(), &error, &self.interface.name);
-        }
         room::drain(|| {
             self.room();
             self.undrained_bytes()
@@ -277,18 +272,11 @@ impl Transport for Multicast {
 
     fn note_desks(&mut self, desks: &[SocketAddrV4], is_one_local: bool) {
         self.has_local_desk = is_one_local;
-        self.refusals.note_desks(desks);
-        let is_out_there =
-            |&host: &Ipv4Addr| host != self.interface.address && (!self.is_one_of_two || self.follower.is_near(host));
-        self.ground.uplinks.desks = desks.iter().map(|it| *it.ip()).filter(is_out_there).collect();
+        self.refusals.has_desks = !desks.is_empty();
     }
 
     fn note_knock(&mut self, host: Ipv4Addr) {
         self.relay.crowd.iter_mut().for_each(|it| it.note_lacks_multicast(crate::clock::now(), host));
-    }
-
-    fn note_missed_request(&mut self) {
-        self.refusals.note_missed_request();
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {

@@ -32,12 +32,6 @@ impl Multicast {
                         let Some(bytes) = self.parcels.open(from, self.local_address, bytes) else { continue };
                         self.follower.hear(*from.ip());
                         self.fresh_port.hear(from);
-                        if self.is_publishers
-                            && std::ptr::eq(socket, &self.peers)
-                            && *from.ip() != self.interface.address
-                        {
-                            self.ground.hear(*from.ip(), &mut self.refusals);
-                        }
                         deliver(from, bytes, waited);
                     }
                     None => {

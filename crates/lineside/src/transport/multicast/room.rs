@@ -48,17 +48,17 @@ impl Multicast {
         if self.gauge.is_none() {
             return false;
         }
-        self.ground.has_dropped |= self.follow_departures(now);
+        self.follow_departures(now);
         self.own_queue().is_none_or(OwnQueue::is_known_empty)
     }
 
-    /// Takes in what has left. Says whether the host has dropped messages without a word.
-    pub(super) fn follow_queue(&mut self, now: Instant) -> bool {
+    /// Takes in what has left.
+    pub(super) fn follow_queue(&mut self, now: Instant) {
         self.follow_carrier(now);
-        self.follow_departures(now) | std::mem::take(&mut self.ground.has_dropped)
+        self.follow_departures(now);
     }
 
-    pub(super) fn follow_departures(&mut self, now: Instant) -> bool {
+    pub(super) fn follow_departures(&mut self, now: Instant) {
         if self.gauge.is_none() {
             let start = |reader| Gauge { reader, queue: OwnQueue::new(now), has_all_reports: true };
             self.gauge = DepartureReader::start(&self.to_groups).ok().map(start);
@@ -67,7 +67,7 @@ impl Multicast {
         self.gauge.iter_mut().for_each(|it| it.reader.trace(&self.to_groups, is_traced));
         let Some(Gauge { reader, queue, has_all_reports }) = self.gauge.as_mut().filter(|it| !it.queue.is_empty())
         else {
-            return false;
+            return;
         };
         let mut read = |queue: &mut OwnQueue| reader.read(&self.to_groups, |it| queue.note_departure(now, it));
         *has_all_reports &= read(queue);
@@ -90,7 +90,6 @@ impl Multicast {
             // What waits on the way to one host must not count once that is back.
             self.gauge.iter_mut().for_each(|it| it.queue.forget_queued());
         }
-        has_dropped
     }
 
     /// As of the last call to [`follow_queue`](Self::follow_queue).

@@ -12,7 +12,7 @@ use super::Multicast;
 use super::sockets::open_group_sender;
 use crate::sys::Uninherited;
 use crate::transport::refusals::is_multicast;
-use crate::transport::{Datagram, Destination, Purpose, clog, egress};
+use crate::transport::{Datagram, Destination, clog, egress};
 use crate::{clock, sys};
 
 /// How far a batch has got.
@@ -111,9 +111,6 @@ impl Multicast {
         {
             (taken, datagrams) = (taken + 1, datagrams + length);
         }
-        if offered[..count].iter().any(|it| it.purpose == Purpose::Data) {
-            self.ground.loaded_at = now;
-        }
         let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
         match &mut self.gauge {
             Some(gauge) if is_refused_by_queue => gauge.queue.note_refused(),
@@ -161,7 +158,7 @@ impl Multicast {
                 self.note_multicast(now, offered, &outcome, progress);
             }
             let (count, refusal) = match outcome {
-                Ok(count) => (count, self.want_of_carrier(multicast)),
+                Ok(count) => (count, self.want_of_carrier()),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && may_bypass => {
                     (may_bypass, bypass) = (false, self.open_bypass());
                     continue;

@@ -48,9 +48,7 @@ pub(in crate::transport) struct Pair {
     /// For how much longer each side is waited for, since it began late and need be no slower.
     grace: [Duration; 2],
     reach: [Reach; 2],
-    /// When each side last failed to send messages that the other sent, while every desk seemed to have both.
-    skipped_at: [Option<Instant>; 2],
-    /// The same, whatever the desks had.
+    /// When each side last failed to send messages that the other sent.
     left_out_at: [Option<Instant>; 2],
     opened_at: Instant,
     /// For each side, in how many reads the other has brought datagrams since it last did.
@@ -85,7 +83,6 @@ impl Pair {
             names: names.join(" and "),
             grace: Default::default(),
             reach: Default::default(),
-            skipped_at: [None; 2],
             left_out_at: [None; 2],
             opened_at: clock::now(),
             quiet_reads: [0; 2],
@@ -203,12 +200,6 @@ impl Transport for Pair {
     }
 
     fn drain(&mut self) {
-        let errors = self.sides.each_mut().map(|it| it.as_mut().map(Multicast::take_last_look));
-        let is_needed = |lan: &usize| self.reach[*lan] == Reach::Only || !matches!(errors[1 - lan], Some(None));
-        if let Some(error) = (0..2).filter(is_needed).find_map(|lan| errors[lan].as_ref()?.as_ref()) {
-            self.note_unproven_messages();
-            self.refusals.note_last_refusal(clock::now(), error, &self.names);
-        }
         room::drain(|| {
             self.find_room();
             self.undrained().filter_map(Multicast::undrained_bytes).reduce(u32::saturating_add)
@@ -216,21 +207,11 @@ impl Transport for Pair {
     }
 
     fn note_desks(&mut self, desks: &[SocketAddrV4], is_one_local: bool) {
-        self.refusals.note_desks(desks);
         self.present().for_each(|it| it.note_desks(desks, is_one_local));
     }
 
     fn note_knock(&mut self, host: Ipv4Addr) {
         self.sides.iter_mut().flatten().for_each(|it| it.note_knock(host));
-    }
-
-    fn note_missed_request(&mut self) {
-        self.blame_skipped_sides(clock::now());
-        self.refusals.note_missed_request();
-    }
-
-    fn note_open_request(&mut self) {
-        self.refusals.note_missed_request();
     }
 
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {

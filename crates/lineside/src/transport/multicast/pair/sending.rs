@@ -1,7 +1,7 @@
 //! Sending on two LANs. The pace is that of the quicker of those that work and reach a desk.
 //!
 //! Links of one speed each carry everything. A slower one loses what it has no room for, since to wait for it would make
-//! the desks of the other late. If a desk has no other LAN and cannot fetch that in time, the close fails.
+//! the desks of the other late. If a desk has no other LAN and cannot fetch that in time, the receipt of the close shows it.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use lineside_proto::Instant;
 use super::Pair;
 use crate::transport::multicast::sending::Progress;
 use crate::transport::own_queue::OwnQueue;
-use crate::transport::refusals::{LastMessage, is_multicast};
+use crate::transport::refusals::is_multicast;
 use crate::transport::{BATCH, Datagram, Destination, Group, Multicast, Purpose, Reach, Room, Routes, Transport};
 use crate::{clock, sys};
 
@@ -29,12 +29,7 @@ const HEAD_START: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration
 
 impl Pair {
     fn follow_queues(&mut self, now: Instant) {
-        let have_dropped = self.sides.each_mut().map(|it| it.as_mut().is_some_and(|it| it.follow_queue(now)));
-        for lan in (0..2).filter(|&lan| have_dropped[lan]) {
-            if self.reach[lan] >= Reach::Sole || !self.sides[1 - lan].as_ref().is_some_and(|it| it.is_sound(now)) {
-                self.note_dropped(now, lan);
-            }
-        }
+        self.sides.iter_mut().flatten().for_each(|it| it.follow_queue(now));
     }
 
     pub(super) fn find_room(&mut self) -> Room {
@@ -74,31 +69,6 @@ impl Pair {
             move |lan: usize| sets_pace[lan] && self.sides[lan].iter().all(|it| it.undrained_bytes().is_none());
         let needed = (0..2).filter(move |&lan| self.reach[lan] >= Reach::Sole || !has_sent_all(1 - lan));
         needed.filter_map(|lan| self.sides[lan].as_ref())
-    }
-
-    /// A desk has missed messages. Those that left by one LAN alone may have died in its switches.
-    pub(super) fn blame_skipped_sides(&mut self, now: Instant) {
-        for lan in 0..2 {
-            if self.skipped_at[lan].is_some_and(|at| now - at < self.refusals.window * 2) {
-                self.note_dropped(now, lan);
-            }
-        }
-    }
-
-    /// Messages are in doubt if they are on a LAN that some desk needs, or on every LAN that has sent them.
-    pub(super) fn note_unproven_messages(&mut self) {
-        let sent_at = self.sides.iter().flatten().filter_map(|it| it.refusals.last_message).map(|it| it.at).max();
-        let last = [0, 1].map(|lan| self.sides[lan].as_ref()?.refusals.last_message);
-        let is_recent = |it: &LastMessage| Some(it.at + LONGEST_WAIT) >= sent_at;
-        let needed = (0..2).filter(|&lan| self.reach[lan] == Reach::Only).filter_map(|lan| last[lan]);
-        let best = last.into_iter().flatten().filter(is_recent).min_by_key(|it| it.is_in_doubt);
-        self.refusals.last_message = needed.chain(best).max_by_key(|it| it.is_in_doubt);
-    }
-
-    fn note_dropped(&mut self, now: Instant, lan: usize) {
-        if let Some(side) = &self.sides[lan] {
-            self.refusals.note_dropped(now, &side.interface.name);
-        }
     }
 
     pub(super) fn send_batch(&mut self, batch: &[Datagram<'_>], routes: &[Routes]) {
@@ -158,9 +128,6 @@ impl Pair {
     fn note_outcome(&mut self, batch: &[Datagram<'_>], shares: &[Share<'_>; 2]) {
         let (now, sent) = (clock::now(), shares.each_ref().map(Share::sent));
         let refused = [0, 1].map(|lan| shares[lan].places_of(|index| index < shares[lan].progress.done) & !sent[lan]);
-        if refused != [0; 2] {
-            self.note_unproven_messages();
-        }
         for (place, datagram) in batch.iter().enumerate().filter(|it| it.1.to != Destination::Group(Group::BEACON)) {
             let has = |bits: u64| bits >> place & 1 == 1;
             let error_of = |lan: usize| shares[lan].progress.error.as_ref().filter(|_| has(refused[lan]));
@@ -172,13 +139,6 @@ impl Pair {
                 let lacking = (0..2).find(|&lan| !has(sent[lan]));
                 if let Some(lan) = lacking.filter(|_| is_multicast(datagram) && datagram.purpose == Purpose::Data) {
                     self.left_out_at[lan] = Some(now);
-                    match self.reach[lan] {
-                        Reach::Sole | Reach::Only => self.note_dropped(now, lan),
-                        Reach::Shared if self.sides[lan].iter().any(Multicast::is_taking) => {
-                            self.skipped_at[lan] = Some(now)
-                        }
-                        Reach::Shared | Reach::Nobody => {}
-                    }
                 }
             } else if let Some(error) = (0..2).find_map(error_of) {
                 self.refusals.note_refused(now, datagram, error, &self.names);
@@ -298,18 +258,6 @@ mod tests {
         pair.note_reach([Reach::Shared; 2]);
         pair.room();
         (host, pair)
-    }
-
-    #[test]
-    fn messages_that_left_by_one_lan_alone_fail_a_close_only_if_a_desk_then_missed_some() {
-        let (_host, mut pair) = with_one_stuck();
-        pair.refusals.window = Duration::from_secs(3600);
-        pair.send(&[Datagram { to: Destination::Group(Group(1)), purpose: Purpose::Data, bytes: b"message" }]);
-        pair.drain();
-        pair.note_open_request();
-        assert_eq!(pair.why_unsent(Duration::ZERO), None);
-        pair.note_missed_request();
-        assert!(pair.why_unsent(Duration::ZERO).is_some_and(|it| it.contains("eth1 has dropped")));
     }
 
     #[test]
