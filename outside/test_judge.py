@@ -159,6 +159,18 @@ def test_a_desk_that_is_killed_was_owed_what_had_become_late(s: Story) -> None:
     assert s.broken() >= {"healthy-late", "unrepaired"}
 
 
+@pytest.mark.parametrize(("rewind", "notices", "is_wrong"), [(3, 1, False), (3, 2, True), (0.5, 1, True), (0, 1, True)])
+def test_only_a_rewind_to_a_crash_repeats_its_notice(s: Story, rewind: float, notices: int, is_wrong: bool) -> None:
+    s.life(0.5, 5, "crash")
+    s.life(6, 30)
+    s.leave_open(6.005)
+    s.leave_open(6.005, 0, 45)
+    s.tell(7, SUB, topic=0, seq=1, x=ns(7), y=round(rewind * 1e9))
+    for _ in range(notices):
+        s.leave_open(7.01, 0, 45)
+    assert bool(s.broken() & {"epoch", "order"}) == is_wrong
+
+
 def test_a_desk_that_is_killed_a_window_after_a_crash_was_owed_its_notices(s: Story) -> None:
     s.life(0.5, 5, "crash")
     s.skip(4.85, 5)
