@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import lineside
 
@@ -14,9 +15,11 @@ def test_close_returns_the_desks_receipt_again_and_again(subscriber: lineside.Su
 
 
 def test_a_desk_that_gave_a_loss_notice_is_lost() -> None:
-    with lineside.Subscriber("signal.>", max_age=0.000_001) as subscriber:
+    with lineside.Subscriber("signal.>", max_age=0.05) as subscriber:
         publisher = lineside.Publisher("north", close_linger="3s")
         publisher.publish("signal.17", b"clear")
+        publisher.flush()
+        time.sleep(0.2)
         next(it for it in subscriber if isinstance(it, lineside.Loss))
         receipt = publisher.close()
     assert receipt is not None
