@@ -583,4 +583,22 @@ impl Lans {
         all.dedup();
         all
     }
+
+    /// A desk's word that a LAN loses datagrams counts against it only if this process has lately sent them all there.
+    pub fn note_sent_all(&mut self, has_sent_all: [bool; 2]) {
+        self.has_sent_all = has_sent_all;
+    }
+
+    /// What each LAN is to those of these peers that are on other hosts. One that is on a single LAN may have its
+    /// requests routed by the other, so `subnet_of` says which it is on, where its address shows that.
+    pub fn reach(
+        &self,
+        peers: impl Iterator<Item = SocketAddrV4>,
+        subnet_of: impl Fn(Ipv4Addr) -> Option<usize>,
+    ) -> [Reach; 2] {
+        let is_local =
+            |name: &SocketAddrV4| self.label.is_some_and(|own| own.addresses.iter().any(|it| it.ip() == name.ip()));
+        let desks = Vec::from_iter(peers.filter(|it| !is_local(it)).filter_map(|name| self.peers.get_key_value(&name)));
+        reach::of_desks(&desks, self.has_sent_all, subnet_of)
+    }
 }
