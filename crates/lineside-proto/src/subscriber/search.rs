@@ -134,7 +134,9 @@ impl Subscriber {
         let doubts_multicast = proven().next().is_none() || proven().any(|it| it.path.reception.lacks_multicast());
         self.peers.review(now, proven().flat_map(|feed| feed.contact.proven_addresses()), doubts_multicast);
         let heard = self.feeds.iter().flatten().filter(|it| it.contact.token().is_some() && !it.liveness.is_silent());
-        self.peers.count_publishers(heard.map(|it| (*it.contact.address.ip(), it.discovery.others_on_host)));
+        self.peers.count_publishers(
+            heard.map(|it| (*it.contact.address.ip(), !it.liveness.is_leaving(), it.discovery.others_on_host)),
+        );
         let without_multicast = all().filter_map(|feed| Some((feed, feed.lacks_multicast_for(now)?)));
         let mut blind_for = None;
         for (feed, time) in without_multicast {

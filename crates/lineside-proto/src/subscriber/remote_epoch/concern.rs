@@ -3,29 +3,13 @@
 //! A publisher may declare a new topic at any time, so the desk must doubt every subscription that could select one.
 //! Two things narrow that: the scope that the publisher states, and the desk's list of who may publish what.
 
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use super::admission::Concern;
 use super::parts::RemoteEpoch;
-use crate::scope::Scope;
+use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::streams::Subscriptions;
-use crate::{Instant, Rights};
-
-#[derive(Debug, Default)]
-pub(super) struct Concern {
-    scope: Scope,
-    /// The desk's list, and the addresses by which that judges the epoch.
-    rights: Option<(Arc<Rights>, [Ipv4Addr; 2])>,
-    /// Whether any subscription, past or present, could select a topic of the epoch. It is `None` until worked out.
-    is_wanted: Option<bool>,
-}
-
-impl Concern {
-    fn is_narrowed(&self) -> bool {
-        self.scope.is_stated() || self.rights.is_some()
-    }
-}
 
 impl RemoteEpoch {
     /// Whether it may have, or come to have, a topic that this pattern selects.
