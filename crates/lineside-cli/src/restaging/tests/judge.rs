@@ -143,6 +143,10 @@ impl Seen {
 
     fn note(&mut self, line: &Value, is_within: bool) {
         let text = |field: &str| line[field].as_str().unwrap_or_default().to_owned();
+        // It gives nothing up, so it neither calls for a loss at the desk nor stands in for one. The lines that follow do.
+        if text("cause") == "overdue" {
+            return;
+        }
         let (topic, publisher) = (text("topic"), text("publisher").split('/').next().unwrap().to_owned());
         let is_plain = !topic.contains("state") && !text("stream").contains("state") && topic != ">";
         match &*text("event") {
