@@ -23,7 +23,7 @@ Each row is three runs of 8 s on 32 cores.
 | Lingers of 1.5, 3 and 6 ms for desks that only wait | 27, 94, 7 | 65 to 369 |
 | That, with milder NAK timers | 13, 10, 17 | 32 to 34 |
 
-The first two rows were measured with a bug that has since been fixed: the library reordered each batch of packets, which made false gaps on a busy publisher.
+All of these were measured with a bug that has since been fixed: the library reordered each batch of packets, which made false gaps on a busy publisher.
 
 ## What was built
 
@@ -53,10 +53,61 @@ With that, and steps 2 and 3 taken unasked too, the same load gave 41 and 83, an
 ## A wrong guess
 
 The trial took a bus for small, where any trouble brings the longest step, by one feed's rate times the number of publishers. On 32 cores that version gave 15, 10, 22, 16, 10 and 33,
-while the host withheld 0 to 15% of the time. In three traced runs, a few per cent of the messages were at the longest step throughout, and were 26 to 91% of the slowest messages' time.
-That fits `peak`'s four thin feeds taking the bus for small. It now goes by the sum of all feeds.
+while the host withheld 0 to 15% of the time. In three traced runs, the mean step was only 1.0 to 1.1, yet filling packets at the longest step was 26 to 91% of the slowest messages' time.
+That fits `peak`'s four thin feeds taking the bus for small. It now goes by the sum of all feeds, and in two more traced runs no desk asked for the longest step.
+
+## Which step a crowded publisher takes
+
+At first step 2 needed wake-ups that were 3 ms late, and 32 cores stayed at step 1. Runs in turn, while the host withheld 0 to 8% of the time:
+
+| | Worst desk's p99.9 | Freeze at the start | Later freeze |
+|---|---|---|---|
+| Step 1, three runs of 20 s | 21, 39, 6.5 | 126, 54, 136 | 40, 67, 42 |
+| Step 1, three traced runs of 8 s | 18, 9.2, 8.7 | 125, 65, 117 | 49, 32, 55 |
+| Step 2 at least, from the start, three runs of 8 s | 8.1, 7.5, 9.1 | 44, 39, 43 | 37, 31, 30 |
+
+So step 2 now needs only 1 ms, and a step applies at once in place of at the next heartbeat. Neither was measured by itself.
+
+At step 1, the slowest 0.1% spent 27 to 42% of their time in the desk's socket, about 30% waiting for the publisher's cores, 7 to 13% waiting for a packet to show a loss, and under 10% filling packets.
+The freezes at the start were 20 ms in the pacer, which has yet to learn the rate, and then 30 to 100 ms in the sockets of desks that waited for a core.
+
+The longest later freezes, of 32 and 49 ms, were lost packets that nothing followed. By reading, the cause was ours: with no early probe, a quiet lane's only probe was paid from the publisher's small spare allowance,
+which ran out. A scripted test shows that. The last probe is now paid from the lane's own share if none has gone.
+
+## Where it ended
+
+`lineside-lab run workloads/peak.toml --net multicast --rate-div 10 --desk-div 100`, for 20 s on 32 cores, with fresh seeds, in turn with old. Nothing was lost. The host was far busier than in the runs above.
+
+| | Time withheld by the host | p99 | Worst desk's p99.9 | Freeze at the start | Later freeze |
+|---|---|---|---|---|---|
+| Old | 10, 11, 13% | 37, 34, 32 | 95, 48, 51 | 123, 101, 101 | 194, 113, 120 |
+| b7f5620f | 10, 2, 13, 5, 10, 16% | 20, 6.4, 8.6, 10, 9.4, 12 | 71, 52, 15, 31, 18, 26 | 68, 78, 161, 67, 132, 72 | 102, 108, 35, 63, 35, 46 |
+
+**The target of 20 ms, with no later freeze over 50, was met in two runs of six.** The goal of 5 ms was not met in any run. The best, from the earlier builds above on a quiet host, were 6.5 to 9.
+
+These runs were not traced. The one with 52 ms had a p99 of 6.4 and little time withheld, which looks like a few publishers at the longest step. Our guess is a stall of the host of over 40 ms while a publisher was at step 3,
+which desks still take for a full link. If so, the next thing to try is to ask for the longest step only on evidence of loss or of a narrow link, and never for a wait alone.
+
+At `--rate-div 3` the same commit lost 9.0 million messages in one run of three, in which the host withheld 17% of the time. The other two lost none, with a p99 of 0.7 and 1.8 s. Old was not run there.
+An earlier commit on a quiet host lost none in three runs of 12 s, with a p99 of 111 to 528. Whether the short steps make that load worse, by putting off the longest, was not measured.
+
+## Not done
+
+- A bus of under 4 MB a second still takes any lasting wait at two hosts for a full link.
+- The longest step still has rules of its own, for bursts, merged lanes, the share of repair and catch-up.
 
 ## Probes on quiet lanes
 
 A calm desk of forty thin publishers read 1,430 probes a second for 574 data packets. The second and third probes help only a desk that has lost both a packet and its first probe,
 which is one packet in 10,000 at 1% loss, and the next heartbeat shows that loss too. So among twelve or more publishers a quiet lane sends one.
+
+It sends none if most of its listeners nap, since their machines are short of cores. With 540 desks on 32 cores at `--rate-div 1000`, in three pairs of runs of 12 s:
+
+| | Probes sent, thousands a second | p50 | p99 | Cores busy | Lost |
+|---|---|---|---|---|---|
+| One probe | 1.9 to 2.4 | 25, 197, 63 | 1,533, 5,909, 2,931 | 94 to 97% | 0, 265, 0 |
+| None to napping desks | 0.4 to 0.7 | 22, 20, 26 | 921, 1,765, 1,265 | 90 to 92% | 0, 0, 0 |
+
+With about 150 desks on eight cores that were full either way, it was no better: a p99 of 491 to 2,677 in four runs, against 317 and 696.
+
+A desk also no longer counts a hello's wait in the publisher's socket as a queue on the way there. That follows from reading, and those small runs showed no gain from it.
