@@ -129,7 +129,7 @@ fn forty_start_with(mut bus: Bus, bytes: usize, every: Duration, has_desk_beside
         let wanted = streams.iter().filter(|stream| wants(index, stream.1));
         for &(feed, _, ref topic) in wanted {
             assert_eq!(bus.settled(desk, feed, topic), bus.published(feed, topic), "messages have yet to come");
-            bus.assert_got_all(desk, feed, topic);
+            bus.assert_got_all_overdue_if_late(desk, feed, topic);
         }
         assert_eq!(bus.subscriber(desk).0.counters().without_multicast, 0);
         assert!(

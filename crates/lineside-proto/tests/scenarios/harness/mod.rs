@@ -310,6 +310,19 @@ impl Bus {
         assert_eq!(self.account_beside_overdue(node, publisher, stream), [all]);
     }
 
+    /// A stream may have the open notice only if a message took over a window, and must if one took a second more.
+    #[track_caller]
+    pub fn assert_got_all_overdue_if_late(&self, node: Node, publisher: Node, stream: &str) {
+        let latency = self.processes[node.0].story().worst_latencies[&(publisher, stream.to_owned())];
+        if self.account(node, publisher, stream).iter().any(|it| matches!(it, Told::OverdueFrom(..))) {
+            assert!(latency > self.settings.window, "{stream} is called overdue, and took only {latency:?}");
+            self.assert_got_all_overdue(node, publisher, stream);
+        } else {
+            assert!(latency < self.settings.window + ms(1000), "{stream} took {latency:?}, with no notice");
+            self.assert_got_all(node, publisher, stream);
+        }
+    }
+
     /// The longest that any message took from its publisher's call to this subscriber's application.
     pub fn worst_latency(&self, node: Node) -> Duration {
         self.processes[node.0].story().worst_latency

@@ -90,6 +90,8 @@ pub fn payload(node: Node, topic: &str, seq: u64, bytes: usize) -> Vec<u8> {
 #[derive(Default)]
 pub struct Story {
     pub worst_latency: Duration,
+    /// The same for each stream.
+    pub worst_latencies: HashMap<(Node, String), Duration>,
     pub screen: Screen,
     /// Each with its publisher, and its stream if it has one.
     events: Vec<(Node, Option<String>, Told)>,
@@ -175,6 +177,8 @@ impl Story {
                 assert!(it.topic == last.topic && it.payload == payload(node, it.topic, it.seq.0, last.bytes));
                 self.screen.see_message(it.topic, it.age, ledger.now - last.at);
                 self.worst_latency = self.worst_latency.max(ledger.now - last.at);
+                let worst = self.worst_latencies.entry((node, stream.clone())).or_default();
+                *worst = (ledger.now - last.at).max(*worst);
             }
         }
         self.events.push((node, stream, told));
