@@ -226,6 +226,20 @@ static void note_loopback_warning(void *seen, const char *warning) { *(int *)see
 
 static void count_disputed(void *count, const lineside_entry *entry) { *(int *)count += entry->is_disputed && !entry->is_live; }
 
+static void a_publisher_refuses_a_topic_outside_its_scope(void) {
+    lineside_config *config;
+    lineside_publisher *publisher;
+    uint32_t topic;
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "close_linger", "0s"));
+    OK(lineside_config_set(config, "scope", "timetable.>,alarm"));
+    OK(lineside_publisher_open(config, "timetable", &publisher));
+    lineside_config_free(config);
+    OK(lineside_declare(publisher, "timetable.today", &topic));
+    REFUSED(lineside_declare(publisher, "signal.17", &topic));
+    lineside_publisher_close(publisher);
+}
+
 static void a_stray_publisher_is_left_out_or_disputed(void) {
     const char *names[] = {"interlocking", "desk-17"}, *aspects[] = {"danger", "clear"};
     lineside_publisher *publishers[2];
@@ -552,6 +566,7 @@ int main(void) {
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
     state_refuses_what_it_cannot_do();
+    a_publisher_refuses_a_topic_outside_its_scope();
     a_stray_publisher_is_left_out_or_disputed();
     members_are_merged_with_notices_of_their_differences_and_spares();
     a_refused_topic_and_a_message_over_max_age_are_notices();

@@ -21,7 +21,10 @@ pub struct RoleOptions {
 }
 
 impl RoleOptions {
-    pub fn open(&self, config: &Config, name: &str) -> Result<Publisher> {
+    /// For a publisher of one topic. Unless the settings give a scope, that topic is its scope.
+    pub fn open(&self, config: &Config, name: &str, topic: &str) -> Result<Publisher> {
+        let scope = if config.scope.is_empty() { vec![topic.to_owned()] } else { config.scope.clone() };
+        let config = &Config { scope, ..config.clone() };
         Ok(Publisher::open_as(config, name, Role::new(self.member.as_deref(), self.alive_within)?)?)
     }
 

@@ -56,7 +56,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let declare = if arguments.name.is_none() { Publisher::declare_last } else { Publisher::declare };
     let name = arguments.name.map_or_else(default_name, Ok)?;
     let interrupt = Interrupt::watch()?;
-    let publisher = arguments.role.open(config, &name)?;
+    let publisher = arguments.role.open(config, &name, &arguments.topic)?;
     let mut feed = Feed {
         topic: declare(&publisher, &arguments.topic)?,
         publisher: &publisher,

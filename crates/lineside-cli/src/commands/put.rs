@@ -59,7 +59,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     for entry in &arguments.entries {
         first.extend(Edit::parse(entry.as_bytes())?);
     }
-    let publisher = arguments.role.open(config, &name)?;
+    let publisher = arguments.role.open(config, &name, &arguments.topic)?;
     close_after(keep(&publisher, config.window, &name, first, &arguments), || publisher.close())
 }
 

@@ -128,3 +128,19 @@ fn doctor_passes_a_desk_on_two_lans_beside_publishers_on_one_and_on_two() {
         }
     });
 }
+
+#[test]
+fn the_crash_of_pub_or_put_costs_a_reader_of_other_topics_nothing() {
+    let (host, options) = (Namespace::new().unwrap(), "--interface lo");
+    let _signals = signal_box(&host, 0, options);
+    let commands = ["pub command.north x --rate 10 --count 9999", "put timetable.today 1A01=10:00"];
+    let others = [0, 1].map(|it| start(&host, &format!("{} --name other-{it} {options}", commands[it])));
+    let mut reader = start(&host, &format!("sub signal.> --timeout 2min {options}"));
+    eventually("it has met all", || (counter(&reader, "publishers") == 3).then_some(()));
+    for mut other in others {
+        other.kill().unwrap();
+    }
+    eventually("two are silent", || (counter(&reader, "publishers") == 1).then_some(()));
+    reader.terminate().unwrap();
+    assert_eq!(finish(reader).0, 0);
+}

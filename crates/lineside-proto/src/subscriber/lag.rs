@@ -182,7 +182,13 @@ impl Subscriber {
         let undiscovered =
             subscriptions.owed_for(now).filter(|_| self.is_discovering() || self.missing_since().is_some());
         let unheard = self.cut_off_since(now).zip(subscriptions.owed_for(now)).map(|(at, owed)| owed.min(now - at));
+        // A publisher of no concern adds no lag. But only some heartbeat shows that a new one would have been heard.
+        let is_awaited = |it: &RemoteEpoch| it.should_be_heard(now) && !it.liveness.has_expired(now);
+        let has_unconcerned = self.needed_feeds().any(|it| it.is_of_no_concern() && is_awaited(it));
+        let silence =
+            subscriptions.owed_for(now).filter(|_| has_unconcerned).map(|it| it.min(now - self.beat_heard_at));
         unnamed
+            .chain(silence)
             .chain(undiscovered)
             .chain(unheard)
             .chain(self.lag_of_rewinds(now))
