@@ -90,8 +90,13 @@ impl Reader {
             // Trains may have ended meanwhile.
             self.names.values_mut().for_each(|it| it.cursor = 0);
         }
-        self.subscription.replace(id.unwrap()).into_iter().for_each(|earlier| _ = subscriber.unsubscribe(now, earlier));
-        self.owed.push((bus.ms + 1).saturating_sub(rewind_ms)..u64::MAX);
+        let earlier = self.subscription.replace(id.unwrap()).inspect(|&it| _ = subscriber.unsubscribe(now, it));
+        let owed_from = (bus.ms + 1).saturating_sub(rewind_ms);
+        if earlier.is_some() {
+            // Its notice stands only for what the new one is not owed.
+            self.unsubscribed_at = self.unsubscribed_at.max(owed_from);
+        }
+        self.owed.push(owed_from..u64::MAX);
         self.settled.clear();
         self.subscribed_at = bus.ms;
     }

@@ -97,6 +97,9 @@ impl Viewer {
         let running = source.trains.iter().enumerate().filter(|(_, it)| it.keeps_state() && it.ended_at.is_none());
         let truth = BTreeMap::from_iter(running.map(|(id, it)| (&it.name, (picture(id, it.last()), true))));
         let shown = BTreeMap::from_iter(self.panes.iter().map(|(name, it)| (name, (it.keys.clone(), it.is_live()))));
+        // A stale picture breaks the lesser rule, so long as every live one is right.
+        let is_right_if_live = shown.iter().all(|(name, it)| !it.1 || truth.get(name) == Some(it));
+        assert!(!is_right_if_live || shown.values().all(|it| it.1), "behind for good: {shown:?}");
         assert_eq!(shown, truth, "the last picture is wrong");
         assert!(self.is_sound(bus), "unsound for good: {:?}", bus.status(self.node, self.watch));
     }
