@@ -58,7 +58,8 @@ fn a_publisher_carries_on_and_exits_while_desks_are_dead_paused_cut_off_and_cong
         exchange(&mut feed, 1000, &[&healthy]);
     }
     finish(&mut feed, &[&healthy]);
-    assert!(feed.process.wait().unwrap().success());
+    // It ends on time, and its receipt says that the other desks did not confirm.
+    assert_eq!(feed.process.wait().unwrap().code(), Some(3));
 }
 
 #[test]
