@@ -44,14 +44,14 @@ fn the_report_depends_on_the_seed_and_not_on_the_threads() {
 
 #[test]
 fn the_report_is_the_same_whether_or_not_desks_share_what_they_keep() {
-    // Parity goes only to desks that have seen a queue, so the uplink is narrow for a moment.
+    // Parity goes only to desks that have seen a full link, so the uplink is narrow for long enough to show as one.
     for (rate, size) in [(200_000, "[16, 400]"), (20_000, "[1000, 9000]")] {
         let plan = plan(&format!(
             "duration_s = 0.5\nwarmup_s = 0\n\
              feed = [{{ name = 'f', publishers = 2, racks = [0, 0], topics = 8, rate = {rate}, size = {size} }}]\n\
              desks = [{{ name = 'd', count = 6, racks = [1, 1], topics = 8 }}]\n{LOSS}\
              [[fault]]\nkind = 'link'\non = 'desks'\nloss = 1\nat_s = 0.1\nfor_s = 0.2\n\
-             [[fault]]\nkind = 'link'\non = 'racks'\npick = [1, 1]\ngbit = 0.2\nat_s = 0.02\nfor_s = 0.02"
+             [[fault]]\nkind = 'link'\non = 'racks'\npick = [1, 1]\ngbit = 0.2\nat_s = 0.02\nfor_s = 0.07"
         ));
         let report = |unshared_bytes, threads| {
             let options = Options { unshared_bytes, threads, held_bytes: Some(64 << 10), ..Options::default() };
