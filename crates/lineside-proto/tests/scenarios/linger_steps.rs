@@ -112,7 +112,7 @@ fn a_crowded_publisher_sends_the_packets_of_all_its_lanes_together() {
 /// and it allows as long for the answer to the first NAK. On a full link it would wait 25 ms more.
 #[test]
 fn a_lost_nak_is_repeated_promptly_while_packets_only_wait() {
-    let (mut bus, _, [_, crowded @ ..]) = busy_bus();
+    let (mut bus, feed, [_, crowded @ ..]) = busy_bus();
     let to_lose = Rc::new(Cell::new(None));
     let next = to_lose.clone();
     bus.net.lose(move |it| {
@@ -129,6 +129,9 @@ fn a_lost_nak_is_repeated_promptly_while_packets_only_wait() {
     bus.run(ms(50));
     assert_eq!(to_lose.get(), None);
     assert_eq!(bus.subscriber(crowded[0]).0.counters().packets_mended, mended + 1);
+    bus.stop_publishing();
+    bus.run(ms(20));
+    bus.assert_got_all(crowded[0], feed, "t.busy");
 }
 
 /// So many quiet lanes need more probes than the publisher can spare.
