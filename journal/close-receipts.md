@@ -30,6 +30,9 @@ These were rejected by argument.
 **A wrong guess.** At first any loss notice made a desk lost. `pub_whose_queue_sticks_for_a_while_ends_well_only_if_its_desk_has_everything` then gave 3 though all 3,000 lines came:
 the desk had given the open notice for an overdue stream, which gives nothing up. That notice no longer counts.
 
+**A second one.** The answer to a receipt was first taken as any other Welcome, and so timed the publisher's clock afresh after its close. The merge of members compares times that it has derived from that clock,
+and three of its scenes then gave a false `Behind`, gave a false notice or lost more. They passed when the answer was not accepted, which isolated the cause. The answer now only stops the repeats.
+
 **Cost.** One Hello and one Welcome for each desk. On a fake clock, 1,000 desks confirmed within 130 ms of the close, with about 100 Hellos in each 10 ms. That was not measured on real processes.
 The same run showed a larger cost that is not the receipt's: desks whose only publisher has closed all knock in the same 10 ms, four times a second.
 

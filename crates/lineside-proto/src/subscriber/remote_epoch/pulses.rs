@@ -142,6 +142,9 @@ impl RemoteEpoch {
 
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
     pub(super) fn handle_welcome(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
+        if self.is_answer_to_receipt(now, welcome) {
+            return self.handle_answer_to_receipt(now, welcome, desk);
+        }
         let (is_first, was_slow) = (self.contact.token().is_none(), self.contact.was_slow_once());
         let token = self.contact.token();
         if self.contact.accept(now, welcome, &mut desk.rng) {

@@ -11,7 +11,7 @@ use super::parts::RemoteEpoch;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::us;
-use crate::wire::{Body, Cursor, Cursors, Hello, List, Outcome, Report, Writer};
+use crate::wire::{Body, Cursor, Cursors, Hello, List, Outcome, Report, Welcome, Writer};
 use crate::{Instant, Purpose, Transmit};
 
 /// Receipts are spread so that the bus carries about one in this time, even if all its publishers close together.
@@ -57,6 +57,26 @@ impl RemoteEpoch {
     pub(super) fn owes_receipt(&self, now: Instant, desk: &Desk) -> bool {
         let is_known = self.receipt.is_known(self.outcome(desk));
         self.receipt.at_close.is_some() && !is_known && self.contact.token().is_some() && !self.liveness.has_left(now)
+    }
+
+    /// Once an epoch has closed, a desk that has multicast sends no other hello.
+    pub(super) fn is_answer_to_receipt(&self, now: Instant, welcome: &Welcome) -> bool {
+        self.life.standing == Standing::Closed
+            && self.lacks_multicast_for(now).is_none()
+            && self.contact.token().is_some()
+            && Instant::from_nanos(welcome.stamp.0) >= self.life.ended_at
+    }
+
+    /// It must not time the publisher's clock afresh. That would move the time of the close against others that have
+    /// been derived from the same clock already, and the merge of a feed's members compares those.
+    pub(super) fn handle_answer_to_receipt(&mut self, now: Instant, welcome: &Welcome, desk: &mut Desk) {
+        let token = self.contact.token();
+        if self.contact.accept_untimed(now, welcome, &mut desk.rng) {
+            self.receipt.note_welcome(welcome, token);
+            if self.owes_receipt(now, desk) {
+                self.report_soon(now);
+            }
+        }
     }
 
     /// For a desk that is ending. Call it until it has no more.
