@@ -1,6 +1,6 @@
 # A check of the tests and promises that changed after 72cf84a4
 
-A reader who wrote none of the changes compared 72cf84a4 with 846f0898. That covered every existing test, both judges, the workloads, the targets that run tests, and the documents that make promises.
+A reader who wrote none of the changes compared 72cf84a4 with 4be655f0. That covered every existing test, both judges, the workloads, the targets that run tests, and the documents that make promises.
 It was done by reading the diff. A script also listed the tests that were deleted, ignored, or turned into or out of expected failures. No test in `make test` was run, and no ceiling was measured again.
 
 No file in `workloads/` or `crates/lineside-cli/tests/stored` changed, no test was ignored, and no seed was changed.
@@ -28,7 +28,8 @@ No file in `workloads/` or `crates/lineside-cli/tests/stored` changed, no test w
 | `unsubscribing_looks_only_at_the_young_end_of_a_backlog` is unchanged, but its counter misses the entries that a withdrawal now moves | A withdrawal that costs more | Weaker in effect. Only a script outside `make test` bounds that cost |
 | `a_buried_life_that_has_lost_its_turn_is_named_to_later_subscriptions_when_it_is_heard_closed` expects two open notices in one case | A repeated notice for `>` | A side effect of naming short rewinds. It errs safely, and the count is exact |
 | `pub_fails_if_its_bridges_uplink_is_pulled_while_a_guest_keeps_the_carrier` had no desk, and demanded failure. It now has a desk, or `--min-desks` | Exit code 0 with no desk known and no flag | Follows from receipts, which replace the guessing from bridge ports. It is in the known issues |
-| The judge of `replay --onto` passes over `Overdue` notices | A replay that does not play them | Right, since they give nothing up, and the notices that follow are still demanded. It is in the known issues |
+| The judge of `replay --onto` passes over `Overdue` notices | A replay that does not play them | Right, since they give nothing up, and the notices that follow are still demanded |
+| In the members' searches, a watcher that ends stale is now "behind for good", where it had "the last picture is wrong" | Such a case now falls under a ceiling of one expected failure, where it would have failed that test | Right: every live picture must still be exact, and ordinary tests fail on either |
 | `it_naps_while_most_wake_ups_are_late_and_not_after_a_few` gives 16 times as many prompt wake-ups to end a nap | Slower recovery from a shortage of CPU | That is the change itself ([calm desks](calm-desks.md)) |
 
 ## Expected failures
@@ -52,13 +53,20 @@ Each of these was decided beforehand. The scenes and seeds are the same unless s
 | Behaviour | Tests and judges | Verdict |
 |---|---|---|
 | `unsubscribe` stops delivery at the call | About 30 tests, most in `partings.rs`, now demand one `Unsubscribed` from the first missing number and nothing after it. Both judges and the model have rules for a false or missing one | As strict, and several are more exact. `old_messages_that_wait_are_behind_after_their_topic_is_subscribed_to_again` gained a crash, so that its messages still wait |
-| A stream that is over a window late gets `Overdue` | About 15 tests demand it in its place, and the rest as before | As strict |
+| A stream that is over a window late gets `Overdue` | About 15 tests demand it in its place, and the rest as before. Forty publishers behind routers may have it only on a stream that took over a window, and must after a second more | As strict |
 | A publisher that has yet to answer gets a window, in place of 2 s | Tests in `recordings.rs`, `epochs.rs` and `overload.rs` wait that long. `check.c` allows a recording's notice at that time, and one `Overdue` before it | A later deadline, as decided. The new scene `recording-outlived` reaches it |
 | A rewind that falls short says so | Two tests demand the notices that they used to forbid. `check.c` allows one more open notice for each rewind that reaches a crash, and four cases test that | As strict |
 | A listed peer counts only once it has answered | The tests of the old timeout, and of multicast making up for a name, are replaced by ones that demand failure. Two calls of `get` that must fail wait 10 s in place of 60 | As strict |
 | A publisher that receives nothing always brings its `Loss` | The test that demanded `Blackout` is deleted, since its twin demands the `Loss`. One test of recorded heartbeats now plays them from a known host, and a new one pins the unknown host | As decided |
-| `close` returns a receipt, and no longer guesses | Thirteen ordinary unit tests of the guessing are deleted, and 22 of receipts are new. Three tests of `pub` and three scripts expect or accept exit code 3 where they had 1. One script expects 3 and exact counts for a crashed desk, where it had 0 | As decided |
+| `close` returns a receipt, and no longer guesses | Thirteen ordinary unit tests of the guessing are deleted, and 22 of receipts are new. Three tests of `pub` and three scripts expect or accept exit code 3 where they had 1. One test and one script with dead desks expect 3, where they had 0 | As decided |
 | Wire format 10 | `wire.rs`, the dissector's test, the fuzzer's layouts and its corpus have the same packets in the new bytes, and unknown sections besides. One greeting was lengthened, so that it reaches its rule again | As strict. `fields.rs` spends a third of its edits on sections, so it draws differently |
+
+## Scenes that were changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `the_report_is_the_same_whether_or_not_desks_share_what_they_keep` | Its uplink is narrow for 70 ms in place of 20, since the shorter spell no longer brings parity | Right. It tests the simulator, keeps every assertion, and had failed its own check that the rings are read |
+| `a_lost_nak_is_repeated_promptly_while_packets_only_wait` | It replaces a test that came with the linger steps, and allows 50 ms on a crowded path in place of 10 on a calm one | Right, by its author's run: it fails without the mild backoff, and the first version did not. Its check that every message arrives was dropped, and is back |
 
 ## As strict, or stricter
 
@@ -73,6 +81,7 @@ Each of these was decided beforehand. The scenes and seeds are the same unless s
 | Promise | Now | Decided beforehand? |
 |---|---|---|
 | What was published 250 ms before `unsubscribe` is delivered | It is named | Yes |
+| Nothing comes after `unsubscribe`, as the new rule was meant | Four kinds of message that already wait can still come | No. They are stated |
 | The notice for a publisher that never answered comes within about 2 s | Within a window | Yes |
 | Under a key, an old recording brings no `Loss` | Only if its host has answered since it booted. Otherwise it brings up to two notices for `>` | Yes, but for the second notice |
 | `close` fails if a short outage, a bridge's port or a firewall cost a desk messages | It succeeds, and its receipt says so | Yes |
