@@ -34,3 +34,7 @@ Messages that a waiting notice follows stay, since to withdraw them would put th
 - **That a standing open notice makes a second one needless.** `Back` withdraws the first, and the dropped topic then never goes on. The random worlds of `chaos.rs` found five silent gaps in 200.
 - **That a late name needs only its live subscriptions.** An application that subscribes anew and then ends the old subscription never dropped the topic. It lost the messages between the two calls, in 1 of 200 worlds of members.
   Such a topic is now taken up from the earlier call.
+
+## Found later
+
+Each call goes through the backlog that waits, to take its topic's messages out. So 2,000 calls over 470,000 waiting messages take 1.9 to 2.0 s, where 72cf84a4 took 0.1 s (real). One pass for all the calls since the last poll should mend that. It has not been tried.
