@@ -34,6 +34,22 @@ The simulated figures here are from drafts in which a desk left its lanes at 2 s
 Simulated, four desks that can take 106,000 messages a second were offered 200,000 for a second. With none of the changes they were still 4.7 s late at the end, 7 s later.
 With all but the spool they were 3.6 s late. With the spool they were current within 2 s, and next to nothing was sent twice.
 
+## On 32 cores
+
+Real, the whole 20 s of `peak` with `--rate-div 3 --desk-div 100`, three runs each, in turn with 72cf84a4. That lost 0.1 to 2.8 million messages in seven runs of nine, and had a p99 of 1.0 and 5.4 s in the other two.
+
+| | Lost | p99, ms | Longest freeze, s |
+|---|---|---|---|
+| A draft, before the linger steps (two runs; the third's figures were cut off) | 0 | 114, 365 | 1.3 to 1.6 |
+| A later draft, with the linger steps | 0 | 132, 260, 160 | 2.0 to 2.8 |
+| b69ed894, as a release build, which the drafts were not | 0 | **149,** 42, 42 | 1.3 to 1.6 |
+
+So the target of a p99 under 100 ms is met in two runs of three. The processes use some 26 of the 32 cores, and in the traced drafts the longest waits were in desks' own queues during the first two seconds.
+At half the rate of `peak` the cores are too few: the first draft lost nothing in 8 s, but fell 8 to 10 s behind.
+
+With the ten dispatch applications stalled for 8 s, at a third of the rate, the later draft lost nothing in three runs, and was current after 5.4 to 7.9 s. In 72cf84a4 the stalled desks lost 312,000 to 393,000 messages, and the others 205,000 to 289,000.
+With 540 or 1,080 desks at a thousandth of the rate, none of this shows a gain.
+
 ## A desk that is offered twice what it can take
 
 Simulated, with a socket of 4 MiB and a window of 10 s, in thousands of messages a second. It can take 106.
@@ -51,8 +67,17 @@ Keeping replays in order with heartbeats should have cured that, and with a stoc
 
 The spool costs latency at first. While it fills, reading takes most of the core, and the desk delivers a third of what it can. It makes that up in full once it has left its lanes.
 
+On real processes, one desk with a core of its own was offered 1.2 million messages a second for 10 s (one run each, with publishers that were short of CPU too).
+It delivered 560,000 a second meanwhile and 730,000 afterwards, which is short of nine tenths, and lost nothing. 72cf84a4 delivered 420,000 and lost 1.1 million.
+With a stock socket, ticks of 60,000 messages froze desks for 318 ms, against 456 (one run each). That is still too long.
+
 **Not done: being current within 2 s of the end of a long overload.** The backlog is then seconds long and still within the window. To skip it would give notices for messages that can be repaired, which promise 3 forbids.
 `max_age` is the way to ask for that.
+
+## What it costs
+
+Live packets now form a GSO train only if one lane's packets follow each other. What that costs a saturated publisher with many lanes is not measured.
+Grouping finished packets by lane, before their trails are written, would bring the trains back.
 
 ## The simulator
 
