@@ -22,7 +22,7 @@ The host withheld 0.2 to 2% of the cores' time. Counts are for one desk in one s
 | All three | 0, 0, 0 | 12, 29, 111 | 238, 2,076, 3,709 | 1, 5, 9 | 1, 13, 31 | 37, 43, 41 |
 
 **Every run still failed the lab's limits on freezes and false alarms,** and all but one kept 29 or more cores busy. While the cores are full, a desk's CPU shows only its share of them, so that column cannot show a gain.
-The runs of one variant differ by more than the variants do, apart from the first row and the third. So this shows that changes 1 and 3 each stop the loss at this size. It does not show that the three together are better than either.
+The runs of one variant differ by more than the variants do, apart from the first row and the third. So this suggested that changes 1 and 3 each stop the loss at this size, which the last section corrects. It does not show that the three together are better than either.
 
 ## 1. Two packets before a rejoin
 
@@ -63,3 +63,8 @@ With all three, a desk gets 1,570 to 1,810 packets a second:
 - **Skipping unmoved streams at the desk** was left out. Making the digest the ordinary heartbeat gains the same, saves the bytes too, and would delete that code again.
 - **The test network** costs about 10 µs for each packet that reaches a desk. In two rough profiles that time was spread over the bridge, the veth and the IP layer, and the lab's own nftables rules were a few percent of it. Nothing was changed there.
 - **A wrong guess:** that small copies on four cores of a busy machine would do for comparing variants. With the other cores full, 90 desks collapsed on four cores, and figures varied more than the changes did.
+
+## Against the release
+
+The table above compares builds that all had the trial for probes. [A later comparison with 72cf84a4](figures-at-b69ed894.md), for 20 s and with every other change of the time, **shows no gain at 540 or 1,080 desks.**
+At 540, 72cf84a4 lost 68, 0 and 0 messages, and the new build 0, 0 and 4,579. So "changes 1 and 3 each stop the loss" held for nine short runs, and does not hold in general. With full cores, runs differ more than builds do.

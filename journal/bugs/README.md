@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
+- [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
 - [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
 - [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
