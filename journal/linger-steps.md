@@ -74,7 +74,7 @@ The freezes at the start were 20 ms in the pacer, which has yet to learn the rat
 The longest later freezes, of 32 and 49 ms, were lost packets that nothing followed. By reading, the cause was ours: with no early probe, a quiet lane's only probe was paid from the publisher's small spare allowance,
 which ran out. A scripted test shows that. The last probe is now paid from the lane's own share if none has gone.
 
-## Where it ended
+## On a busy host
 
 `lineside-lab run workloads/peak.toml --net multicast --rate-div 10 --desk-div 100`, for 20 s on 32 cores, with fresh seeds, in turn with old. Nothing was lost. The host was far busier than in the runs above.
 
@@ -90,6 +90,17 @@ which desks still take for a full link. If so, the next thing to try is to ask f
 
 At `--rate-div 3` the same commit lost 9.0 million messages in one run of three, in which the host withheld 17% of the time. The other two lost none, with a p99 of 0.7 and 1.8 s. Old was not run there.
 An earlier commit on a quiet host lost none in three runs of 12 s, with a p99 of 111 to 528. Whether the short steps make that load worse, by putting off the longest, was not measured.
+
+## On a quiet host, with the mends for overloaded desks
+
+The same command, three runs each in turn on fresh seeds. Nothing was lost. This commit also has [other changes](../CHANGELOG.md), so the gain is not the steps' alone.
+
+| | p99 | Worst desk's p99.9 | Freeze at the start | Later freeze |
+|---|---|---|---|---|
+| Old | 35, 27, 36 | 46, 43, 48 | 88, 83, 93 | 97, 93, 119 |
+| b69ed894 | 4.4, 5.0, 5.4 | 11, 12, 15 | 95, 67, 80 | 29, 24, 26 |
+
+So there the target is met in three runs of three, and the goal of 5 ms is missed by a factor of two to three. At `--rate-div 3` that commit lost nothing in three runs, with a p99 of 149, 42 and 42.
 
 ## Not done
 
