@@ -53,14 +53,21 @@ impl SnapshotStore {
 
     /// The first message from this one on that is stored.
     pub(super) fn stored_from(&self, stream: StreamId, seq: u64) -> Option<u64> {
-        self.gap_around(stream, seq, u64::MAX).map_or(Some(seq), |gap| (gap.end < u64::MAX).then_some(gap.end))
+        // Through `gap_around`, the optimiser branches on the unused half of a `None`, which valgrind reports.
+        let gap = self.between_neighbours(stream, seq, u64::MAX);
+        if gap.contains(&seq) { (gap.end < u64::MAX).then_some(gap.end) } else { Some(seq) }
     }
 
     /// If a message before `end` is not stored, the whole run of such that it is in.
     pub fn gap_around(&self, stream: StreamId, seq: u64, end: u64) -> Option<Range<u64>> {
+        Some(self.between_neighbours(stream, seq, end)).filter(|gap| gap.contains(&seq))
+    }
+
+    /// From the end of the last snapshot that begins by this message, to the start of the next, or to `end`.
+    fn between_neighbours(&self, stream: StreamId, seq: u64, end: u64) -> Range<u64> {
         let from = self.beginning_in(stream, 0, seq).next_back().map_or(0, |it| it.end);
         let until = self.beginning_in(stream, seq, u64::MAX).next().map_or(end, |it| it.start.min(end));
-        Some(from..until).filter(|gap| gap.contains(&seq))
+        from..until
     }
 
     /// What has been freed after each stored snapshot, in a stream that ends before message `end`.
