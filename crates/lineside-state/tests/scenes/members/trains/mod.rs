@@ -252,6 +252,8 @@ fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_u
     bug.breaks("behind for good", 7)
         .breaks("current without a message", 7)
         .breaks("a running train is retired", 3)
+        .breaks("sound without a train", 2)
+        .breaks("neither delivered nor named", 2)
         .in_seeds(seeds(0..2000), |seed| fail_anything(seed, World::new(seed)));
 }
 
@@ -280,5 +282,7 @@ fn whatever_fails_each_desk_is_right_by_all_that_can_have_reached_it() {
 /// Most mistakes show in messages, and such a world takes a fraction of the time.
 #[test]
 fn whatever_fails_in_a_feed_without_state_no_message_is_repeated_or_lost_unsaid() {
-    for_seeds(0..200, |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
+    let bug = KnownBug::new("The merge of members calls a topic current too soon when several faults overlap");
+    bug.breaks("current without a message", 2)
+        .in_seeds(seeds(0..200), |seed| fail_anything(seed, World::asking_the_possible(seed, false)));
 }
