@@ -723,3 +723,11 @@ Real, at 7a7013e5, with `STRICT=1`, once each, five at a time on six cores each.
 Of the 125 default scenes, 25 passed, 61 failed and 39 were starved. Healthy desks lost messages, with notices, in 21. It needs a run on idle cores.
 
 These breaches are not of delay, and are not traced: `recording-believed` in `recording` and `dealt-medley-key`, `notice-too-wide` in `churn-faults`, and in the `dealt-*` scenes `no-open-notice`, `open-after-close`, `life-untold`, `named-only`, `unasked`, `order`, `unbounded` and `behind-unadmitted`.
+
+## A baseline at 72cf84a4, and no gate yet
+
+One strict run had six cores of its own, while builds filled most of the machine's other cores. A time limit stopped it after 106 of the 125 scenes: 74 passed, 30 failed and 2 were starved.
+The scenes that passed were begun again on dc3fe9f0, beside a run of the whole test suite, and stopped after 39. Of those, 23 passed and 16 failed. Fifteen of the 16 broke `healthy-p99.9`, while the machine's own stalls were 10 to 87 ms.
+`state-twins` broke `state-late`, and `twin-killed` also broke `silent-untold`. None of the 39 broke a rule of order, gaps or epochs.
+
+Cores of one's own are not idle cores on this kind of virtual machine, so **neither run shows whether the bus got slower in these scenes.** `outside/gate` stays empty until scenes have passed three times on an idle machine.
