@@ -1,18 +1,18 @@
 //! The payload of a message on a topic that keeps state: a byte that is 1 for a put and 0 for a delete, a byte for the
-//! key's length, the key, and any value. A member of a feed puts a byte of 2 and its number before that.
-//! In a snapshot, a byte of 3 and the change's age come first, if the message has room for them.
+//! key's length, the key, and any value. In a snapshot, a byte of 3 and the change's age come first, if the message has
+//! room for them. A member of a feed ends each snapshot with a [`Summary`].
 
 use std::time::Duration;
 
-use lineside_proto::member::split_number;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, Message, TopicKind};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The longest key.
 pub const MAX_KEY_BYTES: usize = 255;
 
-const NUMBERED: u8 = 2;
 const AGED: u8 = 3;
 const AGED_AS_LOADED: u8 = 4;
+const SUMMARY: u8 = 5;
 
 /// An age is in milliseconds, so this holds 34 years.
 const AGE_BYTES: usize = 5;
@@ -40,24 +40,9 @@ impl<'a> Change<'a> {
     /// Reads a payload.
     #[inline]
     pub fn parse(payload: &'a [u8]) -> Option<Self> {
-        let payload = numbered(payload).map_or(payload, |it| it.1);
         let [is_put @ (0 | 1), key_bytes @ 1..=255, rest @ ..] = payload else { return None };
         let (key, value) = rest.split_at_checked(usize::from(*key_bytes))?;
         Some(Self { key: str::from_utf8(key).ok()?, value: (*is_put == 1).then_some(value) })
-    }
-
-    /// The number in a payload, if a member of a feed wrote it.
-    #[inline]
-    pub fn number_in(payload: &[u8]) -> Option<u64> {
-        numbered(payload).map(|it| it.0)
-    }
-
-    /// What a member of a feed puts before the payload.
-    #[inline]
-    pub fn numbering(number: u64) -> [u8; 9] {
-        let mut bytes = [NUMBERED; 9];
-        bytes[1..].copy_from_slice(&number.to_le_bytes());
-        bytes
     }
 
     /// The length of its payload, unless it cannot have one.
@@ -83,9 +68,41 @@ impl<'a> Change<'a> {
     }
 }
 
-#[inline]
-fn numbered(payload: &[u8]) -> Option<(u64, &[u8])> {
-    split_number(payload.strip_prefix(&[NUMBERED])?)
+/// The sum of the hashes of a topic's keys and values. It does not depend on the order in which they were put.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Checksum(u64);
+
+impl Checksum {
+    /// The key had the `old` value, and now has the `new`.
+    #[inline]
+    pub fn replace(&mut self, key: &str, old: Option<&[u8]>, new: Option<&[u8]>) {
+        let seed = xxh3_64(key.as_bytes());
+        let hash = |value: Option<&[u8]>| value.map_or(0, |it| xxh3_64_with_seed(it, seed));
+        self.0 = self.0.wrapping_sub(hash(old)).wrapping_add(hash(new));
+    }
+}
+
+/// How a member's topic stood when a snapshot of it was finished.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Summary {
+    pub checksum: Checksum,
+    /// The number of its last change, or of its load.
+    pub last: u64,
+    /// A key has been put again or deleted since the load, so the snapshot does not show every change.
+    pub hides_changes: bool,
+}
+
+impl Summary {
+    pub fn to_message(self) -> Vec<u8> {
+        [&[SUMMARY, self.hides_changes.into()][..], &self.checksum.0.to_le_bytes(), &self.last.to_le_bytes()].concat()
+    }
+
+    pub fn parse(message: &[u8]) -> Option<Self> {
+        let [SUMMARY, hides_changes @ (0 | 1), rest @ ..] = message else { return None };
+        let ([checksum, last], []) = rest.as_chunks() else { return None };
+        let (checksum, last) = (Checksum(u64::from_le_bytes(*checksum)), u64::from_le_bytes(*last));
+        Some(Self { checksum, last, hides_changes: *hides_changes == 1 })
+    }
 }
 
 /// What a snapshot says of a change.

@@ -11,7 +11,7 @@ use indexmap::IndexMap;
 use lineside_proto::{Error, Instant, Publisher, SHORTEST_SNAPSHOT_LIFE, Seq, TopicId};
 use rustc_hash::FxHashMap;
 
-use crate::change::{Aged, Change, overwrite, write_aged};
+use crate::change::{Aged, Change, Summary, overwrite, write_aged};
 
 /// The cap on a publisher's state, unless another is set.
 pub const DEFAULT_STATE_BYTES: usize = 256 << 20;
@@ -36,12 +36,18 @@ const ADMISSION_INTERVAL: Duration = Duration::from_millis(2);
 /// A table's index doubles all at once, which takes about this much for each key.
 const REINDEX_BYTES: usize = 24;
 
-/// No key is empty. While a member's last change is a delete, it is kept under this one, so that snapshots have its number.
-const LAST_DELETE: &str = "";
-
 /// A topic's remembered deletes take a sixteenth of what its keys do, within these bounds. Each counts its key and 32 bytes.
 const DELETES_BYTES: (usize, usize) = (512, SLICE_BYTES);
 const DELETE_OVERHEAD_BYTES: usize = 32;
+
+/// Where a change is in a feed's source.
+#[derive(Debug, Clone, Copy)]
+enum Place {
+    /// Its publisher is no member of a feed.
+    Unnumbered,
+    Event(u64),
+    Load(u64),
+}
 
 #[derive(Debug, Default)]
 struct Table {
@@ -56,6 +62,8 @@ struct Table {
     unwritten_bytes: usize,
     /// Since its publisher became complete.
     has_changed: bool,
+    /// Only a member of a feed keeps this up.
+    summary: Summary,
     /// When its last snapshot was begun.
     written_at: Option<Instant>,
     /// While a snapshot is being written, the entries from here on are in it. It goes from the last entry to the first,
@@ -141,14 +149,27 @@ impl Keeper {
 
     /// Retires a topic of either kind, and drops any keys that it has.
     pub fn retire(&mut self, now: Instant, publisher: &mut Publisher, topic: TopicId) -> Result<(), Error> {
-        publisher.retire(now, topic)?;
+        publisher.retire(now, topic).map(|()| self.drop_table(topic))
+    }
+
+    /// The same for a member of a feed, whose retirements have numbers.
+    pub fn retire_numbered(
+        &mut self,
+        now: Instant,
+        publisher: &mut Publisher,
+        topic: TopicId,
+        number: u64,
+    ) -> Result<(), Error> {
+        publisher.retire_numbered(now, topic, number).map(|_| self.drop_table(topic))
+    }
+
+    fn drop_table(&mut self, topic: TopicId) {
         if let Some(table) = self.tables.remove(&topic) {
             self.bytes -= table.bytes;
             self.unwritten_bytes -= table.unwritten_bytes;
             self.keys -= table.puts.len();
             table.written_from.into_iter().for_each(|_| self.writing.retain(|&it| it != topic));
         }
-        Ok(())
     }
 
     /// Whether the topic was declared here.
@@ -168,6 +189,49 @@ impl Keeper {
         topic: TopicId,
         payload: &[u8],
     ) -> Result<Seq, Error> {
+        self.store(published_at, publisher, (topic, payload), Place::Unnumbered, |publisher| {
+            publisher.publish_queued(now, published_at, topic, payload)
+        })
+    }
+
+    /// The same for a member of a feed. The change is the source's event of this number.
+    pub fn change_numbered(
+        &mut self,
+        (now, published_at): (Instant, Instant),
+        publisher: &mut Publisher,
+        topic: TopicId,
+        number: u64,
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        self.store(published_at, publisher, (topic, payload), Place::Event(number), |publisher| {
+            publisher.publish_numbered(now, published_at, topic, number, payload).map(drop)
+        })
+    }
+
+    /// Gives a member's key the value that it had after this number. That is no event, so only snapshots show it.
+    pub fn load(
+        &mut self,
+        (now, published_at): (Instant, Instant),
+        publisher: &mut Publisher,
+        topic: TopicId,
+        number: u64,
+        payload: &[u8],
+    ) -> Result<(), Error> {
+        self.store(published_at, publisher, (topic, payload), Place::Load(number), |publisher| {
+            publisher.resume_after(now, number)
+        })
+    }
+
+    /// Keeps a change, if there is room for it and `publish` succeeds.
+    #[inline]
+    fn store<T>(
+        &mut self,
+        published_at: Instant,
+        publisher: &mut Publisher,
+        (topic, payload): (TopicId, &[u8]),
+        place: Place,
+        publish: impl FnOnce(&mut Publisher) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let Some(table) = self.tables.get_mut(&topic) else {
             return publisher.check_topic(topic).and(Err(Error::KeepsNoState { id: topic.0 }));
         };
@@ -178,7 +242,13 @@ impl Keeper {
         if bytes > self.cap_bytes {
             return Err(Error::StateFull { limit_bytes: self.cap_bytes });
         }
-        let seq = publisher.publish_queued(now, published_at, topic, payload)?;
+        let published = publish(publisher)?;
+        if let Place::Event(number) | Place::Load(number) = place {
+            let old = index.and_then(|index| Change::parse(&table.puts[index].0)?.value);
+            table.summary.checksum.replace(key, old, value);
+            table.summary.last = number;
+            table.summary.hides_changes |= matches!(place, Place::Event(_)) && (old.is_some() || value.is_none());
+        }
         (table.bytes, self.bytes) = (table.bytes + bytes - self.bytes, bytes);
         table.has_changed = publisher.is_complete();
         self.keys -= table.puts.len();
@@ -194,13 +264,8 @@ impl Keeper {
             }
             (None, None) => {}
         }
-        match (Change::number_in(payload), value) {
-            (Some(_), None) => table.add(LAST_DELETE, payload, published_at),
-            (Some(_), Some(_)) => _ = table.puts.swap_remove(LAST_DELETE),
-            (None, _) => {}
-        }
         self.keys += table.puts.len();
-        Ok(seq)
+        Ok(published)
     }
 
     /// What the state counts against the cap.
@@ -312,6 +377,9 @@ impl Keeper {
             if left > 0 {
                 self.writing.push_back(topic);
             } else {
+                if publisher.is_member() {
+                    publisher.add_to_snapshot(now, topic, &table.summary.to_message());
+                }
                 publisher.finish_snapshot(now, topic);
                 bytes += Self::KEY_OVERHEAD_BYTES;
             }
