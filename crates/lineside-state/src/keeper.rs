@@ -218,7 +218,7 @@ impl Keeper {
         payload: &[u8],
     ) -> Result<(), Error> {
         self.store(published_at, publisher, (topic, payload), Place::Load(number), |publisher| {
-            publisher.resume_after(now, number)
+            publisher.load_at(now, number)
         })
     }
 
