@@ -2,21 +2,10 @@
 //!
 //! Its name may never come back, and a watch that began once it had gone would not know of it at all.
 
-use std::time::Duration;
-
-use compact_str::CompactString;
 use lineside_proto::{Instant, Subscriber};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Watches;
-
-/// A closed life, which the subscriber may drop before the wait is over.
-#[derive(Debug)]
-pub(super) struct Absentee {
-    name: CompactString,
-    /// How long the subscriber will have listened when it is forgotten, unless only the application may do that.
-    until: Option<Duration>,
-}
+use super::parts::{Absentee, Watches};
 
 impl Watches {
     /// Forgets each such publisher a window after it has stopped lingering, unless a watch expects it.

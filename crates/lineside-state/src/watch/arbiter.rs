@@ -4,15 +4,14 @@
 //! each lookup, from every publisher's last change of the key. All that is remembered is what their replicas cannot
 //! show: who deleted the key and when, and which value is given. That moves only to a later one, so a lookup does not go back.
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
 use lineside_proto::Instant;
-use rustc_hash::FxBuildHasher;
 use slab::Slab;
 
+use super::arrival::{Arrival, Put};
 use super::dates::Span;
 use super::replica::Value;
 use super::stream::Stream;
@@ -25,27 +24,6 @@ const MOST_DELETED: usize = 256;
 
 /// What a contest counts for, besides its key.
 const CONTEST_BYTES: usize = 256;
-
-/// A put, without its bytes. Two values with one digest can sway only which of them is given as disputed.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Put {
-    digest: u64,
-    date: Span,
-}
-
-impl Put {
-    pub fn of(value: &Value) -> Self {
-        Self { digest: FxBuildHasher.hash_one(&value.bytes), date: value.date }
-    }
-}
-
-/// A change of a key that a stream has just taken in.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Arrival {
-    /// What it replaced.
-    pub before: Option<Put>,
-    pub date: Span,
-}
 
 /// One publisher's last change of a key.
 #[derive(Debug, Clone, Copy)]

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use lineside_proto::{Epoch, Instant, Source, StateSource, Subscriber, member};
 
-use super::freshness::{is_fresh, vouchers};
+use super::freshness::{is_fresh, lag_of};
 use super::outbox::Queued;
+use super::parts::{LONGEST_REST, Watch, Watches};
 use super::roster::{PATIENCE, is_running};
-use super::stream::{Stream, Voucher};
+use super::stream::Stream;
 use super::update::{Pace, Status, WatchId};
 use super::view::Standing;
-use super::{LONGEST_REST, Watch, Watches};
 
 impl Watches {
     /// How far a watch can be trusted, or `None` if there is no such watch.
@@ -27,13 +27,12 @@ impl Watches {
         };
         let gone = publishers.extract_if(.., has_gone).map(|name| waiting_for.push(name)).count();
         waiting_for.sort();
-        let lag_of = |Voucher { source: (epoch, id), .. }| Some(subscriber.freshness_of(now, epoch, id)?.lag);
-        let lags = streams.iter().filter_map(|it| vouchers(now, it).filter_map(lag_of).min());
+        let lags = streams.iter().filter_map(|it| lag_of(now, subscriber, it));
         // A topic that is not known yet lags too.
         let is_open = watch.is_open(&streams);
         let doubts = concerning(watch, &self.doubted, subscriber).chain(self.in_doubt_since).filter(|_| is_open);
         let listed_at =
-            concerning(watch, &self.late_listings, subscriber).chain(doubts).fold(self.listed_at, Instant::min);
+            concerning(watch, &self.late_listings, subscriber).chain(doubts).chain(watch.feeds.listed_at).fold(self.listed_at, Instant::min);
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
         // One that has hung may have had any topic to declare since.
         let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
@@ -45,7 +44,7 @@ impl Watches {
                 && (self.has_heard_anybody || !watch.expected.is_empty())
                 && gone == 0
                 && !is_withheld
-                && watch.unplaced.is_empty()
+                && watch.feeds.is_sound()
                 && streams.iter().all(|it| is_fresh(now, subscriber, it)),
             lag: lags.fold(unlisted, Duration::max),
             publishers,
@@ -60,8 +59,9 @@ impl Watches {
         let has_left_all = |name: &String| {
             let mut own = streams.iter().filter(|it| it.publisher == name).peekable();
             let is_listed = !self.roster.lives.contains_key(name.as_str())
+                && !self.roster.has_member_of(name)
                 && !watch.unnamed.contains(name)
-                && !watch.unplaced.contains(name)
+                && !watch.feeds.unlisted.contains_key(name)
                 && !self.unreadable.contains(name);
             is_listed
                 && ((watch.was_ever_complete && watch.expected.contains(name) && !self.roster.has_life_of(name))
@@ -121,19 +121,20 @@ impl Watches {
 
     /// The publishers of a watch that are accounted for, and those that are not.
     fn roll_call(&self, watch: &Watch, streams: &[&Stream]) -> (Vec<String>, Vec<String>) {
-        let is_new = |it: &Stream| watch.covers.is_some() && it.is_new(self.reviewed_at);
         let is_unkept = |it: &Stream| it.source.is_some() && self.roster.is_lacking_beside_members(&it.publisher);
-        let lagging = streams.iter().filter(|it| (!it.is_in_step() && !is_new(it)) || is_unkept(it));
+        let lagging = streams.iter().filter(|it| !it.is_in_step() || is_unkept(it));
         let lagging = lagging.map(|it| it.publisher.as_str());
         let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
         let naming = self.roster.naming.iter().filter(|_| watch.covers.is_none()).map(|it| it.as_str());
         let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));
         let unnamed = unnamed.filter(|name| member::feed_of(name).is_none_or(|feed| !self.roster.has_member_of(feed)));
         let unreadable = self.unreadable.iter().map(String::as_str).filter(|_| watch.expected.is_empty());
-        let unplaced = watch.unplaced.iter().map(String::as_str).filter(|_| watch.covers.is_none());
+        let is_needed = |name: &str| all.clone().any(|it| it == name);
+        let unlisted = watch.feeds.unlisted.iter().map(|(name, &is_ready)| (name.as_str(), is_ready));
+        let unlisted = unlisted.filter(|&(name, is_ready)| (is_ready && watch.covers.is_none()) || is_needed(name));
         let needs_peers = watch.expected.is_empty() && watch.covers.is_none();
         let peers = self.unanswered_peers.iter().map(String::as_str).filter(|_| needs_peers);
-        let lagging = BTreeSet::from_iter(lagging.chain(unreadable).chain(unplaced).chain(peers));
+        let lagging = BTreeSet::from_iter(lagging.chain(unreadable).chain(unlisted.map(|it| it.0)).chain(peers));
         let all = BTreeSet::from_iter(all.chain(unnamed).chain(lagging.iter().copied())).into_iter().map(str::to_owned);
         let is_doubted = |name: &String| {
             watch.expected.contains(name) && self.roster.doubts(name) && streams.iter().all(|it| it.publisher != name)
@@ -149,7 +150,7 @@ impl Watches {
             .table
             .streams
             .iter()
-            .filter(|(_, it)| it.standing != Standing::Removed && !it.is_new(self.reviewed_at));
+            .filter(|(_, it)| it.standing != Standing::Removed);
         let untold =
             BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
         for (&id, watch) in &mut self.watches {

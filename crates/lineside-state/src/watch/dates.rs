@@ -25,8 +25,10 @@ impl Span {
         Self { from: time, until: time }
     }
 
-    /// Of a change in a snapshot, which was so old by its publisher's clock at this time. Its order of arrival says nothing.
-    pub fn aged(age: Duration, at: Instant) -> Self {
+    /// Of a change in a snapshot that was written at this time. Its order of arrival says nothing. `age` is by its
+    /// publisher's clock. If the message had no room for that, the change may be as old as the publisher.
+    pub fn in_snapshot(age: Option<Duration>, born_at: Instant, at: Instant) -> Self {
+        let Some(age) = age else { return Self { from: born_at.min(at), until: at } };
         let error = SLACK + age / DRIFT;
         Self { from: at - age - error, until: at - age + error }
     }

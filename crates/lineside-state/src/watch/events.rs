@@ -1,21 +1,13 @@
 //! Takes in the subscriber's events: changes, losses, ends and alarms.
 
-use lineside_proto::{Cause, Deafness, Event, Instant, Loss, Message, Path, PathFault, Subscriber, TopicKind, member};
+use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, Subscriber, TopicKind, member};
 
-use super::Watches;
 use super::alarms::Alarm;
 use super::dates::Span;
-use super::update::{Lapse, WatchId};
+use super::parts::Watches;
+use super::update::{Hearing, Lapse, WatchId};
+use super::view::Standing;
 use crate::change::{Change, split_age};
-
-/// What the subscriber has said of times in which it heard no publisher.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Hearing {
-    /// Why it hears none now.
-    pub deafness: Option<Deafness>,
-    /// How many such times could have hidden a whole life.
-    pub blackouts: u64,
-}
 
 impl Watches {
     /// As of the events that have been taken in.
@@ -32,6 +24,7 @@ impl Watches {
             // It gives nothing up, so a map stays in step. It has long been called stale.
             Event::Loss(Loss { cause: Cause::Overdue, .. }) => {}
             Event::Loss(loss) if loss.stream != Loss::UNNAMED => {
+                self.handle_feeds_loss(now, &loss);
                 let is_fed =
                     |&slot: &usize| self.table.streams[slot].source.is_some_and(|it| it.0 == loss.source.epoch);
                 if let Some(slot) = self.table.named(loss.source.publisher, loss.stream).filter(is_fed) {
@@ -41,7 +34,7 @@ impl Watches {
                         self.table.streams[slot].end_calm(now);
                     }
                     self.note_standing(now, slot);
-                    let shown = &self.table.streams[self.table.streams[slot].feed.unwrap_or(slot)];
+                    let shown = &self.table.streams[slot];
                     // A life that closed before a watch began has made no change that the watch could miss.
                     let closed_first = || {
                         let from = subscriber.state_sources().find(|it| it.source().epoch == loss.source.epoch);
@@ -50,14 +43,15 @@ impl Watches {
                     };
                     let is_chosen = matches!(loss.cause, Cause::TooOld | Cause::Unsubscribed);
                     let is_excused = is_chosen || (is_end && closed_first());
-                    self.losses += u64::from(!is_excused && !shown.is_in_step());
+                    self.losses += u64::from(!is_excused);
                 }
             }
-            Event::Retired(it) => self
-                .table
-                .fed_by(it.source.epoch, it.topic_id)
-                .into_iter()
-                .for_each(|slot| self.retire(now, subscriber, slot)),
+            Event::Retired(it) => match self.table.fed_by(it.source.epoch, it.topic_id) {
+                Some(slot) => self.end_stream(now, slot, Lapse::Retired),
+                None => self.handle_feeds_retirement(now, subscriber, &it),
+            },
+            Event::Step(step) => self.handle_step(now, subscriber, &step),
+            Event::Disagreement(it) => self.handle_disagreement(now, &it),
             Event::Behind(_) | Event::Current(_) => self.check_freshness_at = now,
             Event::SpareLost(source) => self.tell_of_spare(source.publisher, &Alarm::SpareLost),
             Event::SpareBack(source) => self.tell_of_spare(source.publisher, &Alarm::SpareBack),
@@ -79,48 +73,39 @@ impl Watches {
 
     #[inline]
     fn handle_message(&mut self, now: Instant, subscriber: &Subscriber, message: &Message<'_>) {
-        let Some(change) = Change::of(message) else { return };
-        let aged = split_age(message.payload);
-        let numbered = (change, Change::number_in(aged.map_or(message.payload, |it| it.1)).unwrap_or(0));
-        let epoch = message.source.epoch;
+        let (epoch, published_at) = (message.source.epoch, now - message.age);
         if message.kind == TopicKind::Snapshots {
-            let Some(slot) = self.table.fed_by(epoch, message.topic_id.changes()) else { return };
-            let (stream, written_at) = (&mut self.table.streams[slot], now - message.age);
-            let undated = Span { from: stream.born_at.min(written_at), until: written_at };
-            let date = aged.map_or(undated, |(it, _)| Span::aged(it.age, written_at));
-            return stream.fill(now, numbered, (date, aged.is_some_and(|it| it.0.is_as_loaded)), &mut self.room);
+            let Some(slot) = self.table.fed_by(epoch, message.topic_id.changes()) else {
+                return self.handle_members_snapshot(now, message);
+            };
+            let Some(change) = Change::of(message) else { return };
+            let (stream, aged) = (&mut self.table.streams[slot], split_age(message.payload).map(|it| it.0));
+            let date = Span::in_snapshot(aged.map(|it| it.age), stream.born_at, published_at);
+            return stream.fill(now, change, (date, aged.is_some_and(|it| it.is_as_loaded)), &mut self.room);
         }
+        let Some(change) = Change::of(message) else { return };
         let Some(slot) =
             self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(now, subscriber, message))
         else {
-            return;
+            return self.handle_feeds_change(now, subscriber, message, change);
         };
         let stream = &mut self.table.streams[slot];
-        let (standing, waiting) = (stream.standing, self.outbox.waiting().len());
-        stream.change(
-            (now, now - message.age),
-            (epoch, message.seq.0),
-            numbered,
-            (slot, self.pace),
-            (&mut self.outbox, &mut self.room),
-        );
-        let (has_moved, shown) = (stream.standing != standing, stream.feed.unwrap_or(slot));
-        if shown != slot && stream.is_in_step() && !has_moved {
-            self.merge(now, shown, Some(now - message.age), |merge, to| merge.note(now, slot, Some(change), to));
-        }
-        if self.outbox.waiting().len() > waiting {
-            let mut date = now - message.age;
-            if shown != slot {
-                let earliest = self.table.streams[shown].true_until.max(now - self.behind_after);
-                date = subscriber.date_of_change(epoch, date).max(earliest).min(date);
-                self.table.streams[shown].true_until = earliest.max(date);
-            }
-            self.outbox.note_age(shown, date);
-            if self.table.streams[shown].views.iter().any(|view| view.seems_fresh(u64::MAX)) {
+        let (standing, end) = (stream.standing, self.outbox.end());
+        let version = (epoch, message.seq.0);
+        stream.change((now, published_at), version, change, (slot, self.pace), (&mut self.outbox, &mut self.room));
+        self.note_change(now, slot, (standing, end), published_at);
+    }
+
+    /// A stream has taken in a change of this date. Before that it had this standing, and the outbox had this end.
+    #[inline]
+    pub(super) fn note_change(&mut self, now: Instant, slot: usize, (standing, end): (Standing, u64), date: Instant) {
+        if self.outbox.end() > end {
+            self.outbox.note_age(slot, date);
+            if self.table.streams[slot].views.iter().any(|view| view.seems_fresh(u64::MAX)) {
                 self.check_freshness_at = self.check_freshness_at.min(date + self.behind_after);
             }
         }
-        if has_moved {
+        if self.table.streams[slot].standing != standing {
             self.note_standing(now, slot);
         }
         self.table.arbitrate(slot);
@@ -145,13 +130,8 @@ impl Watches {
             .find(|it| it.source().epoch == life.epoch && it.was_untouched_at(message.topic_id, before))?;
         // One that is older than its watches was left by another, and their lag counts only from when they began.
         let is_older = |id: &WatchId| self.watches[id].began_at <= now - message.age;
-        let feed = member::feed_of(message.source.publisher).filter(|_| life.is_member);
-        self.patterns.selecting(feed.unwrap_or(message.source.publisher), message.topic).find(is_older)?;
-        let topic = (message.topic_id, message.topic);
-        let slot = match feed {
-            Some(_) => self.connect_member(now, subscriber, message.source, topic)?,
-            None => self.table.connect((message.source, None), topic, &self.patterns)?,
-        };
+        self.patterns.selecting(message.source.publisher, message.topic).find(is_older)?;
+        let slot = self.table.connect(message.source, (message.topic_id, message.topic), &self.patterns)?;
         self.table.streams[slot].begin_empty((life.epoch, before));
         self.note_standing(now, slot);
         Some(slot)

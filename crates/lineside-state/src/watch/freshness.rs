@@ -1,11 +1,13 @@
 //! Whether a stream is within `behind_after` of the present, and telling the application so.
 
+use std::time::Duration;
+
 use lineside_proto::{Instant, Subscriber};
 
-use super::stream::{Stream, Voucher};
+use super::parts::{IDLE_REVIEWS, Watches};
+use super::stream::Stream;
 use super::update::Pace;
 use super::view::Standing;
-use super::{IDLE_REVIEWS, Watches};
 
 impl Watches {
     /// Puts any `Stale` or `Fresh` that is due before the updates that are waiting. Call it after giving it events, and
@@ -79,17 +81,23 @@ pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -
     if now < stream.doubted_until {
         return false;
     }
-    now < stream.fresh_until
-        || vouchers(now, stream).any(|Voucher { source: (epoch, topic), seq, .. }| {
-            // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.
-            let lacks_change = |seq| subscriber.has_dropped_after(epoch, topic, seq);
-            subscriber.freshness_of(now, epoch, topic).is_some_and(|it| !it.is_behind) && !seq.is_some_and(lacks_change)
-        })
+    let Some((epoch, topic)) = stream.source else {
+        return lag_of(now, subscriber, stream).is_some_and(|lag| lag < subscriber.behind_after());
+    };
+    // A change from between two watches is owed to neither, so its absence is no lag. The next review ends the step.
+    let lacks_change = |(_, seq)| stream.is_in_step() && subscriber.has_dropped_after(epoch, topic, seq);
+    subscriber.freshness_of(now, epoch, topic).is_some_and(|it| !it.is_behind)
+        && !stream.replica.version().is_some_and(lacks_change)
 }
 
-/// A stream's own source, or those of a feed's members.
-pub(super) fn vouchers(now: Instant, stream: &Stream) -> impl Iterator<Item = Voucher> {
-    let seq = stream.replica.version().filter(|_| stream.is_in_step()).map(|it| it.1);
-    let own = stream.source.map(|source| Voucher { source, seq, until: Instant::NEVER });
-    own.into_iter().chain(stream.vouchers.iter().copied().filter(move |it| now < it.until))
+/// There is none once its publisher has ended.
+pub(super) fn lag_of(now: Instant, subscriber: &Subscriber, stream: &Stream) -> Option<Duration> {
+    if let Some((epoch, topic)) = stream.source {
+        return Some(subscriber.freshness_of(now, epoch, topic)?.lag);
+    }
+    let merged = stream.merged.filter(|_| !stream.has_last_state)?;
+    let feed = subscriber.merged_feeds().find(|it| it.source().publisher == stream.publisher)?;
+    // The merge's cursor may be beyond events that have yet to be taken.
+    let cursor = feed.cursor(merged.topic).filter(|_| subscriber.events(now).len() == 0);
+    feed.lag_at(now, cursor.unwrap_or(merged.reached))
 }

@@ -8,7 +8,7 @@ use indexmap::IndexMap;
 use lineside_proto::Epoch;
 
 use super::dates::Span;
-use crate::Keeper;
+use crate::keeper::Keeper;
 use crate::change::{Change, overwrite};
 
 /// A join that has had to remember this many deletes is begun again.
@@ -41,11 +41,6 @@ impl Value {
         self.date = date;
     }
 
-    /// Whether it is a later put of the same bytes.
-    pub fn repeats(&self, earlier: &Self) -> bool {
-        earlier.date.precedes(self.date) && earlier.bytes == self.bytes
-    }
-
     pub fn as_slice(&self) -> &[u8] {
         &self.bytes
     }
@@ -65,8 +60,6 @@ pub(super) struct Join {
     values: IndexMap<CompactString, Option<Value>>,
     /// When keys of the state that it is to replace were deleted, as far as that is known.
     pub deleted_at: IndexMap<CompactString, Span>,
-    /// Of a feed's member, the highest number in it.
-    pub number: u64,
     /// The snapshot shows changes from after its publisher became complete, or may.
     pub has_moved_on: bool,
     deletes: usize,
@@ -80,7 +73,6 @@ impl Join {
             through: None,
             values: IndexMap::new(),
             deleted_at: IndexMap::new(),
-            number: 0,
             has_moved_on: false,
             deletes: 0,
             bytes: 0,
@@ -117,6 +109,25 @@ impl Join {
         self.bytes
     }
 
+    /// For a join that has only changes: lays them over a snapshot that was put together apart from them. Says whether
+    /// each of them gave a new key its value.
+    pub fn lay_over(&mut self, snapshot: Self) -> bool {
+        let mut are_all_new = self.deletes == 0 && self.version.1 == self.values.len() as u64;
+        for (key, value) in snapshot.values.into_iter().filter_map(|(key, value)| Some((key, value?))) {
+            match self.values.get(&key) {
+                Some(changed) => are_all_new &= changed.as_ref().is_some_and(|it| it.bytes == value.bytes),
+                None => {
+                    self.bytes += cost(&key, Some(&value.bytes));
+                    self.values.insert(key, Some(value));
+                }
+            }
+        }
+        for (key, date) in snapshot.deleted_at {
+            self.deleted_at.entry(key).or_insert(date);
+        }
+        are_all_new
+    }
+
     /// Whether it hides no change that a watcher could have had: each gave a new key its value, or all were of the load.
     pub fn hides_nothing(&self) -> bool {
         let keys = self.values.values().flatten().count() as u64;
@@ -133,7 +144,6 @@ impl Join {
 pub(super) struct Replica {
     values: IndexMap<CompactString, Value>,
     version: Option<Version>,
-    number: u64,
     bytes: usize,
 }
 
@@ -150,20 +160,6 @@ impl Replica {
         self.bytes
     }
 
-    /// For a feed's replica, whose changes bear its members' numbers.
-    pub fn set_version(&mut self, version: Version) {
-        self.version = Some(version);
-    }
-
-    /// Of a feed's member, the number that it gave its last change.
-    pub fn number(&self) -> u64 {
-        self.number
-    }
-
-    pub fn set_number(&mut self, number: u64) {
-        self.number = number;
-    }
-
     /// Whether the change would add no more than this.
     #[inline]
     pub fn has_room_for(&self, Change { key, value }: Change<'_>, room_bytes: usize) -> bool {
@@ -173,8 +169,8 @@ impl Replica {
 
     /// Applies the next change, and says whether the key had a value.
     #[inline]
-    pub fn change(&mut self, Change { key, value }: Change<'_>, date: Span) -> bool {
-        self.version = self.version.map(|(epoch, seq)| (epoch, seq + 1));
+    pub fn change(&mut self, version: Version, Change { key, value }: Change<'_>, date: Span) -> bool {
+        self.version = Some(version);
         let Some(value) = value else {
             let Some(stored) = self.values.swap_remove(key) else { return false };
             self.bytes -= cost(key, Some(&stored.bytes));
@@ -212,7 +208,7 @@ impl Replica {
         let is_same_epoch = self.version.is_some_and(|it| it.0 == join.version.0);
         let values = join.values.into_iter().filter_map(|(key, value)| Some((key, value?))).collect();
         let before = std::mem::replace(&mut self.values, values);
-        (self.version, self.number) = (Some(join.version), join.number);
+        self.version = Some(join.version);
         // A key that a new epoch has not put went with the last.
         let undated = if is_same_epoch { missed } else { Span::at(missed.from) };
         for (key, old) in &before {

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lineside_proto::{Instant, Subscriber};
-use rustc_hash::FxHashMap;
+use lineside_proto::{Instant, StateSource, Subscriber};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::arbiter::STEADY_AFTER;
+use super::feed_topic::FeedTopic;
 use super::freshness::is_live;
-use super::roster::{PATIENCE, is_replaced, is_running, listed_at, stand_ins};
+use super::parts::{MOST_UNNAMED, Watches};
+use super::roster::{PATIENCE, is_replaced, is_running};
 use super::stream::Stream;
 use super::update::{Lapse, Pace, Status};
 use super::view::{Standing, View};
-use super::{MOST_UNNAMED, Watches};
 
 /// For so long a desk is in doubt that is new or has come to hear fewer publishers of state than one of them counts.
 /// By then they have named any that it misses, through almost any loss.
@@ -20,8 +21,7 @@ const COUNTED_FOR: Duration = Duration::from_secs(10);
 
 impl Watches {
     pub(super) fn review(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        let since_last = std::mem::replace(&mut self.reviewed_at, now)..=now;
-        self.longest_wait = subscriber.longest_wait();
+        (self.reviewed_at, self.longest_wait) = (now, subscriber.longest_wait());
         self.forget_absentees(now, subscriber);
         let mut roster = self.roster.after(subscriber.state_sources(), (now, subscriber.listened()), &self.forgetting);
         roster.has_strangers |= subscriber.missing_since().is_some_and(|since| now < since + PATIENCE);
@@ -60,35 +60,37 @@ impl Watches {
         if self.has_news {
             self.leave_former_lives(now, subscriber);
         }
-        self.follow_members(now, subscriber);
-        self.ended_lives.clear();
+        self.follow_feeds(now, subscriber);
         self.retired.drain(..).for_each(|(epoch, topic)| subscriber.want_snapshot(now, epoch, topic, None));
         if self.has_news {
             self.follow_roster(now, subscriber);
         }
         self.measure_room();
+        // While a feed has a live member, its merge says how far its topics are known.
+        let speaks_alone =
+            |it: &StateSource<'_>| !it.feed().and_then(|feed| self.roster.members(feed)).is_some_and(|it| it.is_live);
         let listed = subscriber
             .state_sources()
+            .filter(speaks_alone)
             .filter(|&it| is_running(it) && (!it.lacks_names() || self.roster.knows(it.source())))
-            .map(|it| (it.source().epoch, listed_at(now, it, subscriber)));
+            .map(|it| (it.source().epoch, it.listed_at(now)));
         let (late, prompt): (Vec<_>, Vec<_>) = listed.partition(|it| now - it.1 > subscriber.behind_after() / 2);
         let otherwise = if self.is_locked_out { self.all_listed_at() } else { subscriber.read_until() };
         (self.listed_at, self.late_listings) = (prompt.iter().map(|it| it.1).min().unwrap_or(otherwise), late);
         let remembered = subscriber.state_sources().filter(|it| !self.roster.has_forgotten(it.source().epoch));
-        let remembered = remembered.filter(|&it| stand_ins(now, it, subscriber).next().is_none());
+        let remembered = remembered.filter(speaks_alone);
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
         let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
         self.doubted = remembered.filter_map(|it| Some((it.source().epoch, it.in_doubt_since(now)?))).collect();
         self.in_doubt_since = unheard.min();
-        self.has_heard_anybody |= subscriber.counters().publishers > 0 || !self.roster.lives.is_empty();
-        self.review_streams(now, subscriber);
-        for slot in Vec::from_iter(self.table.merges.keys().copied()) {
-            self.has_news |= since_last.contains(&self.table.streams[slot].fresh_until);
-            self.merge(now, slot, None, |merge, to| merge.review(now, to));
-        }
+        self.has_heard_anybody |= subscriber.counters().publishers > 0 || !self.roster.lives.is_empty() || !self.roster.feeds.is_empty();
+        let waiting = self.waiting_streams(subscriber);
+        self.review_streams(now, subscriber, &waiting);
+        self.review_feeds(now, subscriber, &waiting);
         self.review_shared_topics(now, subscriber);
         self.await_standbys(now, subscriber);
-        self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step());
+        self.is_joining = self.table.streams.iter().any(|(_, it)| it.source.is_some() && !it.is_in_step())
+            || self.feeds.values().any(|it| it.is_busy);
         let is_told = |it: &Stream| it.views.iter().all(View::is_blank) && self.outbox.has_passed(it.told_by);
         self.table.streams.retain(|_, it| it.standing != Standing::Removed || !is_told(it));
         if std::mem::take(&mut self.has_news) || self.is_holding {
@@ -113,13 +115,11 @@ impl Watches {
             let hosts = from.map_or(it.hosts, |from| from.hosts()).filter(|_| it.standing != Standing::Removed);
             hosts.is_some_and(|hosts| !subscriber.would_permit(&it.publisher, hosts, &it.topic))
         });
-        refused.retain(|slot| !self.table.merges.contains_key(slot));
+        refused.retain(|&slot| self.table.streams[slot].merged.is_none());
+        refused.extend(self.doubt_feeds(subscriber));
         for slot in refused {
             if let Some((epoch, topic)) = self.table.disconnect(slot) {
                 subscriber.want_snapshot(now, epoch, topic, None);
-            }
-            if let Some(merge) = self.table.streams[slot].feed.and_then(|feed| self.table.merges.get_mut(&feed)) {
-                merge.is_tainted = true;
             }
             self.table.unlist(slot, true, &self.patterns);
             self.remove_stream(now, slot);
@@ -145,19 +145,27 @@ impl Watches {
         for from in subscriber.state_sources().filter(|it| it.may_end(now)) {
             let is_over = from.has_left(now) || is_replaced(from, subscriber);
             let streams = self.table.streams.iter_mut().filter(|(_, it)| it.is_owed_state_by(from));
-            if streams.map(|(_, it)| it.end_calm(now)).count() == 0 || is_over {
+            let is_owed = streams.map(|(_, it)| it.end_calm(now)).count() > 0 || self.is_needed_by_its_feed(from);
+            if !is_owed || is_over {
                 ended.push(from.source().epoch);
             }
         }
         ended.into_iter().for_each(|epoch| subscriber.end_source(now, epoch));
     }
 
-    /// Begins, ends and gives up joins.
-    fn review_streams(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
-        let is_heard = |it: &Stream| it.source.is_some_and(|(epoch, _)| !sources[&epoch].is_silent());
+    /// The slots of the streams that must wait for their turn to fetch a snapshot.
+    fn waiting_streams(&self, subscriber: &Subscriber) -> BTreeSet<usize> {
+        let heard = FxHashSet::from_iter(subscriber.state_sources().filter(|it| !it.is_silent()).map(|it| it.source().epoch));
+        let is_heard = |it: &Stream| it.source.is_some_and(|(epoch, _)| heard.contains(&epoch));
         let stuck = self.table.streams.iter().filter(|(_, it)| it.times_stuck > 0 && !it.is_in_step() && is_heard(it));
-        let waiting = self.pacing.waiting(stuck);
+        let stuck = stuck.map(|(slot, it)| (slot, it.is_joining(), it.times_stuck));
+        let heard_feeds = self.feeds.iter().filter(|(name, _)| self.roster.has_member_of(name));
+        self.pacing.waiting(stuck.chain(heard_feeds.flat_map(|(_, feed)| feed.topics.values()).filter_map(FeedTopic::stuck)))
+    }
+
+    /// Begins, ends and gives up joins.
+    fn review_streams(&mut self, now: Instant, subscriber: &mut Subscriber, waiting: &BTreeSet<usize>) {
+        let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
         let replaced = sources.values().filter(|&&it| is_replaced(it, subscriber));
         let replaced = Vec::from_iter(replaced.map(|it| it.source().epoch));
         let (mut wishes, mut moved) = (Vec::new(), Vec::new());
@@ -189,10 +197,10 @@ impl Watches {
             let from = it.source.map(|(epoch, _)| sources[&epoch]);
             from.is_some_and(|from| it.owed_since(now, from).is_some_and(is_old))
                 || successors.iter().any(|from| from.source().publisher == it.publisher)
+                || (it.merged.is_some() && self.roster.is_live(&it.publisher) && is_old(it.known_until))
         };
-        for slot in self.slots(|it| it.arrivals.is_some() && it.feed.is_none()) {
-            let mut parts = self.table.members_of(slot).into_iter().chain([slot]);
-            self.table.streams[slot].is_owed = parts.any(|it| is_owed(&self.table.streams[it]));
+        for slot in self.slots(|it| it.arrivals.is_some()) {
+            self.table.streams[slot].is_owed = is_owed(&self.table.streams[slot]);
         }
         self.table.review_arbiters(now, |it| is_live(now, subscriber, it));
     }
@@ -211,8 +219,9 @@ impl Watches {
     /// Takes back the room of keys and joins that have been dropped.
     pub(super) fn measure_room(&mut self) {
         let bytes = self.table.streams.iter().map(|(_, stream)| stream.bytes());
+        let of_feeds = self.feeds.values().flat_map(|it| it.topics.values()).map(FeedTopic::bytes_to_join).sum();
         let (kept, joining) =
-            bytes.fold((self.table.bytes_of_arbiters(), 0), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
+            bytes.fold((self.table.bytes_of_arbiters(), of_feeds), |sum, bytes| (sum.0 + bytes.0, sum.1 + bytes.1));
         (self.room.to_keep, self.room.to_join) =
             (self.cap_bytes.saturating_sub(kept), self.cap_bytes.saturating_sub(joining));
         self.room.has_run_out |= self.table.has_refused;
@@ -241,7 +250,7 @@ impl Watches {
         // While a twin was followed, a topic may have been retired and its name given to another, whose numbers begin again.
         let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
         let has_ended = |(epoch, topic)| {
-            sources.get(&epoch).is_some_and(|from| from.is_current() && from.feed().is_none() && from.has_ended(topic))
+            sources.get(&epoch).is_some_and(|from| from.is_current() && from.has_ended(topic))
         };
         for slot in
             self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && it.origin.is_some_and(has_ended))
@@ -255,7 +264,7 @@ impl Watches {
                 let mut seen = from.topic_count();
                 for (id, name) in from.state_topics_from(seen_before.get(&source.epoch).copied().unwrap_or(0)) {
                     // A name that has been declared again waits for the end of its last topic.
-                    if self.table.connect((source, None), (id, name), &self.patterns).is_none()
+                    if self.table.connect(source, (id, name), &self.patterns).is_none()
                         && self.table.is_waiting(source, name)
                     {
                         seen = seen.min(id.0);
@@ -281,17 +290,8 @@ impl Watches {
             let from = self.roster.epoch_of(&it.publisher).and_then(|epoch| sources.get(&epoch));
             from.is_some_and(|from| !from.may_publish(&it.topic))
         };
-        gone.retain(|slot| !self.table.merges.contains_key(slot) && !is_refused(&self.table.streams[*slot]));
+        gone.retain(|slot| self.table.streams[*slot].merged.is_none() && !is_refused(&self.table.streams[*slot]));
         gone.into_iter().for_each(|slot| self.remove_stream(now, slot));
-        self.let_feeds_go(now, subscriber, &forgetting);
-    }
-
-    /// Deletes the keys of a topic that has ended.
-    pub(super) fn retire(&mut self, now: Instant, subscriber: &Subscriber, slot: usize) {
-        match self.table.streams[slot].feed {
-            Some(feed) => self.retire_member(now, subscriber, (slot, feed)),
-            None => self.end_stream(now, slot, Lapse::Retired),
-        }
     }
 
     /// Removes a stream that may be in step.
@@ -306,14 +306,12 @@ impl Watches {
         let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
         let has_ended = |(epoch, topic)| sources.get(&epoch).is_some_and(|from| from.has_ended(topic));
         for slot in self.slots(|it| it.source.is_some_and(has_ended)) {
-            if self.table.streams[slot].source.is_some() {
-                self.retire(now, subscriber, slot);
-            }
+            self.end_stream(now, slot, Lapse::Retired);
         }
     }
 
     pub(super) fn remove_stream(&mut self, now: Instant, slot: usize) {
-        let is_forgotten = !self.roster.lives.contains_key(&self.table.streams[slot].publisher[..]);
+        let is_forgotten = !self.roster.has_life_of(&self.table.streams[slot].publisher);
         self.table.unlist(slot, is_forgotten, &self.patterns);
         self.table.streams[slot].remove();
         self.note_standing(now, slot);

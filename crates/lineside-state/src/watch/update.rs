@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Epoch, PathFault, Seq, SubscriptionId};
+use lineside_proto::{Deafness, Epoch, PathFault, Seq, SubscriptionId};
 
 /// Names a watch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -96,6 +96,15 @@ pub enum Lapse {
     Retired,
 }
 
+/// What the subscriber has said of times in which it heard no publisher.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Hearing {
+    /// Why it hears none now.
+    pub deafness: Option<Deafness>,
+    /// How many such times could have hidden a whole life.
+    pub blackouts: u64,
+}
+
 /// Which changes an application is told of.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
@@ -142,6 +151,7 @@ pub struct Entry<'a> {
     pub value: &'a [u8],
     /// Its stream is in step and fresh, and it is not disputed.
     pub is_live: bool,
-    /// Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later.
+    /// Another publisher of the topic has another value for the key, or has deleted it, and is live or spoke later. On a
+    /// feed's topic, a live member's keys are not the same as these.
     pub is_disputed: bool,
 }

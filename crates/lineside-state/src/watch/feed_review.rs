@@ -1,0 +1,247 @@
+//! The part of the periodic review that is about feeds: whose topics to show, what to ask of members, and what has ended.
+
+use std::collections::BTreeSet;
+
+use lineside_proto::{Instant, MergedFeed, StateSource, Subscriber};
+
+use super::feed_events::Names;
+use super::feed_topic::{FeedTopic, Progress, Wish};
+use super::freshness::lag_of;
+use super::parts::{FeedsOfWatch, Watches};
+use super::roster::{Holder, is_running};
+use super::stream::Stream;
+use super::update::Lapse;
+use super::view::Standing;
+
+/// A feed as one review finds it.
+#[derive(Clone, Copy)]
+struct Survey<'a, 'b> {
+    feed: MergedFeed<'a>,
+    /// Its members that have been admitted and have not ended, with those first that are best to ask for a snapshot.
+    members: &'b [StateSource<'a>],
+    /// Those of them that have a whole state, and are level with their source.
+    live: &'b [StateSource<'a>],
+}
+
+impl Watches {
+    /// Lets go of the feeds that the application has forgotten, that have ended, or whose names plain publishers have.
+    pub(super) fn follow_feeds(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        for name in &self.forgetting {
+            let is_current = |feed: MergedFeed<'_>| {
+                let lags = self.watches.keys().filter_map(|id| feed.lag_of_unnamed(now, id.subscription()));
+                self.roster.has_member_of(name) && lags.min().is_some_and(|lag| lag < subscriber.behind_after())
+            };
+            if subscriber.merged_feeds().any(|it| it.source().publisher == name && !is_current(it)) {
+                subscriber.forget_feed(name);
+                self.feeds.remove(name.as_str());
+                let streams = self.table.streams.iter_mut().filter(|(_, it)| it.publisher == name);
+                streams.for_each(|(_, it)| it.merged = None);
+            }
+        }
+        let mut feeds = std::mem::take(&mut self.feeds);
+        feeds.retain(|name, feed| {
+            let is_merged = subscriber.merged_feeds().any(|it| it.source().publisher == name);
+            if !is_merged || self.roster.holder_of(name) == Some(Holder::Plain) {
+                feed.topics.values_mut().for_each(|topic| self.let_go_of(now, topic));
+            }
+            is_merged
+        });
+        self.feeds = feeds;
+    }
+
+    pub(super) fn review_feeds(&mut self, now: Instant, subscriber: &mut Subscriber, waiting: &BTreeSet<usize>) {
+        let (mut feeds, mut wishes) = (std::mem::take(&mut self.feeds), Vec::new());
+        let before = Vec::from_iter(self.watches.values_mut().map(|it| std::mem::take(&mut it.feeds).unlisted));
+        for merged in subscriber.merged_feeds() {
+            let name = merged.source().publisher;
+            let members = subscriber.state_sources().filter(|it| it.feed() == Some(name) && it.is_current());
+            let mut members = Vec::from_iter(members.filter(|it| !self.roster.has_forgotten(it.source().epoch)));
+            // Desks that ask the same member share its snapshot.
+            members.sort_by_key(|it| (!it.is_live(now), it.is_closed(), it.source().publisher));
+            let live = members.iter().filter(|it| it.is_live(now) && !it.is_barred() && it.complete_topics().is_some());
+            let survey = Survey { feed: merged, members: &members, live: &Vec::from_iter(live.copied()) };
+            let Some(feed) = feeds.get_mut(name) else {
+                self.review_listing(now, subscriber, survey);
+                continue;
+            };
+            if !members.is_empty() {
+                feed.hosts = members.iter().filter_map(|it| Some((it.source().publisher.into(), it.hosts()?))).collect();
+            }
+            let can_answer = members.iter().any(|it| !it.is_silent());
+            feed.is_busy = false;
+            if self.roster.holder_of(name) != Some(Holder::Plain) {
+                for (topic_name, topic) in &mut feed.topics {
+                    let may_fetch = topic.slot.is_none_or(|slot| !waiting.contains(&slot));
+                    self.review_topic(now, subscriber, survey, ((name, topic_name), topic), (may_fetch, &mut wishes));
+                    feed.is_busy |= can_answer && (topic.fetch.is_some() || (topic.slot.is_some() && !topic.is_in_step()));
+                }
+            }
+            self.review_listing(now, subscriber, survey);
+        }
+        self.feeds = feeds;
+        self.has_news |= !self.watches.values().map(|it| &it.feeds.unlisted).eq(&before);
+        for wish in wishes {
+            match wish {
+                Wish::Snapshot(member, topic, since) => subscriber.want_snapshot(now, member, topic, Some(since)),
+                Wish::Summary(member, topic, since) => subscriber.want_end_of_snapshot(now, member, topic, since),
+                Wish::Offer(member, topic) => _ = subscriber.offer_snapshot(now, member, topic),
+                Wish::GiveUp(member, topic) => subscriber.want_snapshot(now, member, topic, None),
+                Wish::Interrupt(topic) => subscriber.interrupt(topic),
+            }
+        }
+    }
+
+    /// Whether a member that has closed may be the only one that can give a state which the desk lacks.
+    pub(super) fn is_needed_by_its_feed(&self, member: StateSource<'_>) -> bool {
+        let Some(name) = member.feed().filter(|_| member.complete_topics().is_some()) else { return false };
+        let mut topics = self.feeds.get(name).into_iter().flat_map(|it| it.topics.values());
+        !self.roster.has_member_of(name)
+            && (topics.any(|it| it.slot.is_some() && !it.is_in_step())
+                || self.watches.values().any(|it| it.feeds.unlisted.contains_key(name)))
+    }
+
+    /// The list of who may publish what has changed, so any keys may be those of a member that it now refuses. Has them
+    /// all compared again, and returns the slots of the streams that no member may publish.
+    pub(super) fn doubt_feeds(&mut self, subscriber: &Subscriber) -> Vec<usize> {
+        let (mut feeds, mut refused) = (std::mem::take(&mut self.feeds), Vec::new());
+        for feed in feeds.values_mut() {
+            for (name, topic) in &mut feed.topics {
+                topic.audit.keep_only(|_| false);
+                if !feed.hosts.iter().any(|(member, hosts)| subscriber.would_permit(member, *hosts, name)) {
+                    refused.extend(self.slot_of(topic).filter(|_| !feed.hosts.is_empty()));
+                }
+            }
+        }
+        self.feeds = feeds;
+        refused
+    }
+
+    /// The merge gives no more events of a topic that no subscription matches, and says when it begins again.
+    pub(super) fn drop_unwatched_topics(&mut self, now: Instant, subscriber: &mut Subscriber) {
+        for (name, topic) in self.feeds.values_mut().flat_map(|it| &mut it.topics) {
+            if self.patterns.matching(name).next().is_none() {
+                topic.fetch.iter().for_each(|it| subscriber.want_snapshot(now, it.member, it.topic, None));
+                *topic = FeedTopic::new(topic.id, topic.run);
+                topic.progress = Progress::Broken;
+            }
+        }
+    }
+
+    /// Notes for each watch whether it knows all the feed's topics, and removes the streams that the feed turns out to lack.
+    fn review_listing(&mut self, now: Instant, subscriber: &Subscriber, Survey { feed, members, live }: Survey<'_, '_>) {
+        let name = feed.source().publisher;
+        if members.is_empty() || self.roster.holder_of(name) == Some(Holder::Plain) {
+            return;
+        }
+        for (&id, watch) in self.watches.iter_mut().filter(|(id, _)| self.patterns.admits(**id, name)) {
+            let is_of_concern = |it: &StateSource<'_>| subscriber.may_publish(it.source().epoch, &watch.pattern);
+            let FeedsOfWatch { unlisted, listed_at, .. } = &mut watch.feeds;
+            if !feed.has_all_state(id.subscription()) {
+                let is_ready = |it: &StateSource<'_>| is_running(*it) && it.is_ready_member() && !it.is_suspect();
+                unlisted.insert(name.to_owned(), members.iter().any(|it| is_ready(it) && is_of_concern(it)));
+            } else if live.iter().any(is_of_concern) {
+                let at = feed.lag_of_unnamed(now, id.subscription()).map_or_else(Instant::default, |lag| now - lag);
+                *listed_at = Some(listed_at.map_or(at, |it| it.min(at)));
+            }
+        }
+        // They are left from a plain publisher of the feed's name, or from a merge that has ended.
+        if self.has_news && self.roster.is_succeeded_by_members(name) {
+            let is_left = |it: &Stream| {
+                let is_unfed = it.source.is_none() && it.merged.is_none() && it.standing != Standing::Removed;
+                is_unfed && it.publisher == name && it.views.iter().any(|it| feed.has_all_state(it.watch.subscription()))
+            };
+            self.slots(is_left).into_iter().for_each(|slot| self.remove_stream(now, slot));
+        }
+    }
+
+    fn review_topic(
+        &mut self,
+        now: Instant,
+        subscriber: &Subscriber,
+        survey @ Survey { feed, members, .. }: Survey<'_, '_>,
+        (names, topic): (Names<'_>, &mut FeedTopic),
+        (may_fetch, wishes): (bool, &mut Vec<Wish>),
+    ) {
+        self.slot_of(topic);
+        if topic.is_in_step() {
+            self.review_topic_in_step(now, subscriber, survey, (names, topic), wishes);
+        } else {
+            let is_offered = members.iter().any(|it| it.may_publish(names.1) && !it.is_barred());
+            if is_offered && self.attach(now, names, topic).is_none() {
+                topic.set_progress(Progress::Broken);
+            }
+            topic.review_join(now, (feed, members), (may_fetch, &mut self.pacing), wishes);
+            if matches!(topic.progress, Progress::Broken) && topic.slot.is_some() && now >= topic.calm_until {
+                wishes.push(Wish::Interrupt(topic.id));
+            }
+        }
+        if let Some((slot, cursor)) = topic.slot.zip(feed.cursor(topic.id)) {
+            let stream = &mut self.table.streams[slot];
+            stream.merged.iter_mut().for_each(|it| it.reached = cursor);
+            if stream.arrivals.is_some() && stream.is_in_step() {
+                stream.known_until = feed.lag_at(now, cursor).map_or(stream.known_until, |lag| now - lag);
+            }
+        }
+    }
+
+    fn review_topic_in_step(
+        &mut self,
+        now: Instant,
+        subscriber: &Subscriber,
+        Survey { feed, members, live }: Survey<'_, '_>,
+        (names, topic): (Names<'_>, &mut FeedTopic),
+        wishes: &mut Vec<Wish>,
+    ) {
+        let is_open_at = |it: &StateSource<'_>| feed.open_topic_of(it.source().epoch, topic.id).is_some();
+        let is_kept_up = !feed.has_closed() && members.iter().any(|it| !it.is_closed() && !it.is_given_up(now));
+        match topic.slot.map(|slot| &mut self.table.streams[slot]) {
+            Some(stream) if !is_kept_up => {
+                stream.has_last_state |= stream.is_in_step() && members.iter().all(|it| it.is_closed() || feed.has_closed());
+                self.lapse_topic(now, topic, Lapse::EpochEnded);
+            }
+            Some(stream) if !stream.is_in_step() => {
+                stream.has_last_state = false;
+                if lag_of(now, subscriber, stream).is_some_and(|lag| lag < subscriber.behind_after()) {
+                    self.show(now, names, topic);
+                }
+            }
+            // A topic with no keys and no event is shown for as long as some member has declared it.
+            Some(stream) if !topic.has_changed && stream.replica.values().is_empty() => {
+                if !live.is_empty() && !members.iter().any(|it| is_running(*it) && is_open_at(it)) {
+                    self.remove_topics_stream(now, topic, Lapse::Retired);
+                }
+            }
+            None if !topic.is_retired && !live.is_empty() && live.iter().all(is_open_at) => _ = self.show(now, names, topic),
+            _ => {}
+        }
+        if topic.slot.is_none() && self.patterns.selecting(names.0, names.1).next().is_none() {
+            return;
+        }
+        // A member speaks only for the topics that it may publish.
+        let permitted;
+        let live = if live.iter().any(|it| it.is_suspect()) {
+            permitted = Vec::from_iter(live.iter().copied().filter(|it| it.may_publish(names.1)));
+            &permitted
+        } else {
+            live
+        };
+        topic.audit.keep_only(|epoch| members.iter().any(|it| it.source().epoch == epoch));
+        for epoch in topic.review_audit(now, (feed, live), wishes) {
+            let member = live.iter().find(|it| it.source().epoch == epoch).expect("only live members are compared");
+            self.tell_of_difference(member.source().publisher, names.1, topic.number);
+        }
+        let differing = live.iter().filter(|it| topic.audit.differs(it.source().epoch)).count();
+        let merged = topic.slot.and_then(|slot| self.table.streams[slot].merged.as_mut());
+        merged.into_iter().for_each(|it| it.is_disputed = differing > 0);
+        if differing > 0 {
+            for id in self.patterns.selecting(names.0, names.1) {
+                self.watches.get_mut(&id).expect("a pattern goes with its watch").feeds.has_dispute = true;
+            }
+            // The member whose keys these were has gone, so those that are left have the word.
+            if differing == live.len() {
+                topic.set_progress(Progress::Broken);
+                self.lapse_topic(now, topic, Lapse::Loss);
+            }
+        }
+    }
+}
