@@ -72,6 +72,7 @@ impl Watchdog {
             missed: Default::default(),
             is_member: self.is_member,
             level: self.level,
+            member: None,
         }
     }
 }

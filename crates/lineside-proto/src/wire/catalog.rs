@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::codec::as_number;
-use super::{Field, List, Malformed, Reader, Writer, layout};
+use super::{Field, List, Malformed, Reader, Wide, Writer, layout};
 use crate::{StreamId, TopicKind};
 
 layout! {
@@ -25,6 +25,8 @@ layout! {
         1 => pub forgotten: Option<u32>,
         /// Present if no topic will ever have this number or a higher one.
         2 => pub most_topics: Option<u32>,
+        /// From a member: the highest number in its run on any topic that it has forgotten.
+        3 => pub forgotten_number: Wide,
     }
 }
 

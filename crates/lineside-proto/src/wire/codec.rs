@@ -267,6 +267,16 @@ impl<'a, T> List<'a, T> {
     }
 }
 
+impl<'a, T: Field<'a>> List<'a, T> {
+    /// Encodes items until one does not fit in the buffer, for a list that is a section.
+    pub fn fill(buffer: &'a mut [u8], items: impl IntoIterator<Item = T>) -> Self {
+        let mut writer = Writer::new(buffer);
+        _ = items.into_iter().all(|item| writer.try_put(&item));
+        let len = writer.finish();
+        Self::new(&buffer[..len])
+    }
+}
+
 impl<T> Default for List<'_, T> {
     fn default() -> Self {
         Self::new(&[])

@@ -124,6 +124,12 @@ impl Heartbeat<'_> {
         self.closed_at.is_some() || self.leaving_in.is_some()
     }
 
+    /// If it is from a member of a feed: the run, and what the member has read of it.
+    pub fn member_pledge(&self) -> Option<(u64, lineside_merge::Pledge)> {
+        let Pledge { alive_until, member, .. } = self.pledge?;
+        member.map(|account| (account.run, account.to_pledge(self.uptime, alive_until)))
+    }
+
     /// Whether its publisher's multicast can cross a router.
     pub fn is_routed(&self) -> bool {
         self.ttl > 1
@@ -131,6 +137,7 @@ impl Heartbeat<'_> {
 
     /// Leaves out sections until the packet fits in `room` bytes. Only the longest names, in a greeting or in the shortest
     /// datagrams, call for this. Scopes go first, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
+    /// A member's older spans go last.
     #[must_use]
     pub fn within(mut self, room: usize) -> Self {
         let cuts: [fn(&mut Self); 6] = [
@@ -147,6 +154,10 @@ impl Heartbeat<'_> {
             }
             cut(&mut self);
         }
+        while self.encoded_len() > room
+            && let Some(Pledge { member: Some(account), .. }) = &mut self.pledge
+            && account.spans.shed_oldest()
+        {}
         self
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Tag, layout};
+use super::{Account, Tag, layout};
 
 layout! {
     /// The application has promised to publish, or to say that it is alive, within a stated time.
@@ -16,6 +16,8 @@ layout! {
         pub is_member: bool,
         /// Present once a member has said that it is level with its source.
         pub level: Option<Level>,
+        /// Present if it is a member of the feed whose name comes before the last `/` of its own.
+        pub member: Option<Account>,
     }
 }
 

@@ -135,6 +135,7 @@ impl Writer<'_> {
 }
 
 /// Declares a struct whose fixed part is its fields, in order. A list of numbered `sections` may follow.
+/// A field that is declared `as` another type is encoded as that one.
 ///
 /// `includes` names another such struct. Its fixed part comes first, and its sections share the block, so they must have
 /// other numbers.
@@ -142,7 +143,7 @@ impl Writer<'_> {
 /// When a struct with sections is a field of another, the length of its block and the block come before its fixed part.
 macro_rules! layout {
     ($(#[$doc:meta])* pub struct $name:ident $(<$life:lifetime>)? {
-        $($(#[$field_doc:meta])* pub $field:ident: $type:ty,)*
+        $($(#[$field_doc:meta])* pub $field:ident: $type:ty $(as $encoding:ty)?,)*
     } $(sections {
         $($(#[$section_doc:meta])* $number:literal => pub $section:ident: $section_type:ty,)*
     } $(includes {
@@ -166,7 +167,7 @@ macro_rules! layout {
                 fn read_fixed(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
                     Ok(Self {
                         $($($included: Layout::read_fixed(reader)?,)?)?
-                        $($field: reader.get()?,)*
+                        $($field: $(<$type as From<$encoding>>::from)?(reader.get()?),)*
                         $($($section: Default::default(),)*)?
                     })
                 }
@@ -174,7 +175,7 @@ macro_rules! layout {
                 #[inline]
                 fn write_fixed(&self, writer: &mut Writer<'_>) {
                     $($(self.$included.write_fixed(writer);)?)?
-                    $(writer.put(&self.$field);)*
+                    $(writer.put(&$(<$encoding>::from)?(self.$field));)*
                 }
 
                 $(

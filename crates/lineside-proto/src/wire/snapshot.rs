@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{List, Tag, layout};
+use super::{List, Tag, Wide, layout};
 use crate::StreamId;
 
 layout! {
@@ -33,8 +33,9 @@ layout! {
     pub struct SnapshotNeed {
         /// A stream of snapshots.
         pub stream: StreamId,
-        /// The sender has the changes after this one, so the snapshot must have been begun no earlier.
-        pub since: u64,
+        /// The sender has the changes after this one, so the snapshot must have been begun no earlier. To a member it
+        /// is a number in the run.
+        pub since: u64 as Wide,
     }
 }
 
@@ -58,10 +59,10 @@ layout! {
         pub first: u64,
         /// The number after that of its last, which is `first` if it is empty.
         pub until: u64,
-        /// The last change before it was begun.
-        pub since: u64,
+        /// The last change before it was begun. From a member, this and `through` are numbers in the run.
+        pub since: u64 as Wide,
         /// The last change before it was finished.
-        pub through: u64,
+        pub through: u64 as Wide,
         /// The uptime at which its first message leaves the window.
         pub expires_at: Duration,
     }

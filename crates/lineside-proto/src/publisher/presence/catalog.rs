@@ -55,6 +55,8 @@ pub struct Catalog {
     pub new_streams: Vec<(StreamId, TopicKind)>,
     /// Desks may have been told of it, so it is never raised.
     most_topics: Option<u32>,
+    /// In a member: the highest number in its run on any topic that has been forgotten.
+    pub forgotten_number: u64,
 }
 
 impl Catalog {
@@ -195,6 +197,7 @@ impl Catalog {
         let page = wire::Catalog {
             first_topic: *next,
             forgotten,
+            forgotten_number: self.forgotten_number.into(),
             more,
             most_topics: self.most_topics,
             entries: List::default(),

@@ -206,7 +206,7 @@ impl Replies {
                 Body::Welcome(welcome).start(epoch, buffer).finish()
             }
             Reply::Located { nonce, uptime, starts } => {
-                let located = Located { nonce, uptime, streams: List::default() };
+                let located = Located::new(nonce, uptime);
                 let mut writer = Body::Located(located).start(epoch, buffer);
                 _ = starts.iter().all(|start| writer.try_put(start));
                 writer.finish()

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::{JoinPoint, Sink, Streams};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
-use crate::wire::{Body, List, Locate, Located, Since, Start, Tag};
+use crate::wire::{Body, Locate, Located, Since, Start, Tag};
 use crate::{Epoch, StreamId};
 
 /// The address has not answered, so each request is paid for by so many heartbeats from it.
@@ -46,7 +46,7 @@ impl EarlyStarts {
     pub fn write(&mut self, epoch: Epoch, nonce: Tag, question: Question, buffer: &mut [u8]) -> usize {
         let Question { uptime, topics, .. } = *self.question.get_or_insert(question);
         self.heartbeats = 0;
-        let locate = Locate { token: Tag::default(), nonce, topics, streams: List::default() };
+        let locate = Locate::new(Tag::default(), nonce, topics);
         let mut writer = Body::Locate(locate).start(epoch, buffer);
         _ = (0..topics).all(|index| writer.try_put(&Since { stream: StreamId(index), uptime, rewind: Duration::ZERO }));
         writer.finish()

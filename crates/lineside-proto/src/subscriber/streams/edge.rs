@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 
 use super::{Interest, Sink, Streams};
 use crate::subscriber::presence::SILENT_AFTER;
-use crate::wire::{Body, List, Locate, Located, Since, Tag};
+use crate::wire::{Body, Locate, Located, Since, Tag};
 use crate::{Cause, Epoch, StreamId, TopicKind};
 
 /// It asks about the uptimes that are multiples of this, which are its *marks*.
@@ -71,7 +71,7 @@ impl EdgeForecast {
         let questions =
             undated.into_iter().flat_map(|stream| (first..marks.end).map(move |mark| (stream, MARK * mark)));
         let (nonce, topics) = (Tag(secret.wrapping_sub(first.into())), streams.directory.topic_count());
-        let mut writer = Body::Locate(Locate { token, nonce, topics, streams: List::default() }).start(epoch, buffer);
+        let mut writer = Body::Locate(Locate::new(token, nonce, topics)).start(epoch, buffer);
         // A rewind to the epoch's birth stops at the window.
         _ = questions.take(most).all(|(stream, uptime)| writer.try_put(&Since { stream, uptime, rewind: uptime }));
         Some(writer.finish())

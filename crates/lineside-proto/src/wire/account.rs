@@ -1,0 +1,99 @@
+//! What a member's heartbeat says of how much of its source it has read.
+
+use std::time::Duration;
+
+use lineside_merge::{Lease, MAX_SPANS, Pledge, Span};
+
+use super::{Field, Malformed, Reader, Wide, Writer, layout};
+
+layout! {
+    /// It counts only records that were published before the heartbeat's `uptime` less its `unsent_for`. So a stream that
+    /// has been read as far as that time has been read as far as the last span's end.
+    #[derive(Copy)]
+    pub struct Account {
+        /// The run that all its numbers are in. It is the same throughout an epoch.
+        pub run: u64 as Wide,
+        /// The ranges that it has read without a break.
+        pub spans: Spans,
+        /// The highest number that has left its window.
+        pub expired: u64 as Wide,
+        /// The highest number on any topic that has left its catalog.
+        pub forgotten: u64 as Wide,
+        /// The uptime at which the application last said that it was level with its source, unless that has gone since.
+        pub level_at: Option<Duration>,
+        /// It has loaded all its keyed state.
+        pub has_whole_state: bool,
+        /// It is leaving, and its spans are final.
+        pub is_closed: bool,
+    }
+}
+
+impl Account {
+    /// A ledger's pledge, less its two times that a heartbeat has elsewhere.
+    pub fn new(run: u64, pledge: &Pledge) -> Self {
+        let &Pledge { expired, forgotten, lease, has_whole_state, is_closed, .. } = pledge;
+        let (spans, level_at) = (Spans::new(&pledge.spans), lease.map(|it| it.level_at));
+        Self { run, spans, expired, forgotten, level_at, has_whole_state, is_closed }
+    }
+
+    pub(super) fn to_pledge(self, uptime: Duration, alive_until: Duration) -> Pledge {
+        let Self { expired, forgotten, has_whole_state, is_closed, .. } = self;
+        let lease = self.level_at.map(|level_at| Lease { level_at, until: alive_until });
+        Pledge { uptime, spans: self.spans.as_slice().into(), expired, forgotten, lease, has_whole_state, is_closed }
+    }
+}
+
+/// Up to [`MAX_SPANS`] spans, in ascending order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Spans {
+    count: usize,
+    all: [Span; MAX_SPANS],
+}
+
+impl Spans {
+    /// Keeps the latest, if there are too many.
+    pub fn new(spans: &[Span]) -> Self {
+        let latest = &spans[spans.len().saturating_sub(MAX_SPANS)..];
+        let mut all = [Span { after: 0, through: 0 }; MAX_SPANS];
+        all[..latest.len()].copy_from_slice(latest);
+        Self { count: latest.len(), all }
+    }
+
+    /// Oldest first.
+    pub fn as_slice(&self) -> &[Span] {
+        &self.all[..self.count]
+    }
+
+    /// Says whether there was one to spare. The last is always kept.
+    pub(super) fn shed_oldest(&mut self) -> bool {
+        let can_shed = self.count > 1;
+        if can_shed {
+            *self = Self::new(&self.as_slice()[1..]);
+        }
+        can_shed
+    }
+}
+
+/// Their count, and then each end of each as its distance from the end before.
+impl Field<'_> for Spans {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
+        let mut spans = Self { count: reader.get::<u16>()?.into(), ..Self::new(&[]) };
+        let mut end = 0_u64;
+        let mut next_end = || {
+            end = end.checked_add(reader.get::<Wide>()?.0).ok_or(Malformed::Invalid("span beyond the end of a run"))?;
+            Ok(end)
+        };
+        for span in spans.all.get_mut(..spans.count).ok_or(Malformed::Invalid("too many spans"))? {
+            *span = Span { after: next_end()?, through: next_end()? };
+        }
+        Ok(spans)
+    }
+
+    fn write(&self, writer: &mut Writer<'_>) {
+        writer.put(&(self.count as u64));
+        let mut previous = 0;
+        for end in self.as_slice().iter().flat_map(|span| [span.after, span.through]) {
+            writer.put(&Wide(end.wrapping_sub(std::mem::replace(&mut previous, end))));
+        }
+    }
+}
