@@ -6,8 +6,11 @@ use std::time::Duration;
 use crate::table::Table;
 use crate::{Kind, Lease, Located, MAX_SPANS, Pledge, Position, Span, TopicKey};
 
-/// The history has at most this many entries for a window, which is one a millisecond for a window of 10 s.
-const MARKS_PER_WINDOW: u32 = 10_000;
+/// The history is exact to this part of a window, which is a millisecond for a window of 10 s.
+const STEPS_PER_WINDOW: u32 = 10_000;
+
+/// Each step takes at most two marks. This leaves room for a backlog of two windows.
+const MAX_MARKS: usize = 4 * STEPS_PER_WINDOW as usize;
 
 /// A call that would make a member state something false. The call has changed nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -60,7 +63,7 @@ struct Chain {
 struct Mark {
     uptime: Duration,
     through: u64,
-    lease_until: Duration,
+    lease: Option<Lease>,
 }
 
 /// What one epoch of a member knows of its source. It needs no disk and no other member.
@@ -70,11 +73,14 @@ struct Mark {
 pub struct Ledger {
     run: u64,
     window: Duration,
+    step: Duration,
     pledge: Pledge,
     chains: Table<Chain>,
     has_state: bool,
-    /// One for each [`Ledger::note_time`] of the last window, and one before it.
+    /// The marks of the last window, or of a longer backlog, and one before those.
     history: VecDeque<Mark>,
+    /// What was published from this uptime on has yet to be sent.
+    unsent_from: Duration,
 }
 
 impl Ledger {
@@ -84,12 +90,24 @@ impl Ledger {
             return Err(LedgerError::ZeroRun);
         }
         let (pledge, chains, history) = (Pledge::default(), Table::new(), VecDeque::new());
-        Ok(Self { run, window, pledge, chains, has_state: false, history })
+        let (step, unsent_from) = (window / STEPS_PER_WINDOW, Duration::MAX);
+        Ok(Self { run, window, step, pledge, chains, has_state: false, history, unsent_from })
     }
 
     /// The run that it was opened in.
     pub fn run(&self) -> u64 {
         self.run
+    }
+
+    /// The last number that it has read, if it has a position.
+    #[inline]
+    pub fn through(&self) -> Option<u64> {
+        self.pledge.through()
+    }
+
+    /// The highest number on any topic that has been [forgotten](Self::forget).
+    pub fn forgotten(&self) -> u64 {
+        self.pledge.forgotten
     }
 
     /// Adds a name, unless it is still there from before a retirement.
@@ -107,15 +125,26 @@ impl Ledger {
     /// If the topic has been forgotten.
     #[inline]
     pub fn publish(&mut self, topic: TopicKey, number: u64) -> Result<u64, LedgerError> {
+        let after = self.after(topic, number)?;
+        self.resume_after(number - 1)?;
+        self.extend_to(number);
+        self.chains[topic].last = number;
+        Ok(after)
+    }
+
+    /// What [`publish`](Self::publish) would return. It changes nothing.
+    #[inline]
+    pub fn after(&self, topic: TopicKey, number: u64) -> Result<u64, LedgerError> {
         self.check(number)?;
-        match self.pledge.through() {
-            _ if number == 0 => return Err(LedgerError::OutOfRange(number)),
-            Some(through) if through == number => return Err(LedgerError::NotRising { number, through }),
-            _ => self.resume_after(number - 1)?,
+        match self.pledge.spans.last() {
+            _ if number == 0 => Err(LedgerError::OutOfRange(number)),
+            Some(last) if last.through == number => Err(LedgerError::NotRising { number, through: number }),
+            Some(last) if last.through == number - 1 => Ok(self.chains[topic].last.max(last.after)),
+            Some(last) if self.has_state => {
+                Err(LedgerError::JumpWithState { first: last.through + 1, last: number - 1 })
+            }
+            _ => Ok(number - 1),
         }
-        let span = self.pledge.spans.last_mut().expect("resume_after leaves a span");
-        span.through = number;
-        Ok(std::mem::replace(&mut self.chains[topic].last, number).max(span.after))
     }
 
     /// The source has no events between the last number and this one, inclusive. As a member's first call, this says
@@ -202,16 +231,48 @@ impl Ledger {
         Pledge { uptime, ..self.pledge.clone() }
     }
 
-    /// Remembers how far the member has read by now. Call it after each batch of calls, and at each heartbeat.
+    /// The pledge for a heartbeat whose list is sure to count only what was published before `unsent_from`. Each record
+    /// must have had its [`note_time`](Self::note_time).
+    pub fn pledge_before(&self, uptime: Duration, unsent_from: Duration) -> Pledge {
+        let mut pledge = self.pledge(uptime);
+        let mark = self.history.partition_point(|mark| mark.uptime < unsent_from).checked_sub(1);
+        let mark = mark.map(|index| self.history[index]);
+        if mark.map(|it| it.through) != pledge.through() {
+            pledge.spans.retain(|span| mark.is_some_and(|mark| span.after <= mark.through));
+            pledge.spans.last_mut().zip(mark).into_iter().for_each(|(last, mark)| last.through = mark.through);
+            // A source that has gone since has gone at once.
+            pledge.lease = pledge.lease.and(mark.and_then(|it| it.lease));
+            pledge.is_closed = false;
+        }
+        pledge
+    }
+
+    /// Keeps the history that [`pledge_before`](Self::pledge_before) needs for this uptime, though it is over a window ago.
+    pub fn note_unsent(&mut self, from: Duration) {
+        self.unsent_from = from;
+    }
+
+    /// Remembers how far the member has read by now. Call it after each call that changes that, or the lease.
+    #[inline]
     pub fn note_time(&mut self, uptime: Duration) {
         let Some(through) = self.pledge.through() else { return };
-        if self.history.back().is_some_and(|last| uptime <= last.uptime + self.window / MARKS_PER_WINDOW) {
-            return;
+        let mut latest = self.history.iter().rev().map(|mark| mark.uptime);
+        let uptime = latest.next().map_or(uptime, |last| last.max(uptime));
+        if latest.next().is_some_and(|before_last| uptime <= before_last + self.step) {
+            self.history.pop_back();
+        } else {
+            self.trim_history(uptime);
         }
-        let lease_until = self.pledge.lease.map_or(Duration::ZERO, |lease| lease.until);
-        self.history.push_back(Mark { uptime, through, lease_until });
-        while self.history.get(1).is_some_and(|next| next.uptime + self.window <= uptime) {
+        self.history.push_back(Mark { uptime, through, lease: self.pledge.lease });
+    }
+
+    fn trim_history(&mut self, now: Duration) {
+        while self.history.get(1).is_some_and(|next| next.uptime + self.window <= now && next.uptime < self.unsent_from)
+        {
             self.history.pop_front();
+        }
+        if self.history.len() == MAX_MARKS {
+            self.history.remove(1);
         }
     }
 
@@ -221,7 +282,7 @@ impl Ledger {
         let later = self.history.partition_point(|mark| mark.uptime <= uptime);
         let mark = self.history[later.checked_sub(1)?];
         // The mark may be from long before, if the process was paused.
-        Some(Located { through: mark.through, was_level: uptime < mark.lease_until })
+        Some(Located { through: mark.through, was_level: mark.lease.is_some_and(|lease| uptime < lease.until) })
     }
 
     #[inline]

@@ -33,9 +33,26 @@ pub enum Error {
     BadKey { bytes: usize },
     #[error("the state is full at {limit_bytes} bytes: delete some keys, or raise `state_bytes`")]
     StateFull { limit_bytes: usize },
-    #[error("number {number} is refused: this topic's next must be at least {least}, and below 2^63")]
+    #[error(
+        "number {number} is refused: the next must be at least {least}, and below 2^63. \
+         Numbers rise across all of a feed's topics, and begin again only in a new run"
+    )]
     BadNumber { number: u64, least: u64 },
-    #[error("a member of a feed must number all that it publishes, or desks would get it from every member")]
+    #[error(
+        "a member with keyed state cannot jump over numbers {first} to {last}, since its keys would be wrong: \
+         call skip_to if they were unused, or else open the member again and load its state"
+    )]
+    MissedChanges { first: u64, last: u64 },
+    #[error(
+        "number {number} is refused: this member is loading its state as of number {loading_at}. \
+         Load every key under that one number, and call mark_complete before the changes that follow it"
+    )]
+    MixedLoad { number: u64, loading_at: u64 },
+    #[error("this member has finished its run: open it again in the next")]
+    RunFinished,
+    #[error(
+        "a member of a feed must number all that it publishes and retires, or desks would get it from every member"
+    )]
     NeedsNumber,
     #[error("only a member of a feed numbers what it publishes: open the publisher as one")]
     NotAMember,

@@ -1,19 +1,19 @@
 //! What the members of a feed have in common: how they are named, and how they number what they publish.
-//!
-//! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::wire::Tag;
-use crate::{Error, TopicId, topic};
+use crate::wire::{Prefix, Tag};
+use crate::{Error, topic};
+
+/// The longest message or change of a member, which leaves room for its number.
+pub const MAX_MESSAGE_BYTES: usize = crate::MAX_MESSAGE_BYTES - Prefix::MAX_BYTES;
 
 /// What a number adds to a message.
 pub const NUMBER_BYTES: usize = 8;
 
-/// The highest number, which a signed integer can hold too.
+/// The highest number or run, which a signed integer can hold too.
 pub const MAX_NUMBER: u64 = i64::MAX as u64;
 
 /// A member that says that it is level with its source trails it by less than this.
@@ -60,34 +60,4 @@ pub fn tag(name: &str) -> Tag {
 pub fn split_number(payload: &[u8]) -> Option<(u64, &[u8])> {
     let (number, rest) = payload.split_first_chunk()?;
     Some((u64::from_le_bytes(*number), rest)).filter(|it| it.0 <= MAX_NUMBER)
-}
-
-/// Holds a member to numbers that rise on each topic.
-#[derive(Debug, Default)]
-pub struct Numbering {
-    /// By topic, one more than its last number.
-    next: FxHashMap<TopicId, u64>,
-}
-
-impl Numbering {
-    /// The number to send. State that `is_loading` may come in any order, and is as late as the latest of it.
-    #[inline]
-    pub fn check(&self, topic: TopicId, number: u64, is_loading: bool) -> Result<u64, Error> {
-        let least = self.next.get(&topic).copied().unwrap_or(0).max(1);
-        if number > MAX_NUMBER || (number < least && !is_loading) {
-            return Err(Error::BadNumber { number, least });
-        }
-        Ok(number.max(least.saturating_sub(1)))
-    }
-
-    /// A number that was [checked](Self::check) has been published.
-    #[inline]
-    pub fn note(&mut self, topic: TopicId, number: u64) {
-        self.next.insert(topic, number + 1);
-    }
-
-    /// The topic is retired.
-    pub fn forget(&mut self, topic: TopicId) {
-        self.next.remove(&topic);
-    }
 }

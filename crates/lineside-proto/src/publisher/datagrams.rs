@@ -159,7 +159,9 @@ impl Publisher {
             ),
             Body::Locate(locate) if locate.token == token => {
                 self.note_unsent(now);
-                self.replies.push(now, from, Reply::located(now, self.born_at, &locate, &self.catalog, &self.window))
+                let reply = (self.locate_in_run(now, &locate))
+                    .unwrap_or_else(|| Reply::located(now, self.born_at, &locate, &self.catalog, &self.window));
+                self.replies.push(now, from, reply)
             }
             // Its source may be forged, so it buys few searches, and an answer that is no longer than itself and replaces none.
             Body::Locate(locate)
@@ -170,7 +172,7 @@ impl Publisher {
                 self.replies.append(now, from, reply.within(locate.streams.as_bytes().len()))
             }
             Body::SnapshotRequest(request) if request.token == token => {
-                let snapshots = self.snapshots.offer((now, now - self.born_at), &request);
+                let snapshots = self.snapshots.offer((now, now - self.born_at), &request, self.through(), &self.window);
                 snapshots.is_empty() || self.replies.push(now, from, Reply::Snapshots(snapshots))
             }
             Body::Nak(nak) if nak.token == token => {

@@ -10,7 +10,7 @@ use super::window;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS};
-use crate::wire::{self, Body, Heartbeat, List, Pledge, StreamState, Tag};
+use crate::wire::{self, Body, Heartbeat, List, StreamState, Tag};
 use crate::{Group, Instant, Purpose, StreamId, Transmit};
 
 /// By default a publisher lingers until it has listed each stream's end so many times.
@@ -72,9 +72,10 @@ impl Publisher {
             self.heartbeat_timer.hurry();
         }
         self.note_unsent(now);
+        self.expire_records(now);
         self.window.expire(now);
         let remembered_from = self.window.edge(now) - self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);
-        self.catalog.forget_before(remembered_from, |stream| self.window.newest(stream));
+        self.forget_topics(remembered_from);
         self.snapshots.expire(now - window::GRACE, &mut self.window);
         self.lanes.forget_old_packets(now);
         self.audience.take_census(now);
@@ -105,7 +106,7 @@ impl Publisher {
         }
         self.counters.other_groups = u64::from(now < self.disagrees_until);
         let is_open = self.life == Life::Open;
-        let has_lapsed = self.watchdog.as_ref().is_some_and(|it| it.pledge().alive_until <= now - self.born_at);
+        let has_lapsed = self.pledge_for(now).is_some_and(|it| it.alive_until <= now - self.born_at);
         self.counters.lapsed = u64::from(is_open && has_lapsed);
         self.counters.loading =
             u64::from(is_open && self.snapshots.summary().is_some_and(|it| it.complete_topics.is_none()));
@@ -184,7 +185,7 @@ impl Publisher {
     }
 
     /// Every message published before this uptime has been sent, or is about to be.
-    fn sent_until(&self, now: Instant) -> Duration {
+    pub(super) fn sent_until(&self, now: Instant) -> Duration {
         let until = self.stalled_at.unwrap_or(now).min(self.collected_until);
         let playhead = &self.lanes.playhead;
         playhead.queued_from.or(playhead.waiting_since(&self.window)).unwrap_or(now).min(until).min(now) - self.born_at
@@ -218,10 +219,7 @@ impl Publisher {
             is_hurried: self.lanes.is_hurried(),
             groups: self.settings.groups,
             ttl: self.settings.ttl.into(),
-            pledge: self
-                .watchdog
-                .as_ref()
-                .map(|it| Pledge { missed: self.witness.fellows.first_missed(), ..it.pledge() }),
+            pledge: self.pledge_for(now),
             neighbour: None,
             boot: None,
             neighbour_uptime: None,
@@ -238,6 +236,7 @@ impl Publisher {
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        self.expire_records(now);
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
         let stopped_for = self.heartbeat_timer.stopped_for(now);

@@ -10,6 +10,7 @@ use super::catch_up::CatchUp;
 use super::live::Lanes;
 use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
+use super::member::Member;
 use super::presence::{
     Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
 };
@@ -44,6 +45,8 @@ pub struct Publisher {
     pub(super) stalled_at: Option<Instant>,
     pub(super) is_deaf: bool,
     pub(super) watchdog: Option<Watchdog>,
+    /// Present in a member of a feed.
+    pub(super) member: Option<Box<Member>>,
     pub(super) life: Life,
     /// The latest time that it was told while it was open.
     pub(super) open_until: Instant,
@@ -119,6 +122,7 @@ impl Publisher {
             stalled_at: None,
             is_deaf: false,
             watchdog: None,
+            member: None,
             life: Life::Open,
             open_until: now,
             closed_at: None,
@@ -146,7 +150,7 @@ impl Publisher {
             has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),
             roll_call: RollCall::default(),
-            witness: Witness::new(now, (name, epoch), rng.random()),
+            witness: Witness::new(now, epoch, rng.random()),
             newcomers: Newcomers::default(),
             other_formats: OtherFormats::new(&settings, FOREIGNER_LASTS),
             reminders: Vec::new(),

@@ -24,6 +24,29 @@ impl Publisher {
         topic: TopicId,
         payload: &[u8],
     ) -> Result<Seq, Error> {
+        if self.is_member() {
+            return Err(Error::NeedsNumber);
+        }
+        let seq = self.store(now, published_at, topic, payload)?;
+        self.note_alive(self.date_of(published_at));
+        Ok(seq)
+    }
+
+    /// The time that a message bears.
+    #[inline]
+    fn date_of(&self, published_at: Instant) -> Instant {
+        self.stalled_at.map_or(published_at, |at| at.max(published_at - self.settings.window / 2))
+    }
+
+    /// Adds a message to the window as it is, and queues it for its lane.
+    #[inline]
+    pub(super) fn store(
+        &mut self,
+        now: Instant,
+        published_at: Instant,
+        topic: TopicId,
+        payload: &[u8],
+    ) -> Result<Seq, Error> {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
@@ -31,17 +54,14 @@ impl Publisher {
             return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
         }
         let LiveTopic { stream, base, .. } = self.catalog.open(topic)?;
-        let published_at = self.stalled_at.map_or(published_at, |at| at.max(published_at - self.settings.window / 2));
+        let published_at = self.date_of(published_at);
         if !self.window.fits(payload.len()) {
             self.note_unsent(now);
+            self.expire_records(now);
         }
         let seq =
             self.window.append(published_at, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
         self.open_until = now;
-        // A member that publishes may be working through a backlog.
-        if !self.is_member() {
-            self.note_alive(published_at);
-        }
         if self.awaits_neighbours(now) {
             self.heartbeat_timer.hurry();
         }
@@ -65,6 +85,9 @@ impl Publisher {
     /// For a replay: makes subscribers lose so many messages of a topic's stream, and any earlier ones that they still
     /// lack. Returns the last number lost, or `None`, with nothing done, while messages are waiting to be sent.
     pub fn skip(&mut self, now: Instant, topic: TopicId, count: u32) -> Result<Option<Seq>, Error> {
+        if self.is_member() {
+            return Err(Error::NeedsNumber);
+        }
         let LiveTopic { stream, base, .. } = self.catalog.open(topic)?;
         Ok(self.lanes.playhead.is_drained().then(|| {
             self.window.skip(now, stream, count);
@@ -92,23 +115,21 @@ impl Publisher {
         self.is_deaf = is_deaf;
     }
 
-    /// Promises that the application will publish, or [say that it is alive](Self::note_alive), at least so often. A
-    /// member must say so, has a [name](crate::member::name) of its feed's, and numbers its payloads. Call it first.
-    pub fn pledge(&mut self, within: Duration, is_member: bool) -> Result<(), Error> {
-        self.watchdog = Some(Watchdog::new(self.born_at, within, is_member)?);
+    /// Promises that the application will publish, or [say that it is alive](Self::note_alive), at least so often. Call it first.
+    pub fn pledge(&mut self, within: Duration) -> Result<(), Error> {
+        self.watchdog = Some(Watchdog::new(self.born_at, within)?);
         Ok(())
-    }
-
-    /// Whether it is one of several that publish the same feed.
-    pub fn is_member(&self) -> bool {
-        self.watchdog.as_ref().is_some_and(|it| it.is_member)
     }
 
     /// The application was running at this time, and had published all that its source had given it.
     #[inline]
     pub fn note_alive(&mut self, at: Instant) {
-        if self.watchdog.as_mut().is_some_and(|it| it.note_life(at)) {
+        let Some(watchdog) = &mut self.watchdog else { return };
+        if watchdog.note_life(at) {
             self.heartbeat_timer.hurry();
+        }
+        if let Some(member) = &mut self.member {
+            member.note_alive(at - self.born_at, watchdog.within);
         }
     }
 
@@ -116,6 +137,7 @@ impl Publisher {
     pub fn note_source_gone(&mut self, now: Instant) -> Result<(), Error> {
         let unpledged = Error::BadSetting { setting: "alive_within", limit: "set, to say that a source has gone" };
         self.watchdog.as_mut().ok_or(unpledged)?.note_source_gone(now);
+        self.member.iter_mut().for_each(|it| it.note_source_gone(now - self.born_at));
         self.heartbeat_timer.hurry();
         Ok(())
     }
@@ -142,6 +164,7 @@ impl Publisher {
         if self.life == Life::Open {
             self.life = Life::Draining;
             self.note_closing(self.open_until);
+            self.member.iter_mut().for_each(|it| it.ledger.close());
             self.lanes.flush_all();
             self.heartbeat_timer.hurry();
         }

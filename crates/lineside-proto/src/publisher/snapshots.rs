@@ -20,6 +20,8 @@ struct Shelf {
     latest: Option<(Snapshot, Duration)>,
     /// Its `until`, `through` and `expires_at` are not known yet.
     unfinished: Option<Snapshot>,
+    /// The last message of the stream of changes when the latest or unfinished one was begun, whichever is later.
+    begun_after: u64,
     /// No snapshot from this message on has been withdrawn.
     withdrawn_until: u64,
 }
@@ -46,7 +48,8 @@ pub(super) struct Snapshots {
 impl Snapshots {
     /// `stream` has the snapshots of `topic`.
     pub fn add(&mut self, stream: StreamId, topic: TopicId) {
-        self.shelves.insert(stream, Shelf { topic, latest: None, unfinished: None, withdrawn_until: 0 });
+        self.shelves
+            .insert(stream, Shelf { topic, latest: None, unfinished: None, begun_after: 0, withdrawn_until: 0 });
     }
 
     /// Its topic is retired. The snapshots that are finished live on, for those who are fetching them.
@@ -75,9 +78,23 @@ impl Snapshots {
     }
 
     /// The snapshots that will do. The others become wanted. A part of the state is never offered for the whole.
-    pub fn offer(&mut self, (now, uptime): (Instant, Duration), request: &SnapshotRequest<'_>) -> Vec<Snapshot> {
+    /// A member gives the number that it has read `through`.
+    pub fn offer(
+        &mut self,
+        (now, uptime): (Instant, Duration),
+        request: &SnapshotRequest<'_>,
+        through: Option<u64>,
+        window: &Window,
+    ) -> Vec<Snapshot> {
         let offers = request.needs.clone().filter(|_| self.complete_topics.is_some()).filter_map(|need| {
-            let shelf = self.shelves.get(&need.stream)?;
+            let shelf = self.shelves.get_mut(&need.stream)?;
+            // A member's numbers move on with its other topics, and a snapshot stays true until its own topic changes.
+            if let Some(number) = through.filter(|_| window.newest(need.stream.changes()) == shelf.begun_after)
+                && let Some(last) = shelf.unfinished.as_mut().or(shelf.latest.as_mut().map(|it| &mut it.0))
+                && last.since < need.since
+            {
+                (last.since, last.through) = (number, number);
+            }
             let will_do = |snapshot: &Snapshot| snapshot.since >= need.since;
             let ready = shelf.latest.filter(|(it, offered_until)| will_do(it) && uptime < *offered_until);
             if ready.is_none() && !shelf.unfinished.is_some_and(|it| will_do(&it)) {
@@ -124,9 +141,10 @@ impl Snapshots {
         self.wanted.iter().copied()
     }
 
-    pub fn begin(&mut self, stream: StreamId, window: &Window) {
+    pub fn begin(&mut self, stream: StreamId, since: u64, window: &Window) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
-        let (first, since) = (window.newest(stream) + 1, window.newest(stream.changes()));
+        let first = window.newest(stream) + 1;
+        shelf.begun_after = window.newest(stream.changes());
         let snapshot = Snapshot {
             stream,
             topic: shelf.topic.snapshots().0,
@@ -146,10 +164,16 @@ impl Snapshots {
     }
 
     /// Its life begins only now, however long it took to write.
-    pub fn finish(&mut self, (now, uptime): (Instant, Duration), stream: StreamId, life: Duration, window: &Window) {
+    pub fn finish(
+        &mut self,
+        (now, uptime): (Instant, Duration),
+        (stream, through): (StreamId, u64),
+        life: Duration,
+        window: &Window,
+    ) {
         let shelf = self.shelves.get_mut(&stream).expect("it is a stream of snapshots");
         let begun = shelf.unfinished.take().expect("a snapshot is begun before it is finished");
-        let (until, through) = (window.newest(stream) + 1, window.newest(stream.changes()));
+        let until = window.newest(stream) + 1;
         shelf.latest = Some((Snapshot { until, through, expires_at: uptime + life, ..begun }, uptime + life / 2));
         if until > begun.first {
             self.lives.insert((stream, begun.first), Life { until, expires_at: now + life, used_at: now });

@@ -28,6 +28,7 @@ impl Publisher {
         }
         topics.iter().try_for_each(|topic| self.scope.check(topic))?;
         let ids = self.catalog.declare(now, stream, topics)?;
+        self.member.iter_mut().for_each(|it| it.declare(ids[0], stream, TopicKind::Plain));
         self.open_new_streams(now);
         if self.announcer.has_news(&self.catalog) {
             self.heartbeat_timer.hurry();
@@ -45,6 +46,7 @@ impl Publisher {
         }
         self.scope.check(topic)?;
         let id = self.catalog.declare_state(now, topic)?;
+        self.member.iter_mut().for_each(|it| it.declare(id, topic, TopicKind::State));
         self.snapshots.add(self.snapshot_stream(id), id);
         self.open_new_streams(now);
         self.heartbeat_timer.hurry();
@@ -53,6 +55,10 @@ impl Publisher {
 
     /// Ends a topic. Its messages stay repairable for their window, and it is forgotten another window later.
     pub fn retire(&mut self, now: Instant, topic: TopicId) -> Result<(), Error> {
+        if self.is_member() { Err(Error::NeedsNumber) } else { self.end_topic(now, topic) }
+    }
+
+    pub(super) fn end_topic(&mut self, now: Instant, topic: TopicId) -> Result<(), Error> {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
@@ -66,9 +72,17 @@ impl Publisher {
         Ok(())
     }
 
+    /// Forgets the topics that were retired before this time.
+    pub(super) fn forget_topics(&mut self, before: Instant) {
+        let forget = |topic, name: Option<(&str, _)>| self.member.iter_mut().for_each(|it| it.forget(topic, name));
+        self.catalog.forget_before(before, |stream| self.window.newest(stream), forget);
+        self.catalog.forgotten_number = self.member.as_ref().map_or(0, |it| it.ledger.forgotten());
+    }
+
     /// Says that its topics now hold the whole of its state. Until then no snapshot is offered.
     pub fn mark_complete(&mut self) {
         self.snapshots.mark_complete(self.catalog.topic_count());
+        self.member.iter_mut().for_each(|it| it.ledger.complete_state());
         self.heartbeat_timer.hurry();
     }
 
@@ -85,7 +99,7 @@ impl Publisher {
 
     /// Begins a snapshot of a topic that keeps state. Changes may go on until it is finished.
     pub fn begin_snapshot(&mut self, topic: TopicId) {
-        self.snapshots.begin(self.snapshot_stream(topic), &self.window);
+        self.snapshots.begin(self.snapshot_stream(topic), self.last_change(topic), &self.window);
     }
 
     /// Adds a message to the snapshot that has been begun. It is sent only to those who fetch it.
@@ -106,7 +120,8 @@ impl Publisher {
     /// From now on the snapshot is offered.
     pub fn finish_snapshot(&mut self, now: Instant, topic: TopicId) {
         let life = self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);
-        self.snapshots.finish((now, now - self.born_at), self.snapshot_stream(topic), life, &self.window);
+        let (stream, through) = (self.snapshot_stream(topic), self.last_change(topic));
+        self.snapshots.finish((now, now - self.born_at), (stream, through), life, &self.window);
     }
 
     /// Frees the snapshots that nobody is fetching, though they have not expired.
@@ -152,6 +167,14 @@ impl Publisher {
                 self.heartbeat_timer.add_stream(now, stream.index());
             }
             self.announcer.add_stream(stream, &self.window);
+        }
+    }
+
+    /// How far a topic's state has got: as a number in a member's run, or else in the topic's stream.
+    fn last_change(&self, topic: TopicId) -> u64 {
+        match &self.member {
+            Some(member) => member.ledger.through().unwrap_or(0),
+            None => self.window.newest(self.snapshot_stream(topic).changes()),
         }
     }
 

@@ -108,6 +108,11 @@ impl Catalog {
         self.retirements.forgotten().0
     }
 
+    /// Unless the topic has been forgotten.
+    pub fn stream_of(&self, topic: TopicId) -> Option<StreamId> {
+        self.topics.get(&topic).map(|it| it.stream)
+    }
+
     /// Whether the stream exists, and the first `known` items declare all the topics that it had before `time`.
     pub fn was_known_before(&self, stream: StreamId, known: u32, time: Instant) -> bool {
         let are_others_younger = || {
@@ -171,13 +176,23 @@ impl Catalog {
         self.items += 1;
     }
 
-    /// Forgets the topics that were retired before this time. `newest` gives a stream's last message.
-    pub fn forget_before(&mut self, time: Instant, newest: impl Fn(StreamId) -> u64) {
+    /// Forgets the topics that were retired before this time. `newest` gives a stream's last message. `forget` is told
+    /// of each, with its name and kind if no later topic has that name.
+    pub fn forget_before(
+        &mut self,
+        time: Instant,
+        newest: impl Fn(StreamId) -> u64,
+        mut forget: impl FnMut(TopicId, Option<(&str, TopicKind)>),
+    ) {
         while let Some(topic) = self.retirements.oldest_before(time - self.born_at) {
             for id in self.with_snapshots(topic) {
                 let Topic { name, stream, .. } = self.topics.remove(&id).expect("a topic is retired once");
-                if self.topic_ids.get(&name) == Some(&id) {
+                let was_last = self.topic_ids.get(&name) == Some(&id);
+                if was_last {
                     self.topic_ids.remove(&name);
+                }
+                if id == topic {
+                    forget(id, was_last.then_some((&name, self.streams[stream.index()].kind)));
                 }
                 self.leave_stream(stream, newest(stream));
             }

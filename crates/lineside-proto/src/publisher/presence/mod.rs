@@ -3,7 +3,6 @@
 mod announcer;
 mod catalog;
 mod digest;
-mod fellows;
 mod heartbeat_timer;
 mod newcomers;
 mod rate_limiter;

@@ -62,7 +62,10 @@ impl RateLimiter {
             Body::Hello(hello) => ANSWER * 4 + reading(hello.lanes.as_bytes(), 20),
             Body::Lookup(lookup) if lookup.token == token => ANSWER * 16,
             Body::Recall(recall) if recall.token == token => ANSWER * 16,
-            Body::Locate(locate) if locate.token == token => ANSWER + reading(locate.streams.as_bytes(), 50),
+            Body::Locate(locate) if locate.token == token => {
+                let lists = [locate.streams.as_bytes(), locate.subscriptions.as_bytes(), locate.places.as_bytes()];
+                ANSWER + lists.into_iter().map(|list| reading(list, 50)).sum()
+            }
             Body::SnapshotRequest(it) if it.token == token => ANSWER + reading(it.needs.as_bytes(), 50),
             Body::Nak(nak) if nak.token == token => ANSWER + reading(nak.missing.as_bytes(), 20),
             Body::Fetch(fetch) if fetch.token == token => ANSWER * 4 + reading(fetch.wants.as_bytes(), 40),

@@ -36,6 +36,8 @@ pub enum Reply {
     FirstWelcome(Welcome),
     /// A whole datagram.
     Written(Vec<u8>),
+    /// A whole datagram: a member's answer to a locate about numbers.
+    Numbers(Vec<u8>),
     Filler {
         is_full: bool,
     },
@@ -84,7 +86,9 @@ impl Reply {
 
     fn longest_wait(&self) -> Duration {
         match self {
-            Self::FirstWelcome(_) | Self::Catalog { .. } | Self::Located { .. } => LONGEST_WAIT_TO_BEGIN,
+            Self::FirstWelcome(_) | Self::Catalog { .. } | Self::Located { .. } | Self::Numbers(_) => {
+                LONGEST_WAIT_TO_BEGIN
+            }
             _ => LONGEST_WAIT,
         }
     }
@@ -188,7 +192,7 @@ impl Replies {
         let (since, peer, reply) = self.waiting.pop_front_if(|_| !self.is_hushed && self.budget.try_spend(now))?;
         let buffer = if matches!(reply, Reply::Filler { is_full: true }) { buffer } else { wire::base_of(buffer) };
         let len = match reply {
-            Reply::Written(datagram) => {
+            Reply::Written(datagram) | Reply::Numbers(datagram) => {
                 buffer[..datagram.len()].copy_from_slice(&datagram);
                 datagram.len()
             }

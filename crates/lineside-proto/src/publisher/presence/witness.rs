@@ -14,7 +14,6 @@ use rand_chacha::ChaCha12Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reply;
-use super::fellows::Fellows;
 use crate::budget::Budget;
 use crate::lans::Lans;
 use crate::scope::Scope;
@@ -79,7 +78,6 @@ struct Life {
     state_topics: u32,
     /// By its latest heartbeat, as desks count it.
     keeps_state: bool,
-    is_member: bool,
     asked_at: Option<Instant>,
     /// That hello has yet to be sent.
     is_hello_due: bool,
@@ -119,7 +117,6 @@ pub struct Witness {
     pub others_on_host: u16,
     /// Where its own heartbeats come from.
     host: Option<Ipv4Addr>,
-    pub fellows: Fellows,
     last_named: Epoch,
     last_greeted: Epoch,
     named_at: Instant,
@@ -127,7 +124,7 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(now: Instant, (name, epoch): (&str, Epoch), seed: [u8; 32]) -> Self {
+    pub fn new(now: Instant, epoch: Epoch, seed: [u8; 32]) -> Self {
         Self {
             epoch,
             born_at: now,
@@ -140,7 +137,6 @@ impl Witness {
             keepers: 0,
             others_on_host: 0,
             host: None,
-            fellows: Fellows::of(name),
             last_named: epoch,
             last_greeted: epoch,
             named_at: now,
@@ -164,7 +160,6 @@ impl Witness {
         life.closing = life.closing.or(beat.closed_at.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.scope.learn(beat.scope);
         life.state_topics = life.state_topics.max(beat.state_topics());
-        life.is_member |= beat.pledge.is_some_and(|it| it.is_member);
         if beat.uptime >= life.uptime {
             life.keeps_state = beat.state_topics() > 0;
         }
@@ -205,9 +200,6 @@ impl Witness {
                 return true;
             }
             let is_heard = now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS;
-            if life.proof.is_some() && life.is_member {
-                self.fellows.note(&life.name, life.alive_at - life.uptime, epoch, !is_heard && life.closing.is_none());
-            }
             if is_heard {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
@@ -354,7 +346,6 @@ impl Witness {
                 closing: None,
                 state_topics: 0,
                 keeps_state: false,
-                is_member: false,
                 asked_at: None,
                 is_hello_due: false,
                 unanswered: 0,

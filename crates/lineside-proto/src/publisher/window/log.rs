@@ -128,6 +128,18 @@ impl Log {
         }
     }
 
+    /// The first message at or after an address, which then moves past it.
+    pub fn take_next(&self, from: &mut Address) -> Option<Entry<'_>> {
+        let mut address = (*from).max(Address::new(self.first_chunk, 0));
+        let len_of = |chunk: u64| self.chunks.get((chunk - self.first_chunk) as usize).map(|it| it.bytes.len());
+        if address.offset() == len_of(address.chunk())? {
+            address = len_of(address.chunk() + 1).map(|_| Address::new(address.chunk() + 1, 0))?;
+        }
+        let entry = self.get(address);
+        *from = Address::new(address.chunk(), address.offset() + ENTRY_HEADER_BYTES + entry.payload.len());
+        Some(entry)
+    }
+
     /// The size of the message at such an address, and of all later ones.
     pub fn bytes_from(&self, address: Address) -> usize {
         let chunk = &self.chunks[(address.chunk() - self.first_chunk) as usize];
