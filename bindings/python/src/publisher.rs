@@ -31,9 +31,10 @@ impl Publisher {
         file: Option<PathBuf>,
         settings: BTreeMap<String, String>,
         member: Option<&str>,
+        run: Option<u64>,
         alive_within: Option<Duration>,
     ) -> PyResult<Self> {
-        let role = Role::new(member, alive_within).map_err(exception)?;
+        let role = Role::new(member, run, alive_within).map_err(exception)?;
         let publisher = py.detach(|| lineside::Publisher::open_as(&crate::load_config(file, settings)?, name, role));
         Ok(Self(Handle::new(Open { publisher: publisher.map_err(exception)?, topics: HashMap::new() }).into()))
     }
@@ -58,11 +59,30 @@ impl Publisher {
             .call(py, |open| open.publisher.declare_state(topic).map(|id| _ = open.topics.insert(topic.to_owned(), id)))
     }
 
-    fn retire(&self, py: Python<'_>, topic: &str) -> PyResult<bool> {
-        self.0.call(py, |open| {
+    fn retire(&self, py: Python<'_>, topic: &str, number: Option<u64>) -> PyResult<bool> {
+        self.0.call(py, |Open { publisher, topics }| {
             lineside::check_topic(topic)?;
-            open.topics.remove(topic).map_or(Ok(false), |id| open.publisher.retire(id).map(|()| true))
+            let known = topics.get(topic).copied();
+            match (number, known) {
+                (None, None) => {}
+                (None, Some(id)) => publisher.retire(id)?,
+                (Some(number), Some(id)) => publisher.numbered(number).retire(id)?,
+                (Some(number), None) => publisher.retire_unused(topic, number)?,
+            }
+            Ok(topics.remove(topic).is_some())
         })
+    }
+
+    fn skip_to(&self, py: Python<'_>, number: u64) -> PyResult<()> {
+        self.0.with(py, |open| open.publisher.skip_to(number))?.map_err(exception)
+    }
+
+    fn resume_after(&self, py: Python<'_>, number: u64) -> PyResult<()> {
+        self.0.call(py, |open| open.publisher.resume_after(number))
+    }
+
+    fn finish(&self, py: Python<'_>) -> PyResult<()> {
+        self.0.call(py, |open| open.publisher.finish())
     }
 
     fn put(

@@ -12,9 +12,8 @@ use crate::publisher::Publisher;
 use crate::status::{Status, guard};
 
 /// Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
-/// `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
-/// member of the feed `name`, and must use the calls that end in _numbered. A member's publishing does not count, since
-/// that may be of a backlog: it must call lineside_alive() whenever it is level with its source.
+/// `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. `member` must be NULL: a member of a
+/// feed needs a run, and so lineside_publisher_open_member().
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_publisher_open_as(
     config: Option<&Config>,
@@ -23,15 +22,70 @@ pub unsafe extern "C" fn lineside_publisher_open_as(
     alive_within_ns: u64,
     publisher: Option<&mut MaybeUninit<*mut Publisher>>,
 ) -> Status {
+    // SAFETY: the header's contract.
+    unsafe { open(config, name, (member, None, alive_within_ns), publisher) }
+}
+
+/// Opens the member `member` of the feed `feed`. It must use the calls that end in _numbered, and call lineside_alive()
+/// whenever it is level with its source, at least every `alive_within_ns`. Publishing does not count, since that may be
+/// of a backlog. `run` is at least 1, and is the same at all members. It must rise whenever the source's numbers begin
+/// again, its log is rewritten, or the program changes what it publishes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_publisher_open_member(
+    config: Option<&Config>,
+    feed: *const c_char,
+    member: *const c_char,
+    run: u64,
+    alive_within_ns: u64,
+    publisher: Option<&mut MaybeUninit<*mut Publisher>>,
+) -> Status {
+    // SAFETY: the header's contract.
+    unsafe { open(config, feed, (member, Some(run), alive_within_ns), publisher) }
+}
+
+/// # Safety
+/// `name` and `member` are each null, or a C string.
+unsafe fn open(
+    config: Option<&Config>,
+    name: *const c_char,
+    (member, run, alive_within_ns): (*const c_char, Option<u64>, u64),
+    publisher: Option<&mut MaybeUninit<*mut Publisher>>,
+) -> Status {
     guard(|| {
         let publisher = required("publisher", publisher)?.write(std::ptr::null_mut());
-        // SAFETY: the header's contract.
-        let (name, member) = unsafe { (text("name", name)?, (!member.is_null()).then(|| text("member", member))) };
-        let role = Role::new(member.transpose()?, Some(Duration::from_nanos(alive_within_ns)))?;
+        let is_member = run.is_some() || !member.is_null();
+        // SAFETY: the caller's contract.
+        let (name, member) = unsafe { (text("name", name)?, is_member.then(|| text("member", member))) };
+        let role = Role::new(member.transpose()?, run, Some(Duration::from_nanos(alive_within_ns)))?;
         let opened = bus::Publisher::open_as(&config::given_or_usual(config)?, name, role)?;
         *publisher = Box::into_raw(Box::new(Publisher(opened)));
         Ok(())
     })
+}
+
+/// For a member: its source has nothing to publish from the last number up to and including this one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_skip_to(publisher: Option<&Publisher>, number: u64) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.skip_to(number)?))
+}
+
+/// For a member: it reads on from the event after this number, and knows nothing of any that it has passed over. It
+/// vouches for nothing until this call, or its first number, has given it a position.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_resume_after(publisher: Option<&Publisher>, number: u64) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.resume_after(number)?))
+}
+
+/// For a member: its run has no more events. Close it afterwards. A close alone says only that this member is leaving.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_finish(publisher: Option<&Publisher>) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.finish()?))
+}
+
+/// lineside_retire() for a member of a feed, with the number that every member gives it.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_retire_numbered(publisher: Option<&Publisher>, topic_id: u32, number: u64) -> Status {
+    guard(|| Ok(required("publisher", publisher)?.0.numbered(number).retire(TopicId(topic_id))?))
 }
 
 /// Says that the program is running, and has published all that its source has given it. Call it from the thread that
@@ -47,7 +101,8 @@ pub unsafe extern "C" fn lineside_source_gone(publisher: Option<&Publisher>) -> 
     guard(|| Ok(required("publisher", publisher)?.0.source_gone()?))
 }
 
-/// lineside_publish() for a member of a feed, with the number that every member gives it.
+/// lineside_publish() for a member of a feed, with the number that every member gives it. Numbers are one sequence for
+/// all the feed's topics.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_publish_numbered(
     publisher: Option<&Publisher>,
@@ -79,7 +134,8 @@ pub unsafe extern "C" fn lineside_try_publish_numbered(
     })
 }
 
-/// lineside_put() for a member of a feed, with the number that every member gives it.
+/// lineside_put() for a member of a feed, with the number that every member gives it. Changes before
+/// lineside_mark_complete() load the state, and all have the number of the last event that it reflects.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_put_numbered(
     publisher: Option<&Publisher>,

@@ -3,15 +3,23 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, Role};
+
+use crate::lines::Line;
 
 #[derive(clap::Args)]
 pub struct RoleOptions {
     /// Be this member of the feed --name. Each line of input then begins with its number and a space. An empty line says
-    /// that the source is alive, and a line of `-` that it has gone
-    #[arg(long, value_name = "MEMBER", requires_all = ["name", "alive_within"])]
+    /// that the source is alive, `-` that it has gone, `skip N` that it has nothing up to N, and `end` that its run is over
+    #[arg(long, value_name = "MEMBER", requires_all = ["name", "run", "alive_within"])]
     member: Option<String>,
+    /// For a member: the run of its source, from 1. It must rise whenever the numbers begin again
+    #[arg(long, value_name = "R", requires = "member")]
+    run: Option<u64>,
+    /// For a member: the number before its first. That is the last that any state to begin with reflects
+    #[arg(long, value_name = "N", requires = "member")]
+    pub after: Option<u64>,
     /// Desks take the topic for stale whenever there has been no input for this long, or a member has not caught up
     /// with its input in that time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -25,7 +33,10 @@ impl RoleOptions {
     pub fn open(&self, config: &Config, name: &str, topic: &str) -> Result<Publisher> {
         let scope = if config.scope.is_empty() { vec![topic.to_owned()] } else { config.scope.clone() };
         let config = &Config { scope, ..config.clone() };
-        Ok(Publisher::open_as(config, name, Role::new(self.member.as_deref(), self.alive_within)?)?)
+        let publisher =
+            Publisher::open_as(config, name, Role::new(self.member.as_deref(), self.run, self.alive_within)?)?;
+        self.after.map_or(Ok(()), |number| publisher.resume_after(number))?;
+        Ok(publisher)
     }
 
     pub fn is_member(&self) -> bool {
@@ -42,18 +53,31 @@ impl RoleOptions {
     }
 
     /// A line's number, if this is a member, and the rest of it. There is none if it only told of the source.
-    pub fn read<'a>(&self, publisher: &Publisher, line: &'a [u8]) -> Result<Option<(Option<u64>, &'a [u8])>> {
-        self.is_source_gone.set(self.is_member() && line == b"-");
-        match line {
-            _ if !self.is_member() => Ok(Some((None, line))),
-            _ if lineside_seal::is_blank(line) => Ok(None),
-            b"-" => Ok(publisher.source_gone().map(|()| None)?),
+    pub fn read<'a>(&self, publisher: &Publisher, line: &Line<'a>) -> Result<Option<(Option<u64>, &'a [u8])>> {
+        let bytes = line.bytes;
+        self.is_source_gone.set(self.is_member() && bytes == b"-");
+        if !self.is_member() {
+            return Ok(Some((None, bytes)));
+        }
+        let mut parts = bytes.splitn(2, |&byte| byte == b' ' || byte == b'\t');
+        let (first, rest) = (parts.next().unwrap_or_default(), parts.next());
+        match (first, rest) {
+            _ if lineside_seal::is_blank(bytes) => {}
+            (b"-", None) => publisher.source_gone()?,
+            (b"end", None) => publisher.finish()?,
+            (b"skip", Some(number)) => {
+                ensure!(line.has_newline, "it has no newline, so its number may be cut short");
+                publisher.skip_to(parse(number).context("`skip` must be followed by a number")?)?;
+            }
             _ => {
-                let mut parts = line.splitn(2, |&byte| byte == b' ' || byte == b'\t');
-                let number = parts.next().and_then(|it| str::from_utf8(it).ok()?.parse().ok());
-                let number = number.context("a member's line must begin with its number and a space")?;
-                Ok(Some((Some(number), parts.next().unwrap_or_default())))
+                let number = parse(first).context("a member's line must begin with its number and a space")?;
+                return Ok(Some((Some(number), rest.unwrap_or_default())));
             }
         }
+        Ok(None)
     }
+}
+
+fn parse(number: &[u8]) -> Option<u64> {
+    str::from_utf8(number).ok()?.parse().ok()
 }

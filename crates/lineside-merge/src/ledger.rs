@@ -135,15 +135,24 @@ impl Ledger {
     /// What [`publish`](Self::publish) would return. It changes nothing.
     #[inline]
     pub fn after(&self, topic: TopicKey, number: u64) -> Result<u64, LedgerError> {
+        self.check_next(number, false)?;
+        Ok(match self.pledge.spans.last() {
+            Some(last) if last.through == number - 1 => self.chains[topic].last.max(last.after),
+            _ => number - 1,
+        })
+    }
+
+    /// Fails unless this number may be published next, if need be once a topic of state has been declared.
+    #[inline]
+    pub fn check_next(&self, number: u64, is_of_state: bool) -> Result<(), LedgerError> {
         self.check(number)?;
-        match self.pledge.spans.last() {
+        match self.pledge.through() {
             _ if number == 0 => Err(LedgerError::OutOfRange(number)),
-            Some(last) if last.through == number => Err(LedgerError::NotRising { number, through: number }),
-            Some(last) if last.through == number - 1 => Ok(self.chains[topic].last.max(last.after)),
-            Some(last) if self.has_state => {
-                Err(LedgerError::JumpWithState { first: last.through + 1, last: number - 1 })
+            Some(through) if through == number => Err(LedgerError::NotRising { number, through }),
+            Some(through) if through < number - 1 && (self.has_state || is_of_state) => {
+                Err(LedgerError::JumpWithState { first: through + 1, last: number - 1 })
             }
-            _ => Ok(number - 1),
+            _ => Ok(()),
         }
     }
 

@@ -149,13 +149,15 @@ extern "system" fn open_as(
     _: JClass,
     name: JString,
     member: JString,
+    run: jlong,
     alive_within_ns: jlong,
     file: JString,
     settings: Strings,
 ) -> jlong {
     guard(env, |env| {
         let member = (!member.is_null()).then(|| member.try_to_string(env)).transpose()?;
-        let role = Role::new(member.as_deref(), Some(Duration::from_nanos(alive_within_ns as u64)))?;
+        let run = member.is_some().then_some(run as u64);
+        let role = Role::new(member.as_deref(), run, Some(Duration::from_nanos(alive_within_ns as u64)))?;
         let publisher = Publisher::open_as(&load_config(env, &file, &settings)?, &name.try_to_string(env)?, role)?;
         Ok(Handle::create(Open { publisher, payload: Vec::new() }))
     })
@@ -185,6 +187,26 @@ extern "system" fn send_numbered(
         };
         number_unless_busy(outcome.map(|()| Seq(1)))
     })
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_retireNumbered")]
+extern "system" fn retire_numbered(env: EnvUnowned, _: JClass, mut open: Handle<Open>, topic: jint, number: jlong) {
+    guard(env, |_| Ok(open.get().publisher.numbered(number as u64).retire(TopicId(topic as u32))?));
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_skipTo")]
+extern "system" fn skip_to(env: EnvUnowned, _: JClass, mut open: Handle<Open>, number: jlong) {
+    guard(env, |_| Ok(open.get().publisher.skip_to(number as u64)?));
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_resumeAfter")]
+extern "system" fn resume_after(env: EnvUnowned, _: JClass, mut open: Handle<Open>, number: jlong) {
+    guard(env, |_| Ok(open.get().publisher.resume_after(number as u64)?));
+}
+
+#[unsafe(export_name = "Java_org_lineside_Native_finish")]
+extern "system" fn finish(env: EnvUnowned, _: JClass, mut open: Handle<Open>) {
+    guard(env, |_| Ok(open.get().publisher.finish()?));
 }
 
 #[unsafe(export_name = "Java_org_lineside_Native_alive")]

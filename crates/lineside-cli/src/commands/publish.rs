@@ -140,7 +140,7 @@ impl Feed<'_> {
                 let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
                 self.started += late.min(asked_at.elapsed());
             }
-            let read = self.role.read(self.publisher, line.bytes).with_context(|| format!("line {}", line.number))?;
+            let read = self.role.read(self.publisher, &line).with_context(|| format!("line {}", line.number))?;
             ensure!(
                 line.has_newline || !(self.role.is_member() || self.interrupt.is_requested()),
                 "line {} has no newline, so it may be cut short, and was not sent",
@@ -173,10 +173,11 @@ impl Feed<'_> {
         !self.interrupt.is_requested()
     }
 
-    /// A member's messages are numbered from 1, unless numbers are `given`.
+    /// A member's messages are numbered on from --after, or from 1, unless numbers are `given`.
     fn send(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
         let outcome = if self.role.is_member() {
-            self.publisher.numbered(given.unwrap_or(self.sent + 1)).publish(self.topic, message)
+            let next = self.role.after.unwrap_or(0).saturating_add(self.sent + 1);
+            self.publisher.numbered(given.unwrap_or(next)).publish(self.topic, message)
         } else {
             self.publisher.publish(self.topic, message).map(drop)
         };

@@ -45,9 +45,6 @@ pub struct Arguments {
     name: Option<String>,
     #[command(flatten)]
     role: RoleOptions,
-    /// For a member: the number of the last change that the state to begin with shows [default: 0]
-    #[arg(long, value_name = "N", requires = "member")]
-    number: Option<u64>,
 }
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
@@ -71,7 +68,8 @@ fn keep(
     arguments: &Arguments,
 ) -> Result<ExitCode> {
     let topic = publisher.declare_state(&arguments.topic)?;
-    let loaded_at = arguments.role.is_member().then_some(arguments.number.unwrap_or(0));
+    let loaded_at = arguments.role.is_member().then_some(arguments.role.after.unwrap_or(0));
+    loaded_at.map_or(Ok(()), |number| publisher.resume_after(number))?;
     first
         .into_iter()
         .try_for_each(|edit| edit.apply(publisher, topic, loaded_at).with_context(|| format!("key {:?}", edit.key)))?;
@@ -94,7 +92,7 @@ fn keep(
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;
-            let read = arguments.role.read(publisher, line.bytes).with_context(|| format!("line {number}"))?;
+            let read = arguments.role.read(publisher, &line).with_context(|| format!("line {number}"))?;
             let Some((given, bytes)) = read else { continue };
             let edit = Edit::parse(bytes).with_context(|| format!("line {number}"))?;
             ensure!(line.has_newline, "line {number} has no newline, so it may be cut short, and was not applied");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_merge::{Kind, Ledger, LedgerError, TopicKey};
+use lineside_merge::{Kind, Ledger, LedgerError, Position, TopicKey};
 
 use super::parts::{Life, Publisher};
 use super::presence::Reply;
@@ -104,9 +104,19 @@ impl Publisher {
 
     /// A member is loading a key as it stood at this number. That is no event, and all its keys are as of one number.
     pub fn load_at(&mut self, at: Instant, number: u64) -> Result<(), Error> {
-        match self.through() {
-            Some(loading_at @ ..=MAX_NUMBER) if loading_at != number => Err(Error::MixedLoad { number, loading_at }),
-            _ => self.resume_after(at, number),
+        self.check_load(number)?;
+        self.resume_after(at, number)
+    }
+
+    /// Fails unless the next message or change may have this number, or none. A change before the state is complete is
+    /// part of its [load](Self::load_at).
+    pub fn check_next(&self, number: Option<u64>, kind: TopicKind) -> Result<(), Error> {
+        let is_of_state = kind == TopicKind::State;
+        match number {
+            None if self.is_member() => Err(Error::NeedsNumber),
+            None => Ok(()),
+            Some(number) if is_of_state && !self.is_complete() => self.check_load(number),
+            Some(number) => self.check_number(number)?.check_next(number, is_of_state).map_err(refusal),
         }
     }
 
@@ -214,16 +224,24 @@ impl Publisher {
         Ok(())
     }
 
-    /// The checks that are not the ledger's.
+    fn check_load(&self, number: u64) -> Result<(), Error> {
+        match self.check_number(number)?.through() {
+            Some(Position::END) => Err(Error::RunFinished),
+            Some(loading_at) if loading_at != number => Err(Error::MixedLoad { number, loading_at }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes the checks that are not the ledger's, and returns the ledger for the rest.
     #[inline]
-    fn check_number(&self, number: u64) -> Result<(), Error> {
-        let member = self.member.as_ref().ok_or(Error::NotAMember)?;
+    fn check_number(&self, number: u64) -> Result<&Ledger, Error> {
+        let ledger = &self.member.as_ref().ok_or(Error::NotAMember)?.ledger;
         if self.life != Life::Open {
             Err(Error::Closed)
         } else if number > MAX_NUMBER {
-            Err(Error::BadNumber { number, least: member.ledger.through().unwrap_or(0).saturating_add(1) })
+            Err(Error::BadNumber { number, least: ledger.through().unwrap_or(0).saturating_add(1) })
         } else {
-            Ok(())
+            Ok(ledger)
         }
     }
 }

@@ -1,6 +1,7 @@
 //! For bindings that declare a topic at its first use. A use that is refused must not leave the topic behind.
 
-use lineside_proto::{self as proto, Seq, TopicId};
+use lineside_proto::wire::Prefix;
+use lineside_proto::{self as proto, Seq, TopicId, TopicKind};
 use lineside_state::Keeper;
 
 use super::Publisher;
@@ -23,7 +24,7 @@ impl Publisher {
         let item = Item { number, ..item };
         let len = item.check()?;
         self.engine()?.change_state(|keeper, protocol, intake, now| {
-            intake.check_number(TopicId(u32::MAX), item)?;
+            protocol.check_next(number, item.kind())?;
             if item.is_put() && len + Keeper::KEY_OVERHEAD_BYTES > keeper.sure_room() {
                 return Err(proto::Error::StateFull { limit_bytes: keeper.bytes() + keeper.sure_room() });
             }
@@ -34,5 +35,16 @@ impl Publisher {
             let id = if key.is_some() { keeper.declare(now, protocol, topic) } else { protocol.declare(now, topic) }?;
             Ok(Ok((id, store(now, (keeper, protocol, intake), id, item)?)))
         })?
+    }
+
+    /// For a member: declares a topic of messages and retires it under this number, or does neither.
+    #[doc(hidden)]
+    pub fn retire_unused(&self, topic: &str, number: u64) -> Result<()> {
+        self.engine()?.change(|protocol, _, now| {
+            protocol.check_next(Some(number), TopicKind::Plain)?;
+            protocol.check_room(Prefix::MAX_BYTES)?;
+            let id = protocol.declare(now, topic)?;
+            protocol.retire_numbered(now, id, number)
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! What one call publishes, and the payload that it becomes.
 
-use lineside_proto::member::NUMBER_BYTES;
+use lineside_proto::wire::Prefix;
 use lineside_proto::{Error, MAX_MESSAGE_BYTES, TopicKind};
 use lineside_state::Change;
 
@@ -38,29 +38,28 @@ impl<'a> Item<'a> {
         matches!(self.content, Content::Change(Change { value: Some(_), .. }))
     }
 
-    /// The length of its payload, unless it cannot have one.
+    /// The most that the protocol will put before its payload.
+    #[inline]
+    pub(super) fn prefix_bytes(self) -> usize {
+        self.number.map_or(0, |_| Prefix::MAX_BYTES)
+    }
+
+    /// The most that it will take in the window, unless it is refused for what it is.
     #[inline]
     pub(super) fn check(self) -> Result<usize, Error> {
-        let (bytes, numbering) = match self.content {
-            Content::Message(payload) => (payload.len(), NUMBER_BYTES),
-            Content::Change(change) => (change.check()?, Change::numbering(0).len()),
+        let bytes = match self.content {
+            Content::Message(payload) => payload.len(),
+            Content::Change(change) => change.check()?,
         };
-        let numbering = self.number.map_or(0, |_| numbering);
-        let limit = MAX_MESSAGE_BYTES - numbering;
-        if bytes > limit { Err(Error::MessageTooLarge { bytes, limit }) } else { Ok(bytes + numbering) }
+        let limit = MAX_MESSAGE_BYTES - self.prefix_bytes();
+        if bytes > limit { Err(Error::MessageTooLarge { bytes, limit }) } else { Ok(bytes + self.prefix_bytes()) }
     }
 
     #[inline]
     pub(super) fn write(self, payload: &mut Vec<u8>) {
         match self.content {
-            Content::Message(bytes) => {
-                self.number.into_iter().for_each(|number| payload.extend_from_slice(&number.to_le_bytes()));
-                payload.extend_from_slice(bytes);
-            }
-            Content::Change(change) => {
-                self.number.into_iter().for_each(|number| payload.extend_from_slice(&Change::numbering(number)));
-                change.write(payload);
-            }
+            Content::Message(bytes) => payload.extend_from_slice(bytes),
+            Content::Change(change) => change.write(payload),
         }
     }
 }

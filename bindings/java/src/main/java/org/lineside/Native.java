@@ -35,13 +35,22 @@ final class Native {
     /** A null value deletes the key. */
     static native long change(long publisher, int topic, String key, byte[] value);
 
-    static native long openPublisherAs(String name, String member, long aliveWithinNanos, String file, String[] settings)
+    static native long openPublisherAs(
+            String name, String member, long run, long aliveWithinNanos, String file, String[] settings)
             throws IOException;
 
     /** A message if the key is null, and a delete if the bytes are. */
     static native long sendNumbered(long publisher, int topic, long number, String key, byte[] bytes);
 
     static native void retire(long publisher, int topic);
+
+    static native void retireNumbered(long publisher, int topic, long number);
+
+    static native void skipTo(long publisher, long number);
+
+    static native void resumeAfter(long publisher, long number);
+
+    static native void finish(long publisher);
 
     static native void alive(long publisher);
 

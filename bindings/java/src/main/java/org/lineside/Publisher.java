@@ -69,27 +69,31 @@ public final class Publisher implements AutoCloseable {
      * @throws IOException if the sockets cannot be set up
      */
     public static Publisher open(String name, Duration aliveWithin, Config config) throws IOException {
-        return openAs(name, null, aliveWithin, config);
+        return openAs(name, null, 0, aliveWithin, config);
     }
 
     /**
-     * {@return one of several publishers of the same source, which desks see as one} It numbers all that it publishes.
+     * {@return one of several publishers of the same source, which desks see as one} It numbers all that it publishes,
+     * in one sequence for all the feed's topics.
      *
      * @param feed the name that they share
      * @param member its own name among them
+     * @param run at least 1, and the same at all members. It must rise whenever the source's numbers begin again, its
+     *     log is rewritten, or the program changes what it publishes
      * @param aliveWithin it is not live unless it is level with its source so often, and calls {@link #alive} then: 100
      *     ms to a day
      * @param config the settings
      * @throws IOException if the sockets cannot be set up
      */
-    public static Publisher openMember(String feed, String member, Duration aliveWithin, Config config)
+    public static Publisher openMember(String feed, String member, long run, Duration aliveWithin, Config config)
             throws IOException {
-        return openAs(feed, Objects.requireNonNull(member), aliveWithin, config);
+        return openAs(feed, Objects.requireNonNull(member), run, aliveWithin, config);
     }
 
-    private static Publisher openAs(String name, String member, Duration time, Config config) throws IOException {
+    private static Publisher openAs(String name, String member, long run, Duration time, Config config)
+            throws IOException {
         Objects.requireNonNull(name);
-        return new Publisher(Native.openPublisherAs(name, member, time.toNanos(), config.file, config.settings));
+        return new Publisher(Native.openPublisherAs(name, member, run, time.toNanos(), config.file, config.settings));
     }
 
     /**
@@ -136,6 +140,45 @@ public final class Publisher implements AutoCloseable {
         long address = handle.acquire();
         try {
             Native.markComplete(address);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /**
+     * For a member: its source has nothing to publish from the last number up to and including this one.
+     *
+     * @param number no lower than the last
+     */
+    public void skipTo(long number) {
+        long address = handle.acquire();
+        try {
+            Native.skipTo(address, number);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /**
+     * For a member: it reads on from the event after this number, and knows nothing of any that it has passed over. It
+     * vouches for nothing until this call, or its first number, has given it a position.
+     *
+     * @param number no lower than the last
+     */
+    public void resumeAfter(long number) {
+        long address = handle.acquire();
+        try {
+            Native.resumeAfter(address, number);
+        } finally {
+            handle.release();
+        }
+    }
+
+    /** For a member: its run has no more events. Close it afterwards. A close alone ends only this member. */
+    public void finish() {
+        long address = handle.acquire();
+        try {
+            Native.finish(address);
         } finally {
             handle.release();
         }
@@ -233,6 +276,15 @@ public final class Publisher implements AutoCloseable {
         long address = handle.acquire();
         try {
             Native.retire(address, topic);
+        } finally {
+            handle.release();
+        }
+    }
+
+    void retireNumbered(int topic, long number) {
+        long address = handle.acquire();
+        try {
+            Native.retireNumbered(address, topic, number);
         } finally {
             handle.release();
         }

@@ -68,7 +68,8 @@ public final class StateTopic {
     }
 
     /**
-     * Gives a key a value, as a member of a feed.
+     * Gives a key a value, as a member of a feed. Changes before {@link Publisher#markComplete} load the state, and all
+     * have the number of the last event that it reflects.
      *
      * @param number which every member gives it
      * @param key any text
@@ -129,11 +130,19 @@ public final class StateTopic {
 
     /**
      * Ends the topic. Watchers delete its keys, and after two windows it takes no more
-     * memory. Any further call is refused. Its name may be declared again, as a new topic,
-     * but not by a member of a feed.
+     * memory. Any further call is refused. Its name may be declared again, as a new topic.
      */
     public void retire() {
         publisher.retire(id);
+    }
+
+    /**
+     * Ends the topic, as a member of a feed.
+     *
+     * @param number which every member gives the retirement
+     */
+    public void retireNumbered(long number) {
+        publisher.retireNumbered(id, number);
     }
 
     @Override

@@ -121,11 +121,19 @@ public final class Topic {
 
     /**
      * Ends the topic. Desks get {@link Event.Retired} after its last message, and after two windows it takes no more
-     * memory. Any further call is refused. Its name may be declared again, as a new topic,
-     * but not by a member of a feed.
+     * memory. Any further call is refused. Its name may be declared again, as a new topic.
      */
     public void retire() {
         publisher.retire(id);
+    }
+
+    /**
+     * Ends the topic, as a member of a feed.
+     *
+     * @param number which every member gives the retirement
+     */
+    public void retireNumbered(long number) {
+        publisher.retireNumbered(id, number);
     }
 
     @Override
