@@ -55,6 +55,8 @@ pub struct Catalog {
     pub new_streams: Vec<(StreamId, TopicKind)>,
     /// Desks may have been told of it, so it is never raised.
     most_topics: Option<u32>,
+    /// In a member: the highest number in its run on any topic that has been forgotten.
+    pub forgotten_number: u64,
 }
 
 impl Catalog {
@@ -104,6 +106,11 @@ impl Catalog {
     /// As in [`Turnover`].
     pub fn forgotten(&self) -> u32 {
         self.retirements.forgotten().0
+    }
+
+    /// Unless the topic has been forgotten.
+    pub fn stream_of(&self, topic: TopicId) -> Option<StreamId> {
+        self.topics.get(&topic).map(|it| it.stream)
     }
 
     /// Whether the stream exists, and the first `known` items declare all the topics that it had before `time`.
@@ -169,13 +176,23 @@ impl Catalog {
         self.items += 1;
     }
 
-    /// Forgets the topics that were retired before this time. `newest` gives a stream's last message.
-    pub fn forget_before(&mut self, time: Instant, newest: impl Fn(StreamId) -> u64) {
+    /// Forgets the topics that were retired before this time. `newest` gives a stream's last message. `forget` is told
+    /// of each, with its name and kind if no later topic has that name.
+    pub fn forget_before(
+        &mut self,
+        time: Instant,
+        newest: impl Fn(StreamId) -> u64,
+        mut forget: impl FnMut(TopicId, Option<(&str, TopicKind)>),
+    ) {
         while let Some(topic) = self.retirements.oldest_before(time - self.born_at) {
             for id in self.with_snapshots(topic) {
                 let Topic { name, stream, .. } = self.topics.remove(&id).expect("a topic is retired once");
-                if self.topic_ids.get(&name) == Some(&id) {
+                let was_last = self.topic_ids.get(&name) == Some(&id);
+                if was_last {
                     self.topic_ids.remove(&name);
+                }
+                if id == topic {
+                    forget(id, was_last.then_some((&name, self.streams[stream.index()].kind)));
                 }
                 self.leave_stream(stream, newest(stream));
             }
@@ -195,6 +212,7 @@ impl Catalog {
         let page = wire::Catalog {
             first_topic: *next,
             forgotten,
+            forgotten_number: self.forgotten_number.into(),
             more,
             most_topics: self.most_topics,
             entries: List::default(),
