@@ -3,12 +3,11 @@
 use std::collections::VecDeque;
 
 use lineside_merge::{Cause, Config, MemberId, Merge, Position, Rights, SubscriptionId};
+use lineside_oracle::{About, Breach, Entitlement, Item, Judge, Name, Request, Source, Tick, Verdict, View, require};
 
-use crate::accounts::{Breach, Verdict, require};
-use crate::inbox::{About, Inbox, Item, Request};
-use crate::judge::{Entitlement, Judge, View};
+use crate::inbox::Inbox;
 use crate::member::{Packet, Question};
-use crate::source::{BEHIND_AFTER, NAMES, Name, STALE_AFTER, Source, Tick, WINDOW, matching, time};
+use crate::source::{BEHIND_AFTER, NAMES, SCALE, STALE_AFTER, WINDOW, matching, time};
 use crate::spoilt::Spoiler;
 use crate::transport::{Parts, Transport};
 
@@ -48,7 +47,7 @@ impl Desk {
     pub fn new(config: Config, entitlement: Entitlement) -> Self {
         Self {
             merge: Merge::new(config),
-            judge: Judge::new(entitlement),
+            judge: Judge::new(SCALE, entitlement),
             requests: Vec::new(),
             paused_until: 0,
             pace: usize::MAX,
@@ -177,6 +176,7 @@ impl Desk {
             is_lag_small: handed.and_then(|it| self.merge.lag(time(now), it)).is_some_and(|it| it < time(BEHIND_AFTER)),
             handed,
             is_unnamed_empty: self.wanting(name).all(|it| self.merge.is_unnamed_empty(it.id)),
+            is_blind: false,
         };
         self.spoiler.view(view)
     }

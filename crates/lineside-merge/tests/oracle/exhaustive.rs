@@ -10,10 +10,10 @@ use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use lineside_merge::{Config, Kind, Located, MemberId, Merge, Pledge, Position, Record, Rights, Span, SubscriptionId};
+use lineside_oracle::{Accounts, Body, Item, Name, Request, Source, Tick, Verdict, require};
 
-use crate::accounts::{Accounts, Verdict, require};
-use crate::inbox::{Inbox, Item, Request};
-use crate::source::{Body, MESSAGE, NAMES, Name, Source, Tick, config, matching, time};
+use crate::inbox::Inbox;
+use crate::source::{MESSAGE, NAMES, SCALE, config, matching, time};
 
 const EVENTS: [(Name, Body); 3] = [(0, MESSAGE), (0, None), (1, MESSAGE)];
 const MEMBER: MemberId = MemberId(1);
@@ -179,7 +179,7 @@ fn true_steps(source: &Source, runs: usize) -> Vec<Step> {
 fn search(source: &Source, runs: usize, subscriptions: u64) -> usize {
     let merge = Merge::new(Config { window: time(LATE), patience: time(1), compared_events: 1, ..config() });
     let first =
-        State { merge, inbox: Inbox::default(), accounts: Accounts::default(), subscriptions_made: 0, opened: 0 };
+        State { merge, inbox: Inbox::default(), accounts: Accounts::new(SCALE), subscriptions_made: 0, opened: 0 };
     let (steps, mut seen, mut waiting) = (true_steps(source, runs), HashSet::new(), vec![first]);
     while let Some(state) = waiting.pop() {
         for &step in steps.iter().filter(|&&step| state.allows(step, subscriptions)) {
@@ -197,7 +197,7 @@ fn search(source: &Source, runs: usize, subscriptions: u64) -> usize {
 
 /// The source with so many events in each run, whose events are the digits of `choice`.
 fn source_of(shape: &[u64], mut choice: usize) -> Source {
-    let mut source = Source::default();
+    let mut source = Source::new(SCALE);
     for (run, &events) in (1..).zip(shape) {
         source.add(Position::start_of(run), 0, None);
         for number in 1..=events {

@@ -2,84 +2,10 @@
 
 use std::collections::VecDeque;
 
-use lineside_merge::{Basis, Cause, Event, MemberId, Position, Sink, Subject, SubscriptionId, TopicKey};
+use lineside_merge::{Basis, Event, Position, Sink, Subject, TopicKey};
+use lineside_oracle::{About, Item, Keys, Name};
 
-use crate::source::{Body, Keys, NAMES, Name, Tick};
-
-/// What the application asks for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Request {
-    pub id: SubscriptionId,
-    pub pattern: &'static str,
-    pub made_at: Tick,
-    pub since: Tick,
-    pub max_age: Option<Tick>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum About {
-    Topic(Name),
-    Unnamed(SubscriptionId),
-    Pattern(SubscriptionId),
-    Feed,
-}
-
-/// The merge's events, and the application's own calls in their places among them.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Item {
-    Subscribed(Request),
-    /// It follows the call's notices. A topic that lacked an event up to `stale_through` was not current.
-    Unsubscribed {
-        id: SubscriptionId,
-        stale_through: Position,
-    },
-    Started {
-        id: SubscriptionId,
-        after: Position,
-    },
-    Opened(Name),
-    Dropped(Name),
-    Delivered {
-        name: Name,
-        position: Position,
-        body: Body,
-        member: MemberId,
-    },
-    Loss {
-        about: About,
-        after: Position,
-        through: Position,
-        cause: Cause,
-    },
-    OpenLoss {
-        about: About,
-        after: Position,
-        cause: Cause,
-    },
-    NewRun(u64),
-    Closed(u64),
-    Disagreement,
-    OutOfStep(Name),
-    InStep {
-        name: Name,
-        keys: Keys,
-        since: Position,
-    },
-}
-
-impl Item {
-    /// For a delivery or an exact notice in its place: the topic, and the range that it accounts for.
-    pub fn range(&self) -> Option<(Name, Position, Position)> {
-        match *self {
-            Self::Delivered { name, position, .. } => {
-                Some((name, Position::new(position.run, position.number - 1), position))
-            }
-            Self::Loss { cause: Cause::Overtaken, .. } => None,
-            Self::Loss { about: About::Topic(name), after, through, .. } => Some((name, after, through)),
-            _ => None,
-        }
-    }
-}
+use crate::source::NAMES;
 
 #[derive(Debug, Clone, Default)]
 pub struct Inbox {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use lineside_merge::{Kind, Ledger, Located, MemberId, Pledge, SubscriptionId, TopicKey};
+use lineside_oracle::{Body, Entry, Keys, Name, Source, Tick, apply};
 
-use crate::source::{Body, Entry, Keys, LEASE, NAMES, Name, Source, Tick, WINDOW, apply, kind_of, time};
+use crate::source::{LEASE, NAMES, WINDOW, kind_of, time};
 
 /// A retired topic leaves the catalog after this long.
 const FORGET_AFTER: Tick = 40;

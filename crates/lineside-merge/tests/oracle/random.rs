@@ -6,12 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lineside_merge::{Config, Kind, Position, Rights};
+use lineside_oracle::{Breach, Entitlement, Item, Tick, Verdict};
 
-use crate::accounts::{Breach, Verdict};
 use crate::desk::Desk;
-use crate::inbox::Item;
-use crate::judge::{Entitlement, TIME_TO_START};
-use crate::source::{NAMES, Tick, WINDOW, config, kind_of, time};
+use crate::source::{NAMES, TIME_TO_START, WINDOW, config, kind_of, time};
 use crate::world::{Health, LinkFault, QUICK_ROUND_TRIPS, World};
 
 const FAULTS_END: Tick = 200;

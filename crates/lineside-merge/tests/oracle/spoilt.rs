@@ -3,12 +3,9 @@
 use std::collections::VecDeque;
 
 use lineside_merge::{Cause, MemberId, Position, Rights};
+use lineside_oracle::{About, Item, Rule, Tick, View};
 
-use crate::accounts::Rule;
-use crate::inbox::{About, Item};
-use crate::judge::View;
 use crate::random::Scenario;
-use crate::source::Tick;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub enum Spoiler {

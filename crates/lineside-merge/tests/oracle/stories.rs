@@ -6,12 +6,10 @@
 use std::ops::Range;
 
 use lineside_merge::{Cause, Position};
+use lineside_oracle::{About, Entitlement, Item, Tick, Verdict};
 
-use crate::accounts::Verdict;
 use crate::desk::Desk;
-use crate::inbox::{About, Item};
-use crate::judge::Entitlement;
-use crate::source::{MESSAGE, Tick, config};
+use crate::source::{MESSAGE, config};
 use crate::world::{Health, World};
 
 const SEEDS: Range<u64> = 0..40;
@@ -55,7 +53,7 @@ fn open_notices(world: &World, cause: Cause) -> Vec<Position> {
 }
 
 /// The members on these hosts miss the source for so long. Returns the range that each of them missed.
-fn miss(world: &mut World, hosts: Range<usize>, ticks: Tick) -> Result<(Position, Position), crate::accounts::Breach> {
+fn miss(world: &mut World, hosts: Range<usize>, ticks: Tick) -> Result<(Position, Position), lineside_oracle::Breach> {
     let lag = world.hosts[0].lag;
     hosts.clone().for_each(|host| (world.hosts[host].lag, world.hosts[host].health) = (lag, Health::Missing(10)));
     let after = world.source.top_at(world.now - lag - 1);

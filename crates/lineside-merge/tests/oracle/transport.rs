@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lineside_merge::{MemberId, Merge, NotTaken, Pledge, Position, Record, Rights, TopicKey};
+use lineside_oracle::{Name, Tick};
 
 use crate::inbox::Inbox;
 use crate::member::{Heartbeat, Packet, Question, Stored, StreamId};
-use crate::source::{NAMES, Name, Tick, kind_of, time};
+use crate::source::{NAMES, kind_of, time};
 
 /// A member with partial rights may publish only this name.
 pub const ALWAYS_ALLOWED: Name = 0;

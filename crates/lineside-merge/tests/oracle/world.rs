@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 
 use fastrand::Rng;
 use lineside_merge::{Kind, MemberId, Position};
+use lineside_oracle::{Entry, Source, Tick, Verdict};
 
-use crate::accounts::Verdict;
 use crate::desk::{Desk, Sender};
 use crate::member::{Member, Packet, Question};
-use crate::source::{Entry, MESSAGE, NAMES, SKEW, Source, Tick, WINDOW, kind_of};
+use crate::source::{MESSAGE, NAMES, SCALE, SKEW, WINDOW, kind_of};
 use crate::transport::ALWAYS_ALLOWED;
 
 /// A round trip on a sound network is far shorter than a tick.
@@ -79,7 +79,7 @@ impl World {
     pub fn new(seed: u64, hosts: usize) -> Self {
         let mut rng = Rng::with_seed(seed);
         let host = |_| Host { members: Vec::new(), health: Health::Sound, lag: rng.u64(..=SKEW), is_rogue: false };
-        let (hosts, mut source) = ((0..hosts).map(host).collect(), Source::default());
+        let (hosts, mut source) = ((0..hosts).map(host).collect(), Source::new(SCALE));
         source.add(Position::start_of(1), 0, None);
         let (desks, links, rates, flights) = Default::default();
         let (retiring, has_state, page_size) = (0.0, false, NAMES.len());
@@ -124,7 +124,7 @@ impl World {
         self.links.extend((0..self.hosts.len()).map(|host| ((host, desk), (LinkFault::Cut, self.now + ticks))));
     }
 
-    pub fn add(&mut self, event: Option<(usize, crate::source::Body)>) -> Position {
+    pub fn add(&mut self, event: Option<(usize, lineside_oracle::Body)>) -> Position {
         let top = self.source.top();
         let step = if event.is_some() { 1 } else { self.rng.u64(1..4) };
         self.source.add(Position::new(top.run, top.number + step), self.now, event);

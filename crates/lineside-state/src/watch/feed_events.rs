@@ -81,7 +81,8 @@ impl Watches {
                 return this.charge_join(now, topic, before, can_go_on);
             }
             let Some(slot) = topic.is_in_step().then(|| this.show(now, names, topic)).flatten() else {
-                return _ = topic.set_progress(Progress::Broken);
+                topic.set_progress(Progress::Broken);
+ return;
             };
             this.date(now, subscriber, topic, (version.0, version.1.saturating_sub(1)));
             let stream = &mut this.table.streams[slot];

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use lineside_merge::{Cause, Kind, Position};
 
-use crate::accounts::{Accounts, Verdict, require};
-use crate::inbox::Item;
-use crate::source::{BEHIND_AFTER, Body, Keys, NAMES, Name, STALE_AFTER, Source, Tick, WINDOW, apply, kind_of};
-
-/// A new subscription may take this long to become current.
-pub const TIME_TO_START: Tick = 15;
+use crate::accounts::Accounts;
+use crate::item::Item;
+use crate::require;
+use crate::rule::Verdict;
+use crate::source::{Body, Keys, Name, Scale, Source, Tick, apply};
 
 /// What a scenario's faults leave the subscriber entitled to.
 #[derive(Debug, Clone, Copy)]
@@ -29,10 +28,12 @@ pub struct View {
     pub handed: Option<Position>,
     /// It has no cursor of its own, and is said to have no keys.
     pub is_unnamed_empty: bool,
+    /// It cannot see into the merge, so it knows neither of those.
+    pub is_blind: bool,
 }
 
 /// A watcher's copy of a state topic, which it keeps as the events tell it to.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 struct Replica {
     keys: Option<Keys>,
     kept: Vec<(Position, Body)>,
@@ -42,19 +43,29 @@ struct Replica {
 pub struct Judge {
     pub accounts: Accounts,
     pub entitlement: Entitlement,
-    replicas: [Replica; NAMES.len()],
+    replicas: Vec<Replica>,
     /// The records that the merge has taken since it was last told to read the topic again, and when it took them.
-    taken: [BTreeMap<Position, Tick>; NAMES.len()],
+    taken: Vec<BTreeMap<Position, Tick>>,
     /// Each position that a member with all rights has announced, and when it arrived.
     announced: Vec<(Tick, Position)>,
     /// The lowest `after` of the open notices for each name.
-    doubted: [Option<Position>; NAMES.len()],
+    doubted: Vec<Option<Position>>,
+    /// Whether any subscription to each name has had a `max_age`.
+    had_max_age: Vec<bool>,
 }
 
 impl Judge {
-    pub fn new(entitlement: Entitlement) -> Self {
-        let (accounts, replicas, taken, announced, doubted) = Default::default();
-        Self { accounts, entitlement, replicas, taken, announced, doubted }
+    pub fn new(scale: Scale, entitlement: Entitlement) -> Self {
+        let count = scale.names.len();
+        Self {
+            accounts: Accounts::new(scale),
+            entitlement,
+            replicas: vec![Replica::default(); count],
+            taken: vec![BTreeMap::new(); count],
+            announced: Vec::new(),
+            doubted: vec![None; count],
+            had_max_age: vec![false; count],
+        }
     }
 
     pub fn note_taken(&mut self, now: Tick, name: Name, position: Position) {
@@ -85,13 +96,18 @@ impl Judge {
     /// Judges an item as the application reads it.
     pub fn read(&mut self, source: &Source, item: Item) -> Verdict {
         self.accounts.read(source, item)?;
+        let scale = self.accounts.scale;
         match item {
+            Item::Subscribed(request) => {
+                scale.matching(request.pattern).for_each(|name| self.had_max_age[name] |= request.max_age.is_some());
+            }
             Item::Loss { cause: Cause::Overtaken, .. } | Item::OpenLoss { cause: Cause::Unsubscribed, .. } => {}
             Item::Loss { about, cause: Cause::TooOld, .. } => {
                 for name in self.accounts.names_of(about) {
                     let is_patient =
                         self.accounts.wanting(name).any(|it| it.start.is_some() && it.request.max_age.is_none());
-                    require!(!is_patient && kind_of(name) == Kind::Messages, FalseTooOld, item);
+                    let may_age = self.had_max_age[name] && scale.kind_of(name) == Kind::Messages;
+                    require!(may_age && !is_patient, FalseTooOld, item);
                 }
             }
             Item::Loss { .. } => {
@@ -110,7 +126,7 @@ impl Judge {
                 self.replicas[name].keys = Some(keys);
                 self.check_picture(source, name, since.max(self.accounts.names[name].told))?;
             }
-            Item::Delivered { name, position, body, .. } if kind_of(name) == Kind::State => {
+            Item::Delivered { name, position, body, .. } if scale.kind_of(name) == Kind::State => {
                 match &mut self.replicas[name] {
                     Replica { keys: Some(keys), .. } => apply(keys, body),
                     Replica { kept, .. } => kept.push((position, body)),
@@ -118,7 +134,7 @@ impl Judge {
                 self.check_picture(source, name, position)?;
             }
             Item::Unsubscribed { .. } => {
-                for name in (0..NAMES.len()).filter(|&name| self.accounts.wanting(name).next().is_none()) {
+                for name in (0..scale.names.len()).filter(|&name| self.accounts.wanting(name).next().is_none()) {
                     (self.replicas[name], self.doubted[name]) = Default::default();
                 }
             }
@@ -130,26 +146,33 @@ impl Judge {
     /// Judges what the application sees of a name, once it has read as much as it is going to in this tick.
     pub fn look(&mut self, source: &Source, now: Tick, name: Name, view: View, has_read_all: bool) -> Verdict {
         require!(view.is_current == view.is_lag_small, WrongLag, name, view);
-        let lacked = self.accounts.lacks(source, name, source.top());
+        let (accounts, scale) = (&self.accounts, self.accounts.scale);
+        let owed_from = accounts.names[name].owed_from.or_else(|| accounts.latest_start(source, name));
+        let lacked = owed_from.and_then(|from| accounts.first_unsettled(source, name, from, source.top()));
         let ago = |age: Tick| now.saturating_sub(age);
         if view.is_current
             && let Some(lacked) = lacked
         {
-            require!(lacked > source.top_at(ago(STALE_AFTER)), OldButCurrent, name, lacked);
-            let announced = self.announced.iter().rfind(|it| it.0 <= ago(BEHIND_AFTER));
+            require!(lacked > source.top_at(ago(scale.stale_after)), OldButCurrent, name, lacked);
+            let announced = self.announced.iter().rfind(|it| it.0 <= ago(scale.behind_after));
             require!(announced.is_none_or(|it| it.1 < lacked), KnownBehindButCurrent, name, lacked);
         }
         let newest = self.accounts.wanting(name).map(|it| it.request.made_at).max();
         let Some(newest) = newest.filter(|_| has_read_all) else { return Ok(()) };
-        let is_due = now >= self.entitlement.current_from.max(newest + TIME_TO_START);
+        let is_due = now >= self.entitlement.current_from.max(newest + scale.time_to_start);
         require!(view.is_current || !is_due, NeedlessBehind, name, view);
-        if let Some(lacked) = lacked.filter(|&it| it <= source.top_at(ago(WINDOW + STALE_AFTER)))
-            && now >= newest + WINDOW
+        if let Some(lacked) = lacked.filter(|&it| it <= source.top_at(ago(scale.window + scale.stale_after)))
+            && now >= newest + scale.window
             && !self.accounts.is_closed
         {
             require!(self.doubted[name].is_some_and(|after| after < lacked), NoOpenNotice, name, lacked);
         }
-        match kind_of(name) {
+        if view.is_current {
+            // The next spell needs a notice of its own.
+            self.doubted[name] = None;
+        }
+        match scale.kind_of(name) {
+            _ if view.is_blind => Ok(()),
             Kind::Messages => self.check_max_age(now, name, view),
             Kind::State => self.check_state(source, name, view, is_due),
         }
@@ -174,7 +197,8 @@ impl Judge {
         }
         // A new run takes a new snapshot.
         let is_run_old =
-            source.top_at(source.log.last().unwrap().at.saturating_sub(TIME_TO_START)).run == source.top().run;
+            source.top_at(source.log.last().unwrap().at.saturating_sub(self.accounts.scale.time_to_start)).run
+                == source.top().run;
         require!(keys.is_some() || !is_due || !is_run_old, NeverInStep, name);
         Ok(())
     }

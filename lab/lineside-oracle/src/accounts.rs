@@ -1,89 +1,12 @@
 //! The rules that need no clock: every event that a subscription is owed is delivered once and in order, or named.
 
-use std::collections::BTreeSet;
-
 use lineside_merge::{Cause, Position, SubscriptionId};
+use rangemap::RangeSet;
 
-use crate::inbox::{About, Item, Request};
-use crate::source::{NAMES, Name, Source, matching};
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Rule {
-    /// A subscription starts after something that the source gave after its time.
-    LateStart,
-    /// A delivery is not an event of the source.
-    MadeUp,
-    /// A delivery is from before every subscription that wanted it.
-    Unasked,
-    /// A delivery or notice overlaps or precedes an earlier one.
-    Order,
-    /// An owed event is neither delivered nor named.
-    SilentGap,
-    /// A rewind falls short without saying so.
-    SilentRewind,
-    /// A notice is empty, or names positions that the source has not reached.
-    NoticeOfNothing,
-    /// A rewind is refused positions although nothing later had been told, or that a running subscription already has.
-    FalseOvertaken,
-    /// Something comes outside its run's `NewRun` and `Closed`.
-    RunsMixed,
-    /// A run is closed that has not ended.
-    FalseClose,
-    /// Honest members are said to disagree.
-    FalseDisagreement,
-    /// Something is delivered after the last subscription to its topic has ended.
-    AfterUnsubscribe,
-    /// A subscription ends while it lacks old events, with no open notice.
-    SilentUnsubscribe,
-    /// A subscription's end gives a notice for a topic that was current, or gives two.
-    NeedlessUnsubscribeNotice,
-    /// A member's record is delivered while it has no right to the topic.
-    Forbidden,
-    /// A notice names a record that the merge had taken.
-    NamedWhatItHad,
-    /// A notice comes although a sound member could be reached in time.
-    NeedlessNotice,
-    /// `TooOld` is given to a subscription with no `max_age`.
-    FalseTooOld,
-    /// A message waits behind a gap for longer than its `max_age`.
-    HeldTooLong,
-    /// A topic lacks an event from over a window ago, with no open notice.
-    NoOpenNotice,
-    /// A current topic lacks an event that is older than a lease and the skew.
-    OldButCurrent,
-    /// A current topic lacks an event that a member announced `behind_after` ago.
-    KnownBehindButCurrent,
-    /// A topic is not current although a sound member can be reached.
-    NeedlessBehind,
-    /// A topic's lag does not agree with whether it is current.
-    WrongLag,
-    /// Keys that are in step are not the source's.
-    WrongPicture,
-    /// A state topic is still out of step well after the faults have ended.
-    NeverInStep,
-    /// The reorder buffer is over its limit, or memory is kept for a topic that has ended.
-    Memory,
-}
-
-#[derive(Debug, Clone)]
-pub struct Breach {
-    pub rule: Rule,
-    pub detail: String,
-}
-
-pub type Verdict = Result<(), Breach>;
-
-/// Returns a breach of the rule unless the condition holds. The other arguments go into its report.
-macro_rules! require {
-    ($holds:expr, $rule:ident $(, $detail:expr)*) => {
-        let holds: bool = $holds;
-        if !holds {
-            let detail = format!("{:?}", ($(&$detail,)*));
-            return Err($crate::accounts::Breach { rule: $crate::accounts::Rule::$rule, detail });
-        }
-    };
-}
-pub(crate) use require;
+use crate::item::{About, Item, Request};
+use crate::require;
+use crate::rule::Verdict;
+use crate::source::{Name, Scale, Source};
 
 #[derive(Debug, Clone, Hash)]
 pub struct Subscription {
@@ -104,18 +27,19 @@ pub struct Account {
     told_unnamed: Position,
     /// The end of the last item that was withdrawn before it was read.
     pub withdrawn: Position,
-    /// The events that have been delivered or named.
-    settled: BTreeSet<Position>,
+    /// The events that have been delivered or named, by their indexes among those of this name.
+    settled: RangeSet<usize>,
     /// How many calls have stopped the topic whose places in the queue have yet to be read.
     pub stops_unread: u32,
     /// The open notice from the call to unsubscribe that is being read.
     parting_notice: Option<Position>,
 }
 
-#[derive(Debug, Clone, Default, Hash)]
+#[derive(Debug, Clone, Hash)]
 pub struct Accounts {
+    pub scale: Scale,
     pub subscriptions: Vec<Subscription>,
-    pub names: [Account; NAMES.len()],
+    pub names: Vec<Account>,
     pub run: u64,
     /// No run is open. After a `Closed`, the application is owed nothing more until it is told of a new run.
     pub is_closed: bool,
@@ -123,6 +47,11 @@ pub struct Accounts {
 }
 
 impl Accounts {
+    pub fn new(scale: Scale) -> Self {
+        let (subscriptions, names) = (Vec::new(), vec![Account::default(); scale.names.len()]);
+        Self { scale, subscriptions, names, run: 0, is_closed: false, dropped_through: Position::ORIGIN }
+    }
+
     pub fn read(&mut self, source: &Source, item: Item) -> Verdict {
         match item {
             Item::Subscribed(request) => {
@@ -171,13 +100,25 @@ impl Accounts {
         Ok(())
     }
 
+    /// The latest start that would be right for every subscription that wants this name. One of them has started there
+    /// or earlier by the time that the application is told anything of the name.
+    pub fn latest_start(&self, source: &Source, name: Name) -> Option<Position> {
+        self.wanting(name).map(|it| source.top_at(it.request.since)).max()
+    }
+
+    /// For an application that is not told of starts: the name is evidently followed from this position, or an earlier.
+    pub fn owe_from(&mut self, source: &Source, name: Name, after: Position) {
+        let owed_from = self.names[name].owed_from.or(self.latest_start(source, name));
+        self.names[name].owed_from = owed_from.map(|it| it.min(after));
+    }
+
     /// The first event of this name that is owed and has been neither delivered nor named.
     pub fn lacks(&self, source: &Source, name: Name, through: Position) -> Option<Position> {
         self.names[name].owed_from.and_then(|from| self.first_unsettled(source, name, from, through))
     }
 
     pub fn require_settled(&self, source: &Source, through: Position) -> Verdict {
-        for name in (0..NAMES.len()).filter(|&name| self.names[name].stops_unread == 0) {
+        for name in (0..self.names.len()).filter(|&name| self.names[name].stops_unread == 0) {
             let lacked = self.lacks(source, name, through);
             require!(lacked.is_none(), SilentGap, name, lacked);
         }
@@ -187,14 +128,18 @@ impl Accounts {
     pub fn names_of(&self, about: About) -> Vec<Name> {
         match about {
             About::Topic(name) => vec![name],
-            About::Unnamed(id) => matching(self.pattern(id)).filter(|&name| !self.names[name].is_open).collect(),
-            About::Pattern(id) => matching(self.pattern(id)).collect(),
-            About::Feed => (0..NAMES.len()).collect(),
+            About::Unnamed(id) => {
+                self.scale.matching(self.pattern(id)).filter(|&name| !self.names[name].is_open).collect()
+            }
+            About::Pattern(id) => self.scale.matching(self.pattern(id)).collect(),
+            About::Feed => (0..self.names.len()).collect(),
+            About::Unknown(Some(name)) => vec![name],
+            About::Unknown(None) => (0..self.names.len()).filter(|&name| !self.names[name].is_open).collect(),
         }
     }
 
     pub fn wanting(&self, name: Name) -> impl Iterator<Item = &Subscription> {
-        self.subscriptions.iter().filter(move |it| NAMES[name].starts_with(it.request.pattern))
+        self.subscriptions.iter().filter(move |it| self.scale.names[name].starts_with(it.request.pattern))
     }
 
     fn index(&self, id: SubscriptionId) -> usize {
@@ -209,8 +154,19 @@ impl Accounts {
         self.wanting(name).filter_map(|it| it.start).min()
     }
 
-    fn first_unsettled(&self, source: &Source, name: Name, after: Position, through: Position) -> Option<Position> {
-        source.between(name, after, through).find(|it| !self.names[name].settled.contains(it))
+    /// The first event of this name in a range that has been neither delivered nor named.
+    pub fn first_unsettled(&self, source: &Source, name: Name, after: Position, through: Position) -> Option<Position> {
+        let events = source.indexes(name, after, through);
+        let gap = (!events.is_empty()).then(|| self.names[name].settled.gaps(&events).next()).flatten();
+        gap.map(|gap| source.position(name, gap.start))
+    }
+
+    /// The events of this name in a range have been delivered or named.
+    pub fn settle(&mut self, source: &Source, name: Name, after: Position, through: Position) {
+        let events = source.indexes(name, after, through);
+        if !events.is_empty() {
+            self.names[name].settled.insert(events);
+        }
     }
 
     /// A topic's next delivery or notice.
@@ -221,7 +177,7 @@ impl Accounts {
         let lacked = self.lacks(source, name, after);
         require!(lacked.is_none(), SilentGap, item, lacked);
         self.names[name].told = through;
-        self.names[name].settled.extend(source.between(name, after, through));
+        self.settle(source, name, after, through);
         Ok(())
     }
 
@@ -264,10 +220,19 @@ impl Accounts {
             (About::Feed, _) => {
                 require!(self.is_closed && after == Position::end_of(self.run), RunsMixed, item);
             }
+            (About::Unknown(_), Cause::Overtaken) => {
+                let run_floor = if self.is_closed { Position::end_of(self.run) } else { Position::start_of(self.run) };
+                let told = self.names.iter().map(|it| it.told.max(it.withdrawn)).fold(run_floor, Position::max);
+                require!(self.run == 0 || through <= told, FalseOvertaken, item);
+            }
+            (About::Unknown(_), _) => {
+                require!(is_in_run, RunsMixed, item);
+            }
             (About::Pattern(_), _) => {}
         }
-        for name in self.names_of(about) {
-            self.names[name].settled.extend(source.between(name, after, through));
+        let is_of_all = about == About::Unknown(None) && cause == Cause::Overtaken;
+        for name in self.names_of(if is_of_all { About::Feed } else { about }) {
+            self.settle(source, name, after, through);
         }
         Ok(())
     }
@@ -282,7 +247,7 @@ impl Accounts {
             require!(start.number == Position::END, RunsMixed, start);
             (self.run, self.is_closed) = (start.run, true);
         }
-        for name in matching(request.pattern) {
+        for name in self.scale.matching(request.pattern) {
             let account = &mut self.names[name];
             account.owed_from = Some(account.owed_from.map_or(start, |from| from.min(start)));
             account.told_unnamed = Position::ORIGIN;
@@ -298,7 +263,7 @@ impl Accounts {
     fn unsubscribed(&mut self, source: &Source, id: SubscriptionId, stale_through: Position) -> Verdict {
         let ended = self.subscriptions.remove(self.index(id));
         let through = if self.is_closed { stale_through.min(Position::end_of(self.run)) } else { stale_through };
-        for name in matching(ended.request.pattern) {
+        for name in self.scale.matching(ended.request.pattern) {
             let is_stopped = self.wanting(name).next().is_none();
             let notice = self.names[name].parting_notice.take();
             self.names[name].stops_unread -= u32::from(is_stopped);
