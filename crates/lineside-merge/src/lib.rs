@@ -1,4 +1,4 @@
-//! Merges the members of a feed by position in their source. The protocol does not use this crate yet.
+//! Merges the members of a feed by position in their source.
 //!
 //! A feed's source is one log, and every event in it has a [`Position`]. A *member* is a publisher that reads the log
 //! and publishes it. Members state only facts about the log: "this topic has this event, and none since that position".

@@ -65,6 +65,42 @@ pub enum Event<'a> {
     /// A publisher has retired a topic, and each of its messages has been delivered or reported lost. If the name is
     /// declared again, that is a new topic, whose messages follow.
     Retired(Retired<'a>),
+    /// For a watcher only: how a feed's topic of state stands.
+    #[doc(hidden)]
+    Step(Step<'a>),
+}
+
+/// A change in whether the changes that a feed has delivered make up a topic's keys.
+#[doc(hidden)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Step<'a> {
+    /// The feed, and its run.
+    pub source: Source<'a>,
+    /// The topic's name.
+    pub topic: &'a str,
+    /// As in its changes.
+    pub topic_id: TopicId,
+    /// What has happened.
+    pub change: StepChange,
+}
+
+/// See [`Step`].
+#[doc(hidden)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StepChange {
+    /// The first event of a topic, which begins out of step.
+    Opened,
+    /// Its changes have a break here. Keep those that follow, until `InStep`.
+    OutOfStep,
+    /// Its keys are those of a snapshot, with the kept changes applied that the snapshot may lack.
+    InStep {
+        /// The member whose snapshot was accepted last. If absent, the topic had no keys.
+        member: Option<Epoch>,
+        /// The changes up to this number are in the snapshot.
+        since: u64,
+    },
+    /// The last event of a topic.
+    Dropped,
 }
 
 impl Event<'_> {

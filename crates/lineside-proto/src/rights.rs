@@ -120,6 +120,17 @@ impl Pass {
     pub fn permits(&self, topic: &str) -> bool {
         self.hosts.iter().any(|&host| self.rights.permit(&self.publisher, host, topic))
     }
+
+    /// For a member: whether it lacks a right that `is_wanted`, and that its feed has by name or one of these `fellows` has.
+    pub fn falls_short_of_feed(&self, fellows: &[&Self], is_wanted: impl Fn(&str) -> bool) -> bool {
+        let feed = member::feed_of(&self.publisher);
+        let is_of_feed = |name: &String| Some(name.as_str()) == feed || member::feed_of(name) == feed;
+        self.rights.patterns.iter().zip(&self.rights.grants).any(|(pattern, grant)| {
+            let topic = plainest_topic([pattern, pattern], pattern.split('.').count());
+            let is_feeds = grant.names.iter().flatten().any(is_of_feed) || fellows.iter().any(|it| it.permits(&topic));
+            is_feeds && !self.permits(&topic) && is_wanted(pattern)
+        })
+    }
 }
 
 impl Node {

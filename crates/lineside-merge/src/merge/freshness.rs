@@ -48,6 +48,13 @@ impl Freshness {
         self.vouchers.push_back(Voucher { member, through, sent_at, lease_until });
     }
 
+    /// The member had lost its source by this time.
+    pub fn end_leases(&mut self, member: MemberId, at: Duration) {
+        for voucher in self.vouchers.iter_mut().filter(|voucher| voucher.member == member) {
+            voucher.lease_until = voucher.lease_until.min(at);
+        }
+    }
+
     pub fn withdraw(&mut self, member: MemberId) {
         self.vouchers.retain(|voucher| voucher.member != member);
     }
@@ -74,8 +81,16 @@ impl Freshness {
 
     /// How far behind a reader at this position is. A member that trails cannot hide what another has announced.
     pub fn lag(&self, now: Duration, position: Position) -> Option<Duration> {
-        let reached = self.vouchers.iter().filter(|voucher| voucher.through <= position);
-        let vouched = reached.map(|voucher| self.age_of(voucher, now)).min()?;
+        let mut vouched = None;
+        for voucher in self.vouchers.iter().rev() {
+            // Heartbeats are heard in about the order of their sending, and stopping early can only overstate the lag.
+            if vouched.is_some_and(|best| now.saturating_sub(voucher.sent_at) > best + self.behind_after) {
+                break;
+            } else if voucher.through <= position {
+                vouched = Some(self.age_of(voucher, now).min(vouched.unwrap_or(Duration::MAX)));
+            }
+        }
+        let vouched = vouched?;
         let overtaken = self.highs.get(self.highs.partition_point(|high| high.1 <= position));
         Some(vouched.max(overtaken.map_or(Duration::ZERO, |high| now.saturating_sub(high.0))))
     }

@@ -29,6 +29,9 @@ impl Merge {
         for topic in self.topics.iter_mut().filter(|it| it.is_wanted) {
             topic.advance(&self.members, &mut self.delivery, sink);
             topic.tracks.retain(|track| track.member != id);
+            if matches!(topic.alignment, Some(Alignment::Joining { member, .. }) if member == id) {
+                topic.alignment = Some(Alignment::OutOfStep);
+            }
         }
         self.members.retain(|member| member.id != id);
         self.subscriptions.iter_mut().for_each(|subscription| subscription.forget_answer(id));
@@ -56,6 +59,9 @@ impl Merge {
         let Some(member) = self.members.iter_mut().find(|member| member.id == id) else { return };
         if !pledge.is_well_formed() || (member.sent_at.is_some() && pledge.uptime <= member.pledge.uptime) {
             return;
+        }
+        if pledge.lease.is_none() && member.pledge.lease.is_some() {
+            self.freshness.end_leases(id, sent_at);
         }
         member.pledge.clone_from(pledge);
         (member.sent_at, member.forgotten) = (Some(sent_at), member.forgotten.max(pledge.forgotten));
@@ -149,8 +155,22 @@ impl Merge {
         is_needed
     }
 
-    /// The member's stream has passed over records that it cannot get, of which none is above `at_most`. That is the
-    /// `expired` of the heartbeat that showed them to be gone.
+    /// The member's stream of this topic must be placed again. What it has shown so far counts first.
+    pub fn place_again(&mut self, id: MemberId, key: TopicKey, sink: &mut impl Sink) {
+        let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) else { return };
+        topic.advance(&self.members, &mut self.delivery, sink);
+        topic.track_mut(id).into_iter().for_each(|track| track.progress = None);
+    }
+
+    /// The caller has found that the application lacks some of a topic's events up to its cursor, and has told it so.
+    pub fn interrupt(&mut self, key: TopicKey, sink: &mut impl Sink) {
+        if let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) {
+            topic.jump_to(topic.cursor.at, sink);
+        }
+    }
+
+    /// The member's stream has passed over records that it cannot get, of which none is above `at_most`. If no bound is
+    /// known, give [`Position::END`]. The stream's next record then supplies one, and so does placing it again.
     pub fn note_loss(&mut self, id: MemberId, key: TopicKey, at_most: u64, sink: &mut impl Sink) {
         let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) else { return };
         topic.advance(&self.members, &mut self.delivery, sink);
@@ -207,6 +227,11 @@ impl Merge {
     pub fn wants_snapshot(&self, id: MemberId, key: TopicKey) -> bool {
         let Some(member) = self.member(id).filter(|member| member.pledge.has_whole_state) else { return false };
         member.pledge.through().is_some_and(|through| self.can_use_snapshot(member, key, through))
+    }
+
+    /// If it [wants one](Self::wants_snapshot), the number at or after which the snapshot must have been begun.
+    pub fn snapshot_since(&self, id: MemberId, key: TopicKey) -> Option<u64> {
+        self.wants_snapshot(id, key).then(|| self.topics[key].cursor.unbroken_from.number)
     }
 
     /// A whole snapshot has come, which the member wrote while it read from `since` to `through`. Says whether it can be

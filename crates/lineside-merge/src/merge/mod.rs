@@ -37,6 +37,8 @@ pub struct Config {
     pub patience: Duration,
     /// A topic that lags by this much is not current.
     pub behind_after: Duration,
+    /// A subscription that ends gets a notice if it lacks what is this old, or if it is not current.
+    pub owed_until: Duration,
     /// How far behind its source a member may be when it says that it is level.
     pub max_skew: Duration,
     /// The most that records may take while they wait for their turn. Beyond it they are [not taken](NotTaken::Full).
@@ -115,6 +117,11 @@ impl Merge {
         }
     }
 
+    /// Changes [`Config::window`] and [`Config::max_held_bytes`].
+    pub fn set_limits(&mut self, window: Duration, max_held_bytes: usize) {
+        (self.config.window, self.config.max_held_bytes) = (window, max_held_bytes);
+    }
+
     /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind.
     pub fn subscribe(
         &mut self,
@@ -124,7 +131,8 @@ impl Merge {
         since: Duration,
         max_age: Option<Duration>,
     ) {
-        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(since)));
+        let announced = Some(self.freshness.announced(since, Duration::ZERO)).filter(|&it| it != Position::ORIGIN);
+        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(since, announced)));
         self.subscriptions.push(Subscription { id, pattern: pattern.into(), max_age, alarm, phase });
     }
 
@@ -151,7 +159,8 @@ impl Merge {
     pub fn unsubscribe(&mut self, now: Duration, id: SubscriptionId, sink: &mut impl Sink) {
         let Some(index) = self.subscriptions.iter().position(|it| it.id == id) else { return };
         let ended = self.subscriptions.remove(index);
-        let due = self.due(now).or(self.has_closed(now).then_some(Position::end_of(self.delivery.run)));
+        let due = self.freshness.due(now, self.config.behind_after.min(self.config.owed_until));
+        let due = due.or(self.has_closed(now).then_some(Position::end_of(self.delivery.run)));
         let notice = |(subject, after)| {
             due.is_none_or(|due| after < due).then_some(Event::OpenLoss { subject, after, cause: Cause::Unsubscribed })
         };
@@ -194,8 +203,30 @@ impl Merge {
 
     /// How far the application has been handed a wanted topic.
     pub fn handed(&self, topic: TopicKey, sink: &impl Sink) -> Option<Position> {
-        let told = self.topics.get(topic).filter(|it| it.is_wanted)?.cursor.at;
+        let told = self.position(topic)?;
         Some(sink.unread_after(topic).unwrap_or(told))
+    }
+
+    /// The cursor of a wanted topic.
+    #[inline]
+    pub fn position(&self, topic: TopicKey) -> Option<Position> {
+        Some(self.topics.get(topic).filter(|it| it.is_wanted)?.cursor.at)
+    }
+
+    /// The members that have declared a topic.
+    pub fn members_with(&self, topic: TopicKey) -> impl Iterator<Item = MemberId> {
+        self.topics.get(topic).into_iter().flat_map(|it| &it.tracks).map(|track| track.member)
+    }
+
+    /// Every subscription, with its [unnamed position](Self::unnamed_position) if it has started.
+    pub fn subscriptions(&self) -> impl Iterator<Item = (SubscriptionId, Option<Position>)> {
+        self.subscriptions.iter().map(|it| (it.id, it.unnamed().map(|unnamed| unnamed.cursor.at)))
+    }
+
+    /// Whether a member's latest pledge is short of what others had announced `margin` before it was sent.
+    pub fn trails(&self, id: MemberId, margin: Duration) -> bool {
+        let reached = self.member(id).and_then(|it| Some((it.position(it.pledge.through()?), it.sent_at?)));
+        reached.is_none_or(|(position, sent_at)| position < self.freshness.announced(sent_at, margin))
     }
 
     /// The cursor of the [unnamed](Subject::Unnamed) topics of a subscription that has started.

@@ -46,8 +46,9 @@ pub(super) struct Unnamed {
 }
 
 impl Locating {
-    pub fn new(since: Duration) -> Self {
-        Self { since, answered: SmallVec::new(), first_answer_at: None, highest: None, has_level_answer: false }
+    /// `announced` is a position that the subscriber had heard of by then.
+    pub fn new(since: Duration, announced: Option<Position>) -> Self {
+        Self { since, answered: SmallVec::new(), first_answer_at: None, highest: announced, has_level_answer: false }
     }
 
     pub fn hear(&mut self, now: Duration, member: &Member, answer: Option<Located>) {

@@ -24,6 +24,7 @@ pub fn config() -> Config {
         patience: ms(200),
         behind_after: ms(250),
         max_skew: ms(250),
+        owed_until: Duration::MAX,
         max_held_bytes: 1 << 20,
         max_topics: 100_000,
         max_members: 2,

@@ -42,6 +42,7 @@ pub fn config() -> Config {
         patience: time(PATIENCE),
         behind_after: time(BEHIND_AFTER),
         max_skew: time(SKEW),
+        owed_until: Duration::MAX,
         max_held_bytes: 1 << 20,
         max_topics: NAMES.len(),
         max_members: 256,

@@ -57,9 +57,6 @@ fn succeed(now: Instant, feeds: &mut [&mut RemoteEpoch], (old, new): (&[usize], 
     }
     let replaces_all = |&it: &usize| old.iter().all(|&old| replaces(now, feeds[it], feeds[old]));
     if new.iter().any(replaces_all) && new.iter().all(|it| feeds[*it].liveness.is_silent() || replaces_all(it)) {
-        if let Some(feed) = old.first().and_then(|&it| feed_of(feeds[it])) {
-            desk.merger.note_changeover(feed);
-        }
         old.iter().for_each(|&it| feeds[it].end(now, desk));
     }
 }

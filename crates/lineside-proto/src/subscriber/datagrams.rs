@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::parts::Subscriber;
 use super::presence::{Freeze, Standing};
-use super::{freshness, members, unseen_freeze};
+use super::{freshness, unseen_freeze};
 use crate::Instant;
 use crate::other_formats::OtherFormat;
 use crate::settings::HEARTBEAT_INTERVAL;
@@ -110,13 +110,14 @@ impl Subscriber {
             }
         }
         if let Body::Heartbeat(beat) | Body::Greeting(beat) = &body {
-            members::hear(now, (slot, feed), beat, &self.monitor, &mut self.desk);
+            beat.pledge.into_iter().for_each(|pledge| feed.survey.deadline.hear(beat, pledge, self.monitor.limit()));
             let sent_at = self.desk.came_at.min(now - feed.contact.uptime_at(now).saturating_sub(beat.uptime));
             // While a publisher was stopped, its silence was no sign of a cut.
             let unheard = beat.uptime.saturating_sub(feed.liveness.beat_uptime);
             self.hush.hear(feed.voice(sent_at - unheard.saturating_sub(beat.stopped_for.unwrap_or_default())), sent_at);
         }
         let (is_welcome, lacked_boot) = (matches!(body, Body::Welcome(_)), feed.life.boot.is_none());
+        let is_for_merge = feed.is_member() && (is_welcome || matches!(body, Body::Catalog(_) | Body::Located(_)));
         feed.handle(now, from, body, &mut self.desk);
         let has_news_of_clock =
             feed.survey.clock.is_unsure() && (is_welcome || (lacked_boot && feed.life.boot.is_some()));
@@ -129,6 +130,9 @@ impl Subscriber {
                 unseen_freeze::suspect(slot, &mut self.feeds, &self.desk);
             }
             self.settle_names(now);
+        }
+        if is_for_merge {
+            self.attend_to_member(now, slot);
         }
         if has_news_of_clock {
             self.narrow_ages(now, slot);

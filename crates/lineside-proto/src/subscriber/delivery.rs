@@ -57,7 +57,11 @@ impl Subscriber {
     pub fn lend(&mut self, now: Instant, most: usize, loan: &mut Loan) {
         self.drop_too_old(now, Some(loan));
         self.promote(now);
-        loan.fill(most, &mut self.desk.inbox, Epochs { feeds: &self.feeds, departed: &self.departed });
+        loan.fill(
+            most,
+            &mut self.desk.inbox,
+            Epochs { feeds: &self.feeds, merger: &self.desk.merger, departed: &self.departed },
+        );
     }
 
     /// Whether young messages are being put ahead of a backlog, which can be done only between two loans.
@@ -69,7 +73,10 @@ impl Subscriber {
     pub(super) fn promote(&mut self, now: Instant) {
         self.desk.inbox.promote_ended_silences(now);
         if self.promotion.is_due(now) {
-            let (authors, limit) = (Epochs { feeds: &self.feeds, departed: &self.departed }, self.monitor.limit());
+            let (authors, limit) = (
+                Epochs { feeds: &self.feeds, merger: &self.desk.merger, departed: &self.departed },
+                self.monitor.limit(),
+            );
             self.promotion.promote(now, (limit, self.window), &mut self.desk.inbox, &authors);
         }
     }
@@ -117,10 +124,10 @@ impl Subscriber {
 
     /// Puts notices in place of the messages that are over their `max_age`, at a review or before a loan.
     fn drop_too_old(&mut self, now: Instant, loan: Option<&mut Loan>) {
-        let (Desk { subscriptions, inbox, counters, .. }, is_lending) = (&mut self.desk, loan.is_some());
+        let (Desk { subscriptions, inbox, counters, merger, .. }, is_lending) = (&mut self.desk, loan.is_some());
         if subscriptions.have_had_max_ages() && self.too_old.take_turn(now, is_lending, inbox) {
             loan.into_iter().for_each(Loan::let_go);
-            let epochs = Epochs { feeds: &self.feeds, departed: &self.departed };
+            let epochs = Epochs { feeds: &self.feeds, merger, departed: &self.departed };
             self.too_old.look(now, is_lending, inbox, &epochs, counters);
             self.promotion.note_moves();
         }
@@ -141,7 +148,7 @@ impl Subscriber {
         self.desk.inbox.review();
         self.departed.review(&self.desk.inbox);
         self.drop_too_old(now, None);
-        let authors = &Epochs { feeds: &self.feeds, departed: &self.departed };
+        let authors = &Epochs { feeds: &self.feeds, merger: &self.desk.merger, departed: &self.departed };
         let expiry = Expiry { now, window: self.window, authors };
         self.overdue_at = expiry.review(&mut self.desk.inbox, &mut self.desk.counters);
     }

@@ -6,7 +6,7 @@ use super::freshness::NoticeIter;
 use super::names::Epochs;
 use super::streams::{Entries, Inbox, Names, QueuedEvent, Scope};
 use crate::wire::Service;
-use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Source, member};
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Step};
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
@@ -57,7 +57,7 @@ pub(super) fn read<'a>(
     names: &'a (impl Names + ?Sized),
 ) -> Event<'a> {
     let source = names.source();
-    let of_feed = |epoch| Source { publisher: member::feed_of(source.publisher).unwrap_or_default(), epoch };
+
     match *event {
         QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
             let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id, stamp));
@@ -69,27 +69,18 @@ pub(super) fn read<'a>(
             let topic = (scope == Scope::Topic).then_some(name);
             Event::Loss(Loss { source, stream, topic, first: Seq(first), last: last.map(Seq), cause })
         }
-        QueuedEvent::FeedMessage { epoch, topic, id: topic_id, seq, stamp, payload } => {
-            let max_age = names.max_age(topic, stamp);
-            let ((topic, stream, kind), source) = (names.topic(topic), of_feed(epoch));
-            let (payload, age) = (&payloads[payload.range()], names.age(now, stamp));
-            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+        QueuedEvent::Step { topic: topic_id, change } => {
+            Event::Step(Step { source, topic: names.topic(topic_id).0, topic_id, change })
         }
-        QueuedEvent::FeedLoss { epoch, topic, first, last, cause, .. } => {
-            Event::Loss(Loss::new(of_feed(epoch), names.topic(topic).0, Seq(first), last.map(Seq), cause))
-        }
-        QueuedEvent::FeedBegan(epoch) => Event::NewEpoch(of_feed(epoch)),
-        QueuedEvent::FeedClosed(epoch) => Event::Closed(of_feed(epoch)),
         QueuedEvent::SpareLost => Event::SpareLost(source),
         QueuedEvent::SpareBack => Event::SpareBack(source),
-        QueuedEvent::Disagreement { topic, seq } => {
-            Event::Disagreement(Disagreement::new(source, names.topic(topic).0, Seq(seq)))
-        }
+        QueuedEvent::Disagreement { topic, seq } => Event::Disagreement(Disagreement::new(
+            source,
+            topic.map_or(Loss::UNNAMED, |it| names.topic(it).0),
+            Seq(seq),
+        )),
         QueuedEvent::Retired { topic: topic_id, .. } => {
             Event::Retired(Retired { source, topic: names.topic(topic_id).0, topic_id })
-        }
-        QueuedEvent::FeedRetired { epoch, topic, id: topic_id, .. } => {
-            Event::Retired(Retired { source: of_feed(epoch), topic: names.topic(topic).0, topic_id })
         }
         QueuedEvent::LossOfUnnamed(cause) => Event::Loss(Loss { cause, ..Loss::of_unnamed(source) }),
         QueuedEvent::NewEpoch => Event::NewEpoch(source),

@@ -7,14 +7,14 @@ use std::time::Duration;
 use super::parts::Subscriber;
 use super::presence::{RESERVED_NAMES, SILENT_AFTER, Standing};
 use super::remote_epoch::RemoteEpoch;
-use super::streams::Author;
-use super::{changeover, impostors, succession, unseen_freeze};
+
+use super::{changeover, impostors, members, succession, unseen_freeze};
 use crate::tuning::STEP;
 use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, Source, topic};
 
 /// Epochs known at once. The dead may fill half the table, and the silent nearly all of it. Then they are forgotten.
-const MAX_FEEDS: usize = Author::SLOTS;
+const MAX_FEEDS: usize = 1024;
 pub(super) const HALF_FULL: usize = MAX_FEEDS / 2;
 const NEARLY_FULL: usize = MAX_FEEDS * 7 / 8;
 
@@ -42,10 +42,7 @@ impl Subscriber {
             self.turn_away(now, Source { publisher: beat.name, epoch });
             &mut self.desk.counters.dropped_table_full
         } else {
-            let slot = self.feeds.iter().position(Option::is_none).unwrap_or_else(|| {
-                self.feeds.push(None);
-                self.feeds.len() - 1
-            });
+            let slot = members::free_slot(&mut self.feeds, &self.desk.merger);
             let queue = self.feeds.iter().flatten().filter_map(RemoteEpoch::transit_time).max().unwrap_or_default();
             let feed = self.feeds[slot].insert(RemoteEpoch::new(now, slot, epoch, beat, from, &mut self.desk));
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
@@ -179,7 +176,10 @@ impl Subscriber {
     }
 
     fn forget_feed(&mut self, slot: usize) {
-        let Some(mut feed) = self.feeds[slot].take_if(|_| self.desk.merger.release(slot)) else { return };
+        let Some(mut feed) = self.feeds[slot].take() else { return };
+        let mut sink = self.desk.sink();
+        let (merger, out) = sink.for_merge(self.reviewed_at);
+        merger.release(slot, out);
         feed.release_pins(&mut self.monitor);
         self.departed.take_in(slot, &feed, &mut self.desk.inbox);
         let (epoch, is_proven) = (feed.epoch, feed.contact.token().is_some());

@@ -7,7 +7,7 @@ use super::names::Epochs;
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use super::streams::Screen;
-use super::{impostors, members, succession};
+use super::{impostors, succession};
 use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
 
 /// Every watch is incomplete for a moment, at its start and at each publisher's.
@@ -43,10 +43,7 @@ impl Subscriber {
     pub fn check_freshness(&mut self, now: Instant) {
         // A `Behind` that has not been told may be of events that have been taken since.
         let is_in_doubt = self.has_moved_on && self.desk.inbox.notices.has_warning();
-        if self.desk.merger.take_old_news()
-            || is_in_doubt
-            || self.monitor.needs_a_look(now, !self.desk.inbox.is_empty())
-        {
+        if is_in_doubt || self.monitor.needs_a_look(now, !self.desk.inbox.is_empty()) {
             self.look(now, is_in_doubt);
         }
         self.promote(now);
@@ -67,8 +64,8 @@ impl Subscriber {
 
     /// Its cost follows the events that have come or been read since the last time.
     fn judge_inbox(&mut self, now: Instant) {
-        let Desk { inbox, subscriptions, counters, .. } = &mut self.desk;
-        let (authors, monitor) = (&Epochs { feeds: &self.feeds, departed: &self.departed }, &mut self.monitor);
+        let Desk { inbox, subscriptions, counters, merger, .. } = &mut self.desk;
+        let (authors, monitor) = (&Epochs { feeds: &self.feeds, merger, departed: &self.departed }, &mut self.monitor);
         let behind_notices = &mut counters.behind_notices;
         let oldest = inbox.judge(&mut Screen { now, authors, subscriptions, monitor, behind_notices });
         self.monitor.note_inbox(now, oldest);
@@ -109,7 +106,7 @@ impl Subscriber {
                 self.orphans.adopt_stale(feed.name_hash, now - lapse..now, feed.directory().wanted_names());
             }
         }
-        members::survey(now, &self.feeds, &mut self.monitor, &mut self.desk);
+        self.survey_feeds(now);
         // The merge may just have released messages that waited behind a gap.
         if !self.desk.merger.is_empty() {
             self.judge_inbox(now);
@@ -162,7 +159,8 @@ impl Subscriber {
         });
         let orphans = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
         let orphans = orphans.filter(|&(it, _)| topic::matches(pattern, it) || (is_wanted && it == Loss::UNNAMED));
-        let merged = self.desk.merger.lags(now).filter(|&(it, lag)| match it {
+        let strangers = self.lag_of_strangers(now).map(|lag| (Loss::UNNAMED, lag));
+        let merged = self.desk.merger.lags(now).chain(strangers).filter(|&(it, lag)| match it {
             Loss::UNNAMED => is_wanted && self.monitor.is_too_much(lag),
             _ => is_wanted && topic::matches(pattern, it),
         });
@@ -192,12 +190,13 @@ impl Subscriber {
             .chain(undiscovered)
             .chain(unheard)
             .chain(self.lag_of_rewinds(now))
+            .chain(self.desk.merger.lags(now).map(|it| it.1).max())
             .chain(self.freshness(now, ">").map(|it| it.lag))
             .chain(self.age_of_unread(now))
             .max()
     }
 
-    /// The age of the oldest event that waits. Freshness leaves out a member's changes of state, once another is ahead.
+    /// The age of the oldest event that waits.
     pub fn age_of_unread(&self, now: Instant) -> Option<Duration> {
         self.epochs().age_of_oldest(now, &self.desk.inbox)
     }
@@ -231,9 +230,7 @@ impl Subscriber {
     fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
         let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
         let shut_out = self.hearsay.unheard_since(|epoch| self.slots.contains_key(epoch));
-        // A member that began during a cut is not told as a new epoch of its feed, which would pass for current without it.
-        let new_member = self.hush.unaccounted_since().filter(|&since| self.desk.merger.has_break_since(since));
-        let unheard = [self.blind_since, shut_out, turned_away, new_member];
+        let unheard = [self.blind_since, shut_out, turned_away];
         let since = self.other_formats.all().map(|it| it.first_heard_at).chain(unheard.into_iter().flatten()).min();
         let (limit, subscriptions) = (self.monitor.limit(), &self.desk.subscriptions);
         let passed_over =

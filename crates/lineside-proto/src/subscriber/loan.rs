@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 
 use super::events;
 use super::freshness::Notice;
-use super::names::{Epochs, NamesCopy};
-use super::streams::{Author, Chunk, Entries, Inbox, Names, QueuedEvent};
+use super::names::Epochs;
+use super::streams::{Author, Chunk, Entries, Inbox, NameTable, Names, QueuedEvent};
 use crate::{Event, Instant};
 
 /// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
@@ -29,8 +29,8 @@ pub struct Loan {
 
 #[derive(Debug, Default)]
 struct Copies {
-    by_slot: Vec<Option<(Author, NamesCopy)>>,
-    departed: FxHashMap<Author, Arc<NamesCopy>>,
+    by_slot: Vec<Option<(Author, NameTable)>>,
+    departed: FxHashMap<Author, Arc<NameTable>>,
     edition: u64,
 }
 
@@ -133,15 +133,21 @@ impl<'a> Lent<'a> {
 
 impl Copies {
     /// Takes in the names that the first so many events need.
-    fn update(&mut self, count: usize, inbox: &Inbox, Epochs { feeds, departed }: Epochs<'_>) {
+    fn update(&mut self, count: usize, inbox: &Inbox, Epochs { feeds, merger, departed }: Epochs<'_>) {
         self.by_slot.resize_with(feeds.len(), || None);
         if std::mem::replace(&mut self.edition, departed.edition) != departed.edition {
             self.by_slot.iter_mut().for_each(|it| _ = it.take_if(|(author, _)| inbox.author(author.slot()) != *author));
             self.departed.clone_from(&departed.names);
         }
         let copy = |slot: usize| {
+            let (author, copy) = (inbox.author(slot), &mut self.by_slot[slot]);
+            copy.take_if(|it| it.0 != author);
             if let Some(feed) = &feeds[slot] {
-                self.by_slot[slot].get_or_insert_with(|| (inbox.author(slot), NamesCopy::new(feed))).1.update(feed);
+                copy.get_or_insert_with(|| (author, NameTable::of_epoch(feed))).1.update(feed);
+            } else if let Some(names) = merger.names(slot) {
+                copy.get_or_insert_with(|| (author, NameTable::new(names.source(), None, names.window)))
+                    .1
+                    .update_from(names);
             }
         };
         if count < feeds.len() {
@@ -152,7 +158,7 @@ impl Copies {
     }
 
     #[inline]
-    fn of(&self, author: Author) -> &NamesCopy {
+    fn of(&self, author: Author) -> &NameTable {
         match &self.by_slot[author.slot()] {
             Some((occupant, names)) if *occupant == author => names,
             _ => &self.departed[&author],

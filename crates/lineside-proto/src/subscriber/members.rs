@@ -1,124 +1,270 @@
-//! Shows the merge how each member of a feed stands, and the monitor how fresh that makes the feed's topics.
+//! Runs the merge of each feed: keeps its members and subscriptions up to date, reviews it, and shows the monitor its lags.
 
 use std::time::Duration;
 
+use lineside_merge::Rights;
+
 use super::desk::Desk;
-use super::freshness::Monitor;
+use super::parts::Subscriber;
 use super::presence::Standing;
 use super::remote_epoch::RemoteEpoch;
-use super::streams::{Carrier, Inbox, Reading, Vitals};
-use crate::wire::Heartbeat;
-use crate::{Instant, Loss, TopicKind};
+use super::streams::{Ended, Feed, Merger, Vitals};
+use crate::time::ms;
+use crate::{Instant, Loss, SubscriptionId, topic};
 
-/// Takes in any pledge that a heartbeat has. It must come before the epoch's first message.
-pub(super) fn hear(
-    now: Instant,
-    (slot, feed): (usize, &mut RemoteEpoch),
-    beat: &Heartbeat<'_>,
-    monitor: &Monitor,
-    desk: &mut Desk,
-) {
-    let Some(pledge) = beat.pledge else { return };
-    if pledge.is_member && feed.life.standing == Standing::Pending {
-        desk.merger.join(now, (slot, feed.source()), beat.uptime, pledge);
-    }
-    feed.survey.is_merged = desk.merger.has(slot);
-    if feed.survey.is_merged {
-        desk.merger.hear(now, slot, beat.uptime, pledge);
-    }
-    feed.survey.deadline.hear(beat, pledge, monitor.limit());
-}
+/// Feeds with no member left in the table of epochs. Each is kept so that a member which comes later repeats nothing.
+const MAX_ABANDONED: usize = 256;
 
-/// The members' part of a survey, once each has had its own.
-pub(super) fn survey(now: Instant, feeds: &[Option<RemoteEpoch>], monitor: &mut Monitor, desk: &mut Desk) {
-    if desk.merger.is_empty() {
-        return;
-    }
-    let lag_of =
-        |it: Carrier| read(now, feeds[it.slot].as_ref().filter(|feed| feed.survey.is_merged)?, it, &desk.inbox).lag;
-    let is_fresh = |it| lag_of(it).is_some_and(|lag| !monitor.is_too_much(lag));
-    if desk.merger.is_due(now) || desk.merger.may_have_caught_up(now, monitor.limit(), is_fresh) {
-        review(now, feeds, desk);
-    }
-    for (topic, lag) in desk.merger.lags(now) {
-        let counts = match topic {
-            Loss::UNNAMED => monitor.is_near(lag),
-            _ => !monitor.is_near(lag) || desk.subscriptions.join_point(topic).is_some(),
-        };
-        let is_news = counts && monitor.forecast(topic, lag, &mut desk.inbox.notices);
-        desk.counters.behind_notices += u64::from(is_news);
-    }
-}
+/// A member is level with the others if it is behind them by less than the first of these, and trails by the second.
+const SKEWED_BY: Duration = ms(15);
+const TRAILS_BY: Duration = ms(200);
 
-fn review(now: Instant, feeds: &[Option<RemoteEpoch>], desk: &mut Desk) {
-    let member = |slot: usize| feeds[slot].as_ref().filter(|it| it.survey.is_merged);
-    for (slot, feed) in (0..feeds.len()).filter_map(|slot| Some((slot, member(slot)?))) {
-        let (names, vitals, subscriptions) = (feed.directory(), vitals(now, feed, desk), &desk.subscriptions);
-        // One that was retired before its subscription began still shows which life another member's topic is.
-        let is_left_out = |topic| names.retired_at(topic).is_some() || feed.streams().refusals.contain(topic);
-        let is_selected = |topic| subscriptions.join_point(names.names(topic).0).is_some();
-        desk.merger.note_member(slot, (vitals, &feed.streams().refusals.pass), names, |it| {
-            names.kind(it) != TopicKind::Snapshots && (names.is_wanted(it) || (is_left_out(it) && is_selected(it)))
-        });
-    }
-    let (subscriptions, _, mut sink) = desk.for_names();
-    let (merger, mut output) = sink.for_merge();
-    let read = |it: Carrier, inbox: &Inbox| member(it.slot).map(|feed| read(now, feed, it, inbox)).unwrap_or_default();
-    merger.review((now, subscriptions), read, &mut output);
-}
+/// An application may end thousands of subscriptions in a row, and one review serves for those within this time.
+const FRESH_REVIEW: Duration = ms(10);
 
-fn vitals(now: Instant, feed: &RemoteEpoch, desk: &Desk) -> Vitals {
-    // A stray that has taken the feed's name is none of its members.
-    if feed.is_barred() && !feed.is_announced() {
-        return Vitals { is_gone: true, is_over: true, is_barred: true, ..Vitals::default() };
-    }
-    let (uptime, has_lapsed) = (feed.contact.uptime(), feed.survey.lapse(now).is_some());
-    let has_answered = feed.contact.token().is_some();
-    let is_open = feed.life.standing == Standing::Current && !feed.liveness.has_closed();
-    Vitals {
-        is_live: is_open && !feed.is_stale() && !feed.is_barred() && !has_lapsed,
-        has_answered,
-        // Its open notices are given at its review, and must come first.
-        is_gone: feed.is_over() || feed.liveness.has_expired(feed.contact.reviewed_at) || feed.is_barred(),
-        is_over: feed.is_over(),
-        has_closed: feed.liveness.has_closed(),
-        is_barred: feed.is_barred(),
-        has_whole_state: is_open
-            && !feed.is_suspect()
-            && feed.discovery.state.is_some_and(|it| it.complete_topics.is_some()),
-        has_lapsed,
-        born_by: feed.contact.born_by(),
-        open_until: feed.liveness.open_until(&feed.contact),
-        clock: if has_answered {
-            (now - feed.survey.clock.age(now, uptime), uptime)
+impl Subscriber {
+    /// Follows up a packet of a member's that may have brought names or answers, without waiting for a survey.
+    pub(super) fn attend_to_member(&mut self, now: Instant, slot: usize) {
+        self.enrol(slot);
+        let Some(member) = self.desk.merger.member(slot) else { return };
+        let Some(feed) = member.feed.and_then(|it| self.desk.merger.feed(it)) else { return };
+        if member.id.is_none() || !feed.has_started_all() {
+            self.review_feed(now, feed.slot());
         } else {
-            (now, feed.contact.uptime_at(now))
-        },
-        listed_until: match feed.life.closed_at.filter(|_| has_answered && !feed.may_lack_wanted_names()) {
-            Some(closed_at) => closed_at,
-            None => feed.survey.listed_until(feed.streams()),
-        },
-        lag_of_unnamed: feed.lag_of_unnamed(now, |_| true, &desk.subscriptions),
-        may_have_more: feed.may_declare_wanted(&desk.subscriptions, now),
-        is_unnamed_waiting: feed.survey.is_unnamed_waiting,
-        window: feed.liveness.window(),
+            self.with_epoch(slot, |epoch, desk| epoch.declare_to_merge(now, desk));
+        }
+    }
+
+    /// The feeds' part of a survey, once each epoch has had its own.
+    pub(super) fn survey_feeds(&mut self, now: Instant) {
+        if self.desk.merger.is_empty() {
+            return;
+        }
+        Vec::from_iter(self.desk.merger.members().map(|it| it.0)).into_iter().for_each(|slot| self.enrol(slot));
+        let due = Vec::from_iter(self.desk.merger.feeds().filter(|it| it.is_due(now)).map(Feed::slot));
+        due.into_iter().for_each(|slot| self.review_feed(now, slot));
+        self.desk.merger.reviewed_at = now;
+        let abandoned = Vec::from_iter(self.desk.merger.feeds().filter_map(|it| Some((it.abandoned_at()?, it.slot()))));
+        if let Some(&(_, slot)) = abandoned.iter().min().filter(|_| abandoned.len() > MAX_ABANDONED) {
+            self.remove_feed(now, slot);
+        }
+        let strangers = self.lag_of_strangers(now).map(|lag| (Loss::UNNAMED, lag));
+        let (Desk { merger, subscriptions, inbox, counters, .. }, monitor) = (&mut self.desk, &mut self.monitor);
+        for (topic, lag) in merger.lags(now).chain(strangers) {
+            let counts = match topic {
+                Loss::UNNAMED => monitor.is_near(lag),
+                _ => !monitor.is_near(lag) || subscriptions.join_point(topic).is_some(),
+            };
+            counters.behind_notices += u64::from(counts && monitor.forecast(topic, lag, &mut inbox.notices));
+        }
+    }
+
+    /// For how long the members that no merge accounts for may have had a wanted topic.
+    pub(super) fn lag_of_strangers(&self, now: Instant) -> Option<Duration> {
+        let Desk { merger, subscriptions, .. } = &self.desk;
+        let strangers = merger.members().filter(|(_, it)| it.id.is_none() && !merger.accounts_for(&it.name));
+        strangers.filter_map(|(slot, _)| self.feeds[slot].as_ref()?.lag_of_unnamed(now, |_| true, subscriptions)).max()
+    }
+
+    /// A subscription has begun.
+    pub(super) fn subscribe_to_feeds(&mut self, now: Instant) {
+        for slot in self.feed_slots() {
+            self.offer_subscriptions(now, slot);
+        }
+        if !self.desk.merger.is_empty() {
+            self.monitor.survey_by(now);
+        }
+    }
+
+    /// A subscription is about to end. Whether it is owed a notice depends on the latest ranges.
+    pub(super) fn refresh_feeds(&mut self, now: Instant) {
+        if now - self.desk.merger.reviewed_at >= FRESH_REVIEW {
+            self.review_all_feeds(now);
+        }
+    }
+
+    pub(super) fn review_all_feeds(&mut self, now: Instant) {
+        self.feed_slots().into_iter().for_each(|slot| self.review_feed(now, slot));
+        self.desk.merger.reviewed_at = now;
+    }
+
+    pub(super) fn unsubscribe_from_feeds(&mut self, id: SubscriptionId, ended: Ended) {
+        for slot in self.feed_slots() {
+            let (subscriptions, _, mut sink) = self.desk.for_names();
+            let (merger, mut out) = sink.for_merge(ended.at);
+            merger
+                .feed_mut(slot)
+                .into_iter()
+                .for_each(|(feed, _)| feed.unsubscribe(id, ended, subscriptions, &mut out));
+        }
+    }
+
+    /// Drops a feed and all that its merge knows. Any member that is left begins a new one.
+    pub(super) fn remove_feed(&mut self, now: Instant, slot: usize) {
+        let Some(mut feed) = self.desk.merger.remove_feed(slot) else { return };
+        feed.give_up(&mut self.desk.sink().for_merge(now).1);
+        feed.voice.end_author(&mut self.desk.inbox);
+        self.departed.take_in_runs(&mut feed.voice.former_authors);
+        self.monitor.note_news();
+    }
+
+    fn feed_slots(&self) -> Vec<usize> {
+        self.desk.merger.feeds().map(Feed::slot).collect()
+    }
+
+    /// Gives a member to its feed once it has answered and had its turn.
+    fn enrol(&mut self, slot: usize) {
+        let Some(epoch) = self.feeds[slot].as_ref().filter(|it| it.is_present()) else { return };
+        let (life, table) = ((epoch.contact.born_after(), epoch.liveness.window()), &mut self.feeds);
+        self.desk.merger.enrol(slot, life, |merger| free_slot(table, merger));
+    }
+
+    fn with_epoch(&mut self, slot: usize, act: impl FnOnce(&mut RemoteEpoch, &mut Desk)) {
+        if let Some(epoch) = &mut self.feeds[slot] {
+            act(epoch, &mut self.desk);
+            self.timers.set(slot, epoch.deadline());
+        }
+    }
+
+    fn review_feed(&mut self, now: Instant, slot: usize) {
+        let Some(members) = self.desk.merger.feed(slot).map(|it| it.members.clone()) else { return };
+        let present = Vec::from_iter(members.iter().copied().filter(|&it| self.epoch(it).is_present()));
+        let window = members.iter().map(|&it| self.epoch(it).liveness.window()).max();
+        if let Some((window, (feed, _))) = window.zip(self.desk.merger.feed_mut(slot)) {
+            feed.set_limits(window, self.desk.hold.limit_bytes() / 4);
+        }
+        self.compare_rights(now, slot, &members, &present);
+        for &member in &present {
+            let (epoch, clock) = (self.epoch(member).epoch, self.epoch(member).survey.clock);
+            self.desk.reader(now, member).iter_mut().for_each(|reader| reader.join(epoch, clock));
+        }
+        self.offer_subscriptions(now, slot);
+        // A subscription that starts needs the names again, and its new topics can then move at once.
+        for _ in 0..2 {
+            for &member in &members {
+                self.with_epoch(member, |epoch, desk| {
+                    epoch.declare_to_merge(now, desk);
+                    epoch.report_to_merge(now, desk);
+                });
+            }
+            let mut sink = self.desk.sink();
+            let (merger, mut out) = sink.for_merge(now);
+            let Some((feed, all)) = merger.feed_mut(slot) else { return };
+            feed.advance(all, &mut out);
+            self.departed.take_in_runs(&mut feed.voice.former_authors);
+            if !present.iter().filter_map(|&it| all[it].as_ref()?.id).any(|id| feed.merge.needs_catalog(id)) {
+                break;
+            }
+        }
+        for &member in members.iter().filter(|it| !present.contains(it)) {
+            self.desk.reader(now, member).iter_mut().for_each(|reader| reader.leave());
+        }
+        self.conclude_review(now, slot, &members);
+    }
+
+    fn conclude_review(&mut self, now: Instant, slot: usize, members: &[usize]) {
+        let mut sink = self.desk.sink();
+        let (merger, mut out) = sink.for_merge(now);
+        let Some((feed, all)) = merger.feed_mut(slot) else { return };
+        let has_its_name = |it: &RemoteEpoch| it.name == feed.name() && it.is_live() && !it.is_suspect();
+        if !feed.has_members()
+            && !feed.is_succeeded
+            && self.feeds.iter().flatten().any(|it| has_its_name(it) || awaits(it, feed))
+        {
+            feed.give_up(&mut out);
+        }
+        feed.measure(&mut out);
+        let mut vitals = Vec::with_capacity(members.len());
+        for (member, epoch) in members.iter().filter_map(|&it| Some((it, self.feeds[it].as_ref()?))) {
+            let Some(member) = all[member].as_deref_mut().filter(|_| !epoch.is_barred() || epoch.is_announced()) else {
+                continue;
+            };
+            epoch.survey.deadline.due_at(now, &epoch.survey.clock).into_iter().for_each(|at| feed.review_by(at));
+            let is_open = epoch.life.standing == Standing::Current && !epoch.liveness.has_closed();
+            member.is_live = member.id.is_some() && is_open && !epoch.is_stale() && epoch.survey.lapse(now).is_none();
+            let trails_by = |margin| member.id.is_none_or(|id| feed.merge.trails(id, margin));
+            vitals.push(Vitals {
+                slot: member.slot,
+                name: &epoch.name,
+                born_by: epoch.contact.born_by(),
+                is_live: member.is_live,
+                trails: trails_by(TRAILS_BY) || epoch.streams().awaits_merge || epoch.is_behind_by(now, TRAILS_BY),
+                is_skewed: trails_by(SKEWED_BY),
+            });
+        }
+        let is_wanted = feed.has_topics() && feed.is_judged();
+        feed.spares.review(now, &vitals, is_wanted, out.inbox);
+    }
+
+    /// Gives a feed the subscriptions that it has not had, and that its members could serve.
+    fn offer_subscriptions(&mut self, now: Instant, slot: usize) {
+        let (subscriptions, _, mut sink) = self.desk.for_names();
+        let (merger, mut out) = sink.for_merge(now);
+        let Some((feed, _)) = merger.feed_mut(slot).filter(|it| it.0.subscriptions_seen < subscriptions.issued())
+        else {
+            return;
+        };
+        let epochs =
+            Vec::from_iter(feed.members.iter().filter_map(|&it| self.feeds[it].as_ref()).filter(|it| !it.is_barred()));
+        let (seen, may_give_more) =
+            (feed.subscriptions_seen, feed.has_members() || (feed.is_judged() && !epochs.is_empty()));
+        feed.subscriptions_seen = subscriptions.issued();
+        for (id, pattern, join) in subscriptions.after(seen) {
+            if join.since > now {
+                feed.subscriptions_seen = feed.subscriptions_seen.min(id.0 - 1);
+            } else if feed.has_subscription(id)
+                || (!epochs.is_empty() && !epochs.iter().any(|it| it.may_publish(pattern)))
+            {
+            } else if may_give_more {
+                feed.subscribe(now, id, subscriptions);
+            } else {
+                feed.tell_of_short_rewind(join, &mut out);
+            }
+        }
+    }
+
+    /// Finds the members that may publish less than the feed, of what the desk wants.
+    fn compare_rights(&mut self, now: Instant, slot: usize, members: &[usize], present: &[usize]) {
+        let Desk { merger, guard, subscriptions, .. } = &mut self.desk;
+        let is_joining = present.iter().any(|&it| merger.member(it).is_some_and(|it| it.id.is_none()));
+        let Some((feed, _)) = merger.feed_mut(slot).filter(|_| guard.rights.is_some()) else { return };
+        let seen = (guard.verdicts, subscriptions.issued());
+        if std::mem::replace(&mut feed.rights_seen, seen) == seen && !is_joining {
+            return;
+        }
+        feed.subscriptions_seen = 0;
+        let epochs = || members.iter().filter_map(|&it| Some((it, self.feeds[it].as_ref()?)));
+        let trusted = epochs().filter(|it| !it.1.is_suspect());
+        let fellows = Vec::from_iter(trusted.filter_map(|it| it.1.streams().refusals.pass.as_ref()));
+        let is_wanted = |pattern: &str| subscriptions.patterns().any(|it| topic::overlap(it, pattern));
+        let verdicts = Vec::from_iter(epochs().map(|(member, epoch)| {
+            let is_partial =
+                epoch.streams().refusals.pass.as_ref().is_some_and(|it| it.falls_short_of_feed(&fellows, is_wanted));
+            (member, if is_partial { Rights::Partial } else { Rights::WholeFeed })
+        }));
+        for (member, rights) in verdicts {
+            self.desk
+                .reader(now, member)
+                .iter_mut()
+                .filter(|it| it.member.rights != rights)
+                .for_each(|it| it.set_rights(rights));
+        }
+    }
+
+    fn epoch(&self, slot: usize) -> &RemoteEpoch {
+        self.feeds[slot].as_ref().expect("a member leaves its feed when it leaves the table")
     }
 }
 
-fn read(now: Instant, feed: &RemoteEpoch, Carrier { slot, topic }: Carrier, inbox: &Inbox) -> Reading {
-    let (names, streams) = (feed.directory(), feed.streams());
-    let lag = feed.survey.lag_of_stream(now, topic, streams);
-    // A change of state that waits is one member's copy, and counts only in that member's lag.
-    let copy = names.stream_of(topic).filter(|_| names.kind(topic) == TopicKind::State);
-    let waiting = copy.and_then(|stream| inbox.oldest(inbox.author(slot), topic, stream));
-    let least = waiting.map(|it| feed.survey.clock.age(now, it.uptime())).max(feed.survey.lapse(now));
-    Reading {
-        lag: lag.map(|lag| lag.max(least.unwrap_or_default())),
-        read_until: now - lag.unwrap_or_default(),
-        max_age: Some(names.max_ages.of(topic)).filter(|&it| it < Duration::MAX),
-        is_wanted: names.is_wanted(topic),
-        is_refused: streams.refusals.contain(topic),
-        retired_at: names.retired_at(topic),
-        has_ended: names.is_retired(topic) && !names.is_wanted(topic),
-    }
+/// Whether a plain publisher of the feed's name waits for the members' last notices.
+fn awaits(epoch: &RemoteEpoch, feed: &Feed) -> bool {
+    epoch.name == feed.name() && epoch.life.awaited_changeover_at.is_some()
+}
+
+/// A slot that neither an epoch nor a feed has. The table grows if need be.
+pub(super) fn free_slot(table: &mut Vec<Option<RemoteEpoch>>, merger: &Merger) -> usize {
+    (0..table.len()).find(|&slot| table[slot].is_none() && merger.feed(slot).is_none()).unwrap_or_else(|| {
+        table.push(None);
+        table.len() - 1
+    })
 }

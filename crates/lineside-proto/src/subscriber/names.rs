@@ -4,27 +4,26 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use compact_str::CompactString;
 use rustc_hash::FxHashMap;
 
-use super::freshness::PublisherClock;
-use super::presence::{MaxAges, StreamKey};
+use super::presence::StreamKey;
 use super::remote_epoch::RemoteEpoch;
-use super::streams::{Author, Authors, Inbox, Names};
+use super::streams::{Author, Authors, Inbox, Merger, NameTable, Names, TopicNames};
 use crate::wire::Stamp;
-use crate::{Epoch, Instant, Source, StreamId, TopicId, TopicKind, TopicMap, topic};
+use crate::{Instant, Source, StreamId, TopicId, TopicKind};
 
 /// The authors of all unread events.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Epochs<'a> {
     pub feeds: &'a [Option<RemoteEpoch>],
+    pub merger: &'a Merger,
     pub departed: &'a Departed,
 }
 
 /// The epochs that have left the table of feeds, and whose events still wait. They count against `held_bytes`, as those do.
 #[derive(Debug, Default)]
 pub(super) struct Departed {
-    pub names: FxHashMap<Author, Arc<NamesCopy>>,
+    pub names: FxHashMap<Author, Arc<NameTable>>,
     /// Each with a position that the inbox must reach before it can go.
     ends: BTreeSet<(u64, Author)>,
     pub bytes: usize,
@@ -32,34 +31,15 @@ pub(super) struct Departed {
     pub edition: u64,
 }
 
-/// A topic's number is never used again, so each name is copied once.
-#[derive(Debug)]
-pub(super) struct NamesCopy {
-    epoch: Epoch,
-    publisher: CompactString,
-    clock: PublisherClock,
-    max_ages: MaxAges,
-    window: Duration,
-    is_member: bool,
-    topics: TopicMap<TopicCopy>,
-    topic_count: u32,
-}
-
-#[derive(Debug)]
-struct TopicCopy {
-    name: CompactString,
-    /// Absent if it is the same.
-    stream_name: Option<Box<str>>,
-    stream: StreamKey,
-    kind: TopicKind,
-}
-
 impl<'a> Epochs<'a> {
     #[inline]
     pub fn names_of(self, author: Author) -> &'a dyn Names {
         match self.departed.names.get(&author) {
             Some(copy) => &**copy,
-            None => self.feeds[author.slot()].as_ref().expect("an author outlives its events"),
+            None => match &self.feeds[author.slot()] {
+                Some(feed) => feed,
+                None => self.merger.names(author.slot()).expect("an author outlives its events"),
+            },
         }
     }
 
@@ -93,15 +73,25 @@ impl Departed {
     /// A feed leaves its slot. Keeps the names that its waiting events need.
     pub fn take_in(&mut self, slot: usize, feed: &RemoteEpoch, inbox: &mut Inbox) {
         if let Some(end) = inbox.end_of(slot) {
-            let mut copy = NamesCopy::new(feed);
+            let mut copy = NameTable::of_epoch(feed);
             let topics = feed.directory().topics_from(0);
             topics.filter(|&it| inbox.last_mention(slot, it).is_some()).for_each(|topic| copy.add(topic, feed));
-            self.bytes += copy.bytes();
-            self.names.insert(inbox.author(slot), Arc::new(copy));
-            self.ends.insert((end, inbox.author(slot)));
+            self.keep(inbox.author(slot), end, copy);
         }
         inbox.vacate(slot);
         self.edition += 1;
+    }
+
+    /// The same for the runs that a merged feed has left behind.
+    pub fn take_in_runs(&mut self, runs: &mut Vec<(Author, u64, NameTable)>) {
+        self.edition += runs.len() as u64;
+        runs.drain(..).for_each(|(author, end, names)| self.keep(author, end, names));
+    }
+
+    fn keep(&mut self, author: Author, end: u64, names: NameTable) {
+        self.bytes += names.bytes();
+        self.names.insert(author, Arc::new(names));
+        self.ends.insert((end, author));
     }
 
     /// Drops those whose events have been read.
@@ -118,25 +108,19 @@ impl Departed {
     }
 }
 
-impl NamesCopy {
-    /// With no topics.
-    pub fn new(feed: &RemoteEpoch) -> Self {
+impl NameTable {
+    /// A copy of an epoch's names, with no topics yet.
+    pub(super) fn of_epoch(feed: &RemoteEpoch) -> Self {
         Self {
-            epoch: feed.epoch,
-            publisher: feed.name.clone(),
-            clock: feed.survey.clock,
             max_ages: feed.directory().max_ages.clone(),
-            window: feed.window(),
-            is_member: feed.is_member(),
-            topics: TopicMap::default(),
-            topic_count: 0,
+            ..Self::new(feed.source(), Some(feed.survey.clock), feed.window())
         }
     }
 
-    /// Takes in what reading needs, for all of the feed's topics.
-    pub fn update(&mut self, feed: &RemoteEpoch) {
+    /// Takes in what reading needs, for all of the epoch's topics.
+    pub(super) fn update(&mut self, feed: &RemoteEpoch) {
         let directory = feed.directory();
-        (self.clock, self.max_ages) = (feed.survey.clock, directory.max_ages.clone());
+        (self.clock, self.max_ages) = (Some(feed.survey.clock), directory.max_ages.clone());
         let copied = std::mem::replace(&mut self.topic_count, directory.topic_count());
         directory.topics_from(copied).for_each(|topic| self.add(topic, feed));
         if self.topics.count() > directory.places() + directory.places() / 4 {
@@ -147,61 +131,7 @@ impl NamesCopy {
     fn add(&mut self, topic: TopicId, feed: &RemoteEpoch) {
         let (name, stream_name, kind) = feed.topic(topic);
         let stream_name = (name != stream_name).then(|| stream_name.into());
-        self.topics.push(topic, TopicCopy { name: name.into(), stream_name, stream: feed.stream(topic), kind });
-    }
-
-    fn bytes(&self) -> usize {
-        let of_topic =
-            |it: &TopicCopy| size_of::<TopicCopy>() + it.name.len() + it.stream_name.as_deref().map_or(0, str::len);
-        2 * size_of::<Self>() + self.topics.iter_from(0).map(|(_, topic)| of_topic(topic)).sum::<usize>()
-    }
-
-    #[inline]
-    fn entry(&self, topic: TopicId) -> &TopicCopy {
-        self.topics.get(topic).expect("its names were copied")
-    }
-}
-
-impl Names for NamesCopy {
-    #[inline]
-    fn source(&self) -> Source<'_> {
-        Source { publisher: &self.publisher, epoch: self.epoch }
-    }
-
-    #[inline]
-    fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
-        let TopicCopy { name, stream_name, kind, .. } = self.entry(topic);
-        (name, stream_name.as_deref().unwrap_or(name), *kind)
-    }
-
-    fn stream(&self, topic: TopicId) -> StreamKey {
-        self.entry(topic).stream
-    }
-
-    fn topics_matching(&self, pattern: &str) -> Vec<TopicId> {
-        self.topics.iter_from(0).filter(|(_, it)| topic::matches(pattern, &it.name)).map(|(id, _)| id).collect()
-    }
-
-    fn topics_of(&self, stream: StreamId) -> Vec<TopicId> {
-        self.topics.iter_from(0).filter(|(_, it)| it.stream.0 == stream).map(|(id, _)| id).collect()
-    }
-
-    #[inline]
-    fn age(&self, now: Instant, stamp: Stamp) -> Duration {
-        self.clock.age(now, stamp.uptime())
-    }
-
-    #[inline]
-    fn max_age(&self, topic: TopicId, stamp: Stamp) -> Duration {
-        self.max_ages.at(topic, stamp)
-    }
-
-    fn window(&self) -> Duration {
-        self.window
-    }
-
-    fn is_member(&self) -> bool {
-        self.is_member
+        self.topics.push(topic, TopicNames { name: name.into(), stream_name, stream: feed.stream(topic), kind });
     }
 }
 
@@ -240,7 +170,7 @@ impl Names for RemoteEpoch {
         self.liveness.window()
     }
 
-    fn is_member(&self) -> bool {
-        self.survey.is_merged
+    fn is_merged_feed(&self) -> bool {
+        false
     }
 }

@@ -132,7 +132,7 @@ impl Subscriber {
                 incomplete_since: None,
                 unnamed_state: UnnamedState::default(),
                 inbox: Inbox::default(),
-                merger: Merger::default(),
+                merger: Merger::new(settings.behind_after),
                 hold: Hold::new(settings.held_bytes),
                 ring: Ring::default(),
                 groups: Groups::new(&settings),
@@ -174,14 +174,11 @@ impl Subscriber {
 
     /// All but the members of feeds that another member keeps up.
     pub(super) fn needed_feeds(&self) -> impl Iterator<Item = &RemoteEpoch> {
-        self.feeds
-            .iter()
-            .flatten()
-            .filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name, Instant::NEVER)))
+        self.feeds.iter().flatten().filter(|it| !(it.survey.is_merged && self.desk.merger.stands_in_for(&it.name)))
     }
 
     pub(super) fn epochs(&self) -> Epochs<'_> {
-        Epochs { feeds: &self.feeds, departed: &self.departed }
+        Epochs { feeds: &self.feeds, merger: &self.desk.merger, departed: &self.departed }
     }
 
     pub(super) fn active_feeds(&self) -> impl Iterator<Item = &RemoteEpoch> + Clone {
@@ -217,9 +214,7 @@ pub(super) fn is_found(
     feeds: &[Option<RemoteEpoch>],
     (forgotten, merger): (&Forgotten, &Merger),
 ) -> bool {
-    let is_spare = |it: &RemoteEpoch| {
-        it.survey.is_merged && !it.liveness.is_silent() && merger.stands_in_for(&it.name, Instant::NEVER)
-    };
+    let is_spare = |it: &RemoteEpoch| it.survey.is_merged && !it.liveness.is_silent() && merger.stands_in_for(&it.name);
     match slots.get(&epoch) {
         Some(&slot) => {
             feeds[slot].as_ref().is_some_and(|feed| feed.is_found() || feed.is_of_no_concern() || is_spare(feed))

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::desk::Desk;
 use super::parts::Subscriber;
 use super::streams::JoinPoint;
 use crate::time::ms;
@@ -50,8 +49,6 @@ impl Subscriber {
         max_age: Option<Duration>,
     ) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
-        let Desk { merger, subscriptions, .. } = &mut self.desk;
-        merger.note_subscription(now, (pattern, join), |name| subscriptions.join_point(name).is_some());
         let id = self.desk.subscriptions.add(pattern, join, max_age);
         self.unpin();
         self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
@@ -65,6 +62,7 @@ impl Subscriber {
         for (author, topic, stream) in self.epochs().topics_matching(pattern, &self.desk.inbox) {
             self.desk.inbox.reconsider(author, topic, stream, &mut self.monitor);
         }
+        self.subscribe_to_feeds(now);
         self.monitor.note_subscription(now, pattern);
         self.end_rest(now);
         Ok(id)
@@ -75,14 +73,13 @@ impl Subscriber {
     /// Delivery of its topics stops here, unless another subscription selects them. A topic gets one open notice, with the
     /// cause [`Unsubscribed`](crate::Cause::Unsubscribed), if the application may lack a message that is 250 ms old.
     /// Messages that wait are withdrawn, but for those that are [lent](Self::lend), since the application may have had them,
-    /// those that a notice or `Retired` follows, and those of a feed with members.
+    /// and those that a notice or `Retired` follows.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
+        self.refresh_feeds(now);
         let Some((pattern, ended)) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
         self.each_feed(|feed, desk| feed.unsubscribe(&pattern, ended, desk));
-        let (subscriptions, _, mut sink) = self.desk.for_names();
-        let (merger, mut output) = sink.for_merge();
-        merger.unsubscribe((&pattern, ended), |it| subscriptions.join_point(it).is_some(), &mut output);
+        self.unsubscribe_from_feeds(id, ended);
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));
@@ -93,9 +90,10 @@ impl Subscriber {
     /// Takes only what this list lets each publisher publish, in place of any list before.
     pub fn set_rights(&mut self, now: Instant, rights: std::sync::Arc<Rights>) {
         self.desk.guard.rights = Some(rights);
-        self.desk.merger.look_again(now);
+
         self.feeds.iter_mut().flatten().for_each(|feed| feed.release_pins(&mut self.monitor));
         self.each_feed(|feed, desk| feed.judge(now, desk));
+        self.review_all_feeds(now);
         self.monitor.note_news();
     }
 

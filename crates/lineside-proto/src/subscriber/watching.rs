@@ -6,8 +6,7 @@ use super::parts::Subscriber;
 use super::presence::Lived;
 use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
-use super::streams::Carrier;
-use crate::member::Placing;
+
 use crate::{Epoch, Instant, Source, TopicId, topic};
 
 impl Subscriber {
@@ -43,34 +42,6 @@ impl Subscriber {
     pub fn would_permit(&self, publisher: &str, hosts: [Ipv4Addr; 2], topic: &str) -> bool {
         let rights = self.desk.guard.rights.as_ref();
         rights.is_none_or(|it| hosts.iter().any(|&host| it.permit(publisher, host, topic)))
-    }
-
-    /// Which life of its name a member's topic is, for a watcher that has taken the events before those that wait.
-    pub fn placing(&self, epoch: Epoch, topic: TopicId) -> Placing {
-        let taken = if self.desk.inbox.is_empty() { u64::MAX } else { self.desk.inbox.position() };
-        self.slots
-            .get(&epoch)
-            .map_or(Placing::Unknown, |&slot| self.desk.merger.placing(Carrier { slot, topic }, taken))
-    }
-
-    /// Whether this life of a feed's topic of state has ended. Events from before its end may still wait.
-    pub fn has_ended_life(&self, feed: &str, topic: &str, life: u64) -> bool {
-        self.desk.merger.present_life(feed, topic).is_some_and(|it| it != Some(life))
-    }
-
-    /// A time at which some level member had yet to declare the present life of a feed's topic of state.
-    pub fn absent_until(&self, feed: &str, topic: &str) -> Instant {
-        self.desk.merger.absent_until(feed, topic).unwrap_or_default()
-    }
-
-    /// A time before which a member's source gave nothing that it had not published by `read_until`.
-    pub fn level_until(&self, epoch: Epoch, read_until: Instant) -> Option<Instant> {
-        self.desk.merger.sworn_until(*self.slots.get(&epoch)?, read_until)
-    }
-
-    /// How old a member's change counts as, given when it was published. One from a backlog may be of any age.
-    pub fn date_of_change(&self, epoch: Epoch, published_at: Instant) -> Instant {
-        self.slots.get(&epoch).and_then(|&slot| self.desk.merger.vouched_until(slot, published_at)).unwrap_or_default()
     }
 
     /// Gives up any snapshot of a topic that keeps state. With `since`, asks for one that was begun after that change.

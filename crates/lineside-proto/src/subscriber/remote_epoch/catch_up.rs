@@ -99,7 +99,7 @@ impl RemoteEpoch {
     pub fn want_snapshot(&mut self, now: Instant, topic: TopicId, since: Option<u64>, desk: &mut Desk) {
         if self.life.standing == Standing::Current && self.directory().kind(topic) == TopicKind::State {
             let base = self.directory().stream_of(topic).map(|_| self.directory().base_of(topic));
-            let since = since.zip(base).map(|(since, base)| since + base);
+            let since = since.zip(base).map(|(since, base)| if self.is_member() { since } else { since + base });
             self.discovery.snapshots.set(now, topic.snapshots(), since, &mut self.streams, &mut desk.sink());
             self.wake_at = now;
         }

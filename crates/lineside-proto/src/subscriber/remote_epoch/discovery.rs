@@ -3,7 +3,7 @@
 use rand_chacha::ChaCha12Rng;
 
 use super::repeats::Repeats;
-use crate::subscriber::presence::{EarlyNames, NameLookup};
+use crate::subscriber::presence::{EarlyNames, NameLookup, Retry};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
 
@@ -12,6 +12,9 @@ pub(in crate::subscriber) struct Discovery {
     pub(super) lookup: NameLookup,
     pub(super) early_names: EarlyNames,
     pub(super) locator: Locator,
+    /// For a member: the request that has the merge's questions. Its nonce is `secret` and the time in nanoseconds.
+    pub(super) questions: Retry,
+    pub(super) secret: u64,
     pub(super) repeats: Repeats,
     pub state: Option<StateSummary>,
     pub state_topics: u32,
@@ -24,10 +27,13 @@ pub(in crate::subscriber) struct Discovery {
 
 impl Discovery {
     pub(super) fn new(rng: &mut ChaCha12Rng) -> Self {
+        let locator = Locator::new(rng);
         Self {
             lookup: NameLookup::IDLE,
             early_names: EarlyNames::default(),
-            locator: Locator::new(rng),
+            questions: Retry::IDLE,
+            secret: locator.secret_for_forecasts().wrapping_add(1),
+            locator,
             repeats: Repeats::default(),
             state: None,
             state_topics: 0,

@@ -73,6 +73,7 @@ impl RemoteEpoch {
             }
             Body::Digest(digest) => self.handle_digest(now, &digest, desk),
             Body::Catalog(page) => self.handle_catalog(now, &page, desk),
+            Body::Located(located) if self.hear_answers(now, &located, desk) => {}
             Body::Located(located) => {
                 if let Some(asked_at) = self.discovery.locator.asked_at(&located) {
                     self.contact.check(now, asked_at, located.uptime);
@@ -114,7 +115,7 @@ impl RemoteEpoch {
             Body::Replay(replay) => self.recovery.catch_up.is_answered_by(desk.came_at, replay),
             Body::Heartbeat(beat) => beat.askers > 1 && self.recovery.catch_up.is_fetching(),
             Body::Data(data) => desk.groups.is_shadow(data.lane.group),
-            Body::Located(located) => located.streams.clone().next().is_some(),
+            Body::Located(located) => self.is_member() || located.streams.clone().next().is_some(),
             Body::Catalog(page) => self.discovery.lookup.is_answered_by(page),
             _ => false,
         }

@@ -157,7 +157,8 @@ impl RemoteEpoch {
 
     /// Whether all that is owed, up to the final ends of its streams, has been delivered or named in a notice.
     pub(super) fn has_all(&self) -> bool {
-        self.discovery.snapshots.is_empty()
+        !self.streams.awaits_merge
+            && self.discovery.snapshots.is_empty()
             && self.streams.are_complete(self.served_until())
             && !self.may_lack_wanted_names()
     }

@@ -11,6 +11,7 @@ mod lifecycle;
 mod live;
 mod live_reception;
 mod maps;
+mod membership;
 mod overdue;
 mod parts;
 mod pulses;

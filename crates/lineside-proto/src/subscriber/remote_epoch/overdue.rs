@@ -40,7 +40,7 @@ impl RemoteEpoch {
         overdue.is_told &= lag > window;
         if overdue.timer.is_due(now, lag, window)
             && !self.notices.has_told_of_unnamed
-            && !desk.merger.stands_in_for(&self.name, now - lag)
+            && !desk.merger.accounts_for(&self.name)
             && !std::mem::replace(&mut overdue.is_told, true)
         {
             desk.counters.loss_notices += 1;

@@ -64,6 +64,11 @@ impl RemoteEpoch {
         address: SocketAddrV4,
         desk: &mut Desk,
     ) -> Self {
+        let is_merged = desk.merger.admit(slot, beat);
+        let mut streams = Streams::new(slot);
+        (streams.is_member, streams.awaits_merge) = (is_merged, is_merged);
+        let mut survey = Survey::default();
+        survey.is_merged = is_merged;
         Self {
             epoch,
             name: beat.name.into(),
@@ -75,7 +80,7 @@ impl RemoteEpoch {
             contact: Contact::new(now, desk.came_at, address, beat.uptime, &mut desk.rng),
             discovery: Discovery::new(&mut desk.rng),
             liveness: Liveness::new(desk.came_at),
-            survey: Survey::default(),
+            survey,
             path: Path::default(),
             bus: beat.bus,
             has_stirred: false,
@@ -87,7 +92,7 @@ impl RemoteEpoch {
             #[cfg(test)]
             reviews: 0,
             notices: EpochNotices::new(slot),
-            streams: Streams::new(slot),
+            streams,
             receipt: ReceiptState::default(),
             request_timeout: RequestTimeout::default(),
             repeats_from: now,

@@ -47,6 +47,9 @@ impl RemoteEpoch {
         if self.life.standing == Standing::Current && !self.liveness.is_silent() {
             self.notices.has_told_of_unnamed = false;
         }
+        if self.is_member() {
+            self.hear_pledge(now, beat, desk);
+        }
         // That it is back comes before whatever it has to say.
         self.tell(desk);
         let (is_over, clocks) = (self.is_over(), Clocks { contact: &self.contact, proven: &self.survey.clock });
@@ -201,6 +204,7 @@ impl RemoteEpoch {
     }
 
     pub(super) fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
+        desk.merger.member_mut(self.streams.slot).into_iter().for_each(|it| it.note_forgotten(page.forgotten_number.0));
         let known = self.directory().topic_count();
         let (subscriptions, topic_room, mut sink) = desk.for_names();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };

@@ -105,6 +105,7 @@ impl RemoteEpoch {
                 rationed(self.recovery.catch_up.deadline(), self.would_repeat_fetch(desk)),
                 rationed(self.discovery.lookup.deadline(), self.discovery.lookup.is_waiting()),
                 rationed(self.discovery.locator.deadline(), self.discovery.locator.is_waiting()),
+                rationed(self.discovery.questions.due_at(), self.discovery.questions.is_waiting()),
                 self.discovery.snapshots.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
@@ -135,7 +136,7 @@ impl RemoteEpoch {
                 _ => return Some((self.write_hello(now, desk, buffer), Purpose::Control)),
             }
         }
-        if self.contact.token().is_none() && !self.contact.way_back.is_rationed() {
+        if self.contact.token().is_none() && !self.contact.way_back.is_rationed() && !self.is_member() {
             let (whom, subscriptions) = ((self.epoch, self.discovery.lookup.declared), &desk.subscriptions);
             return Some((
                 self.discovery.locator.poll_early(now, whom, &self.contact, subscriptions, buffer)?,
@@ -184,6 +185,9 @@ impl RemoteEpoch {
         {
             return Some((len, Purpose::Control));
         }
+        if let Some(len) = self.poll_questions(now, token, desk, buffer) {
+            return Some((len, Purpose::Control));
+        }
         if let Some(len) = self.discovery.snapshots.poll(now, (epoch, token), &self.contact, &self.streams, buffer) {
             return Some((len, Purpose::Control));
         }
@@ -208,7 +212,7 @@ impl RemoteEpoch {
             && self.streams.have_holes()
     }
 
-    fn may_repeat(&mut self, now: Instant, desk: &mut Desk) -> bool {
+    pub(super) fn may_repeat(&mut self, now: Instant, desk: &mut Desk) -> bool {
         if now >= self.repeats_from && !desk.ration.try_spend(now, Urgency::Needed) {
             self.repeats_from = desk.ration.next_try(now, &mut desk.rng);
         }

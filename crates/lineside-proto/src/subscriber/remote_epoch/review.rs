@@ -77,7 +77,10 @@ impl RemoteEpoch {
         }
         self.make_room_for_heartbeats(now, desk);
         let is_fetching = self.recovery.catch_up.is_fetching() && self.streams.have_holes();
-        let is_asking = is_fetching || self.discovery.lookup.is_waiting() || self.discovery.locator.is_waiting();
+        let is_asking = is_fetching
+            || self.discovery.lookup.is_waiting()
+            || self.discovery.locator.is_waiting()
+            || self.discovery.questions.is_waiting();
         self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(&mut desk.hold);

@@ -40,6 +40,10 @@ impl RemoteEpoch {
         if self.life.leaves_open_at == Instant::NEVER {
             self.life.leaves_open_at = now + self.liveness.window();
         }
+        if self.streams.was_merged {
+            self.streams.awaits_merge = true;
+            return self.follow_up_calls(now, desk);
+        }
         // A rewind reaches one that has closed for as long as it lingers. But it has only one turn.
         if self.is_over() && self.liveness.has_closed() && !self.liveness.has_left(now) {
             self.reach_behind_end(now, desk);
@@ -58,9 +62,7 @@ impl RemoteEpoch {
     /// It has crashed, or closed and left, and its window has gone with it. Names what a rewind reaches of its life.
     fn name_for_rewind(&mut self, pattern: &str, join: JoinPoint, desk: &mut Desk) {
         let sent_until = self.life.closed_at.unwrap_or(gone_by(&self.contact));
-        // The merge knows whether other members stood in for one that crashed.
-        let is_up_to_merge = self.survey.is_merged && !self.liveness.has_closed();
-        if join.reaches_back_to(sent_until, &self.contact) && !is_up_to_merge {
+        if join.reaches_back_to(sent_until, &self.contact) {
             self.streams.forgo_rewinds(sent_until, &mut desk.sink());
             let names = self.directory();
             let may_have_more = self.may_lack_wanted_names() || (!self.liveness.has_closed() && names.may_grow());
@@ -113,7 +115,7 @@ impl RemoteEpoch {
             && self.may_declare_wanted(&desk.subscriptions, since)
         {
             self.notices.has_told_of_unnamed = false;
-            self.tell_of_unnamed(now, desk);
+            self.tell_of_unnamed(desk);
         }
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::parts::RemoteEpoch;
+use crate::Instant;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Lived, SILENT_AFTER, Standing};
 use crate::subscriber::streams::Subscriptions;
-use crate::{Cause, Instant};
 
 impl RemoteEpoch {
     /// Whether it has topics whose names have not come, and lived while something was subscribed to.
@@ -38,7 +38,7 @@ impl RemoteEpoch {
     pub fn give_up_unnamed(&mut self, now: Instant, desk: &mut Desk) {
         self.notices.note_open_notices();
         if self.may_have_had_unnamed(now, desk) {
-            self.tell_of_unnamed(now, desk);
+            self.tell_of_unnamed(desk);
         }
     }
 
@@ -49,12 +49,9 @@ impl RemoteEpoch {
         self.may_have_unnamed(now, listed_at, &desk.subscriptions)
     }
 
-    pub(super) fn tell_of_unnamed(&mut self, now: Instant, desk: &mut Desk) {
-        if self.survey.is_merged && !std::mem::replace(&mut self.notices.has_told_of_unnamed, true) {
-            desk.merger.doubt_list(self.notices.slot, now, Cause::PublisherGone);
-            if !desk.merger.stands_in_for(&self.name, Instant::NEVER) {
-                self.list_unnamed_state(desk);
-            }
+    pub(super) fn tell_of_unnamed(&mut self, desk: &mut Desk) {
+        if self.is_member() && (desk.merger.accounts_for(&self.name) || self.streams.was_merged) {
+            self.notices.has_told_of_unnamed = true;
         } else if self.notices.tell_of_unnamed(&mut desk.inbox) {
             desk.counters.loss_notices += 1;
             self.list_unnamed_state(desk);
@@ -71,7 +68,11 @@ impl RemoteEpoch {
     /// its unnamed topics gets the notice for those too.
     pub fn repeat_open_notice(&self, pattern: &str, desk: &mut Desk) {
         let may_be_unnamed = || !self.directory().has_all_matching(pattern) && self.may_publish(pattern);
-        if self.life.standing == Standing::Current && self.notices.has_told_of_unnamed && may_be_unnamed() {
+        if self.life.standing == Standing::Current
+            && self.notices.has_told_of_unnamed
+            && !self.streams.was_merged
+            && may_be_unnamed()
+        {
             desk.tell_of_missed(self.source(), Instant::NEVER);
             self.list_unnamed_state(desk);
         }

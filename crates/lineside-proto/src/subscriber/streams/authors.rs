@@ -11,7 +11,8 @@ use crate::{Instant, Source, StreamId, TopicId, TopicKind};
 pub struct Author(u32);
 
 impl Author {
-    pub const SLOTS: usize = 1024;
+    /// Enough for a full table of epochs, a merged feed for each, and the feeds that have no epoch left.
+    pub const SLOTS: usize = 4096;
 
     pub fn first_in(slot: usize) -> Self {
         Self(slot as u32)
@@ -40,14 +41,13 @@ pub trait Names {
     fn age(&self, now: Instant, stamp: Stamp) -> Duration;
     fn max_age(&self, topic: TopicId, stamp: Stamp) -> Duration;
     fn window(&self) -> Duration;
-    /// Whether it is a member of a feed.
-    fn is_member(&self) -> bool;
+    /// Whether it is the merge of a feed's members, whose numbers are shared by all its topics.
+    fn is_merged_feed(&self) -> bool;
 
-    /// The name of the topic that lags while these events wait. Snapshots are on no screen. A member's change of state
-    /// is one copy among several, and counts only in that member's lag.
+    /// The name of the topic that lags while these events wait. Snapshots are on no screen.
     fn shown_as(&self, topic: TopicId) -> Option<&str> {
         let (name, _, kind) = self.topic(topic);
-        (kind == TopicKind::Plain || (kind == TopicKind::State && !self.is_member())).then_some(name)
+        (kind != TopicKind::Snapshots).then_some(name)
     }
 }
 

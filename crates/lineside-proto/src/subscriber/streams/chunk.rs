@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::authors::Author;
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Epoch, Instant, StreamId, TopicId};
+use crate::{Cause, Instant, StepChange, StreamId, TopicId};
 
 /// An event as numbers. It gets its names when it is read.
 #[derive(Debug, Clone)]
@@ -23,15 +23,10 @@ pub enum QueuedEvent {
     Closed,
     NameConflict,
     Served(Service),
-    // These are of the feed that the slot's epoch is a member of. `topic` is the member's number, and `id` the feed's.
-    FeedMessage { epoch: Epoch, topic: TopicId, id: TopicId, seq: u64, stamp: Stamp, payload: Place },
-    FeedLoss { epoch: Epoch, topic: TopicId, id: TopicId, first: u64, last: Option<u64>, cause: Cause },
-    FeedRetired { epoch: Epoch, topic: TopicId, id: TopicId, stamp: Stamp },
-    FeedBegan(Epoch),
-    FeedClosed(Epoch),
+    Step { topic: TopicId, change: StepChange },
     SpareLost,
     SpareBack,
-    Disagreement { topic: TopicId, seq: u64 },
+    Disagreement { topic: Option<TopicId>, seq: u64 },
 }
 
 /// Whose messages a loss notice names.
@@ -53,43 +48,17 @@ impl QueuedEvent {
     pub fn as_message(&self) -> Option<(TopicId, Stamp, Range<usize>)> {
         match *self {
             Self::Message { topic, stamp, ref payload, .. } => Some((topic, stamp, payload.clone())),
-            Self::FeedMessage { topic, stamp, payload, .. } => Some((topic, stamp, payload.range())),
+
             _ => None,
         }
     }
 
     /// Copies a message's payload to the end of another buffer.
     pub fn move_payload(&mut self, from: &[u8], to: &mut Vec<u8>) {
-        let mut copy = |range: Range<usize>| {
-            to.extend_from_slice(&from[range.clone()]);
-            to.len() - range.len()..to.len()
-        };
-        match self {
-            Self::Message { payload, .. } => *payload = copy(payload.clone()),
-            Self::FeedMessage { payload, .. } => *payload = Place::new(copy(payload.range())),
-            _ => {}
+        if let Self::Message { payload, .. } = self {
+            to.extend_from_slice(&from[payload.clone()]);
+            *payload = to.len() - payload.len()..to.len();
         }
-    }
-}
-
-/// A range of a chunk's payloads in seven bytes, which keeps a feed's messages as small as any other event.
-#[derive(Debug, Clone, Copy)]
-pub struct Place {
-    start: [u8; 4],
-    len: [u8; 3],
-}
-
-impl Place {
-    #[inline]
-    pub fn new(range: Range<usize>) -> Self {
-        let [len @ .., _] = (range.len() as u32).to_le_bytes();
-        Self { start: (range.start as u32).to_le_bytes(), len }
-    }
-
-    #[inline]
-    pub fn range(self) -> Range<usize> {
-        let (start, [low, middle, high]) = (u32::from_le_bytes(self.start) as usize, self.len);
-        start..start + u32::from_le_bytes([low, middle, high, 0]) as usize
     }
 }
 

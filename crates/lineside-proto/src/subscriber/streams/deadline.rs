@@ -14,8 +14,6 @@ pub struct Deadline {
     /// The uptime of the heartbeat that it goes by.
     heard: Duration,
     alive_until: Option<Duration>,
-    /// Of a member: the uptime of its first sign of life since it last had a backlog.
-    kept_since: Option<Duration>,
     behind_after: Duration,
 }
 
@@ -24,8 +22,8 @@ impl Deadline {
         if beat.uptime >= self.heard {
             // One that closed in good time has no more to do.
             let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.is_none_or(|at| until <= at));
-            let kept_since = pledge.level.map(|it| it.kept_since);
-            *self = Self { heard: beat.uptime, alive_until, kept_since, behind_after };
+
+            *self = Self { heard: beat.uptime, alive_until, behind_after };
         }
     }
 
@@ -34,16 +32,6 @@ impl Deadline {
     pub fn lapse(&self, now: Instant, clock: &PublisherClock) -> Option<Duration> {
         let late_by = clock.age(now, self.alive_until?);
         (!late_by.is_zero() && late_by != Duration::MAX).then(|| late_by.saturating_add(self.behind_after))
-    }
-
-    /// The least lag of a state that is as of this uptime. It is too much unless that is after the end of a backlog.
-    pub fn lag_of_state_at(&self, uptime: Duration) -> Duration {
-        if Some(uptime) <= self.kept_since { self.behind_after } else { Duration::ZERO }
-    }
-
-    /// Whether it is a member that has ever been level with its source.
-    pub fn has_been_level(&self) -> bool {
-        self.kept_since.is_some()
     }
 
     /// When it will pass, if that is soon.

@@ -17,6 +17,7 @@ pub struct EpochNotices {
     pub has_told_of_unnamed: bool,
     told_of_epoch: bool,
     told_of_twin: bool,
+    told_of_close: bool,
     told_of_silence: bool,
     /// The number of its `Silent` in the inbox, for as long as no open notice has followed that.
     silence: Option<u64>,
@@ -34,6 +35,7 @@ impl EpochNotices {
             has_told_of_unnamed: false,
             told_of_epoch: false,
             told_of_twin: false,
+            told_of_close: false,
             told_of_silence: false,
             silence: None,
             news_end: 0,
@@ -107,8 +109,8 @@ impl EpochNotices {
     }
 
     /// The last that is said of an epoch that has been announced.
-    pub fn tell_of_close(&self, inbox: &mut Inbox) {
-        if self.told_of_epoch {
+    pub fn tell_of_close(&mut self, inbox: &mut Inbox) {
+        if self.told_of_epoch && !std::mem::replace(&mut self.told_of_close, true) {
             inbox.push(self.slot, QueuedEvent::Closed);
         }
     }

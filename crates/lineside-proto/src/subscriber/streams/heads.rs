@@ -308,11 +308,9 @@ impl Runs {
 fn subjects(event: &QueuedEvent) -> impl Iterator<Item = (Subject, Stamp)> + use<> {
     let of_topic = match *event {
         QueuedEvent::Message { topic, stamp, .. }
-        | QueuedEvent::FeedMessage { topic, stamp, .. }
         | QueuedEvent::Retired { topic, stamp }
-        | QueuedEvent::FeedRetired { topic, stamp, .. }
         | QueuedEvent::Loss { topic, since: stamp, .. } => Some((Subject::Topic(topic), stamp)),
-        QueuedEvent::FeedLoss { topic, .. } | QueuedEvent::Disagreement { topic, .. } => {
+        QueuedEvent::Step { topic, .. } | QueuedEvent::Disagreement { topic: Some(topic), .. } => {
             Some((Subject::Topic(topic), UNDATED))
         }
         _ => None,

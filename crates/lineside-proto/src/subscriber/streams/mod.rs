@@ -6,7 +6,7 @@
 //! `unsubscribing` lets a topic go at once, and names what it was still owed.
 //! A stream that lags by over a window is named as `overdue`. `listings` say until when each stream's end is known.
 //! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
-//! The streams of a feed's members pass through a `merge` on their way.
+//! The streams of a feed's members pass through a `merge` on their way, and begin where that says, by `placing`.
 
 mod assembly;
 mod authors;
@@ -27,9 +27,11 @@ mod lateness;
 mod listings;
 mod locator;
 mod merge;
+mod name_table;
 mod nameless;
 mod names;
 mod overdue;
+mod placing;
 mod promotion;
 mod refusals;
 mod reorder_buffer;
@@ -59,7 +61,8 @@ pub(super) use self::heads::Screen;
 pub(super) use self::hold::Hold;
 pub(super) use self::inbox::Inbox;
 pub(super) use self::locator::Locator;
-pub(super) use self::merge::{Carrier, Merger, Reading, Vitals};
+pub(super) use self::merge::{Feed, Merger, Output, Reader, Vitals};
+pub(super) use self::name_table::{NameTable, TopicNames};
 pub(super) use self::promotion::Promotion;
 pub(super) use self::set::{Streams, gone_by};
 pub(super) use self::sink::Sink;

@@ -152,7 +152,7 @@ impl Streams {
         self.name_for_ended(topic, &history.dropped, retired_at, clocks, sink);
         self.limit_ages(topic, &history.taken_over, clocks, subscriptions);
         if let Some(join) = history.join
-            && retired_at.is_none_or(|at| join.reaches_back_to(at, clocks.contact))
+            && retired_at.is_none_or(|at| self.is_member || join.reaches_back_to(at, clocks.contact))
         {
             self.name_scan.reconsider();
             self.streams[id.index()].skip_passed_over();
@@ -162,7 +162,7 @@ impl Streams {
             let first = generation.base + self.last_before(topic) + 1;
             if (was_idle && first > generation.base + 1 && first == self.streams[id.index()].next().seq)
                 && (join.rewind.is_zero() && join.reaches_back_to(declared_after, clocks.contact))
-                && self.has_forgotten(0)
+                && (self.has_forgotten(0) && !self.is_member)
             {
                 self.with_stream(id, sink, |stream, outlet| stream.start_at(first, outlet));
             }
@@ -188,6 +188,10 @@ impl Streams {
         topic.with_snapshots(kind).for_each(|it| self.directory.retire(it, at));
         self.turnover.note_retired(count, topic);
         self.turnover.last_retired_at = at;
+        // A member's retirement is a record of its stream.
+        if self.is_member {
+            return;
+        }
         self.wake(id);
         self.errands.insert(id);
         let ending = Ending { topic, last, at: Stamp::at(at), is_told: false };
@@ -218,12 +222,21 @@ impl Streams {
         let is_kept = self.refusals.contain(topic)
             && !self.streams[id.index()].has_told_end_of(topic, retired_by)
             && self.refusals.keep_forgotten(topic, self.directory.base_of(topic), Stamp::at(retired_by));
+        if self.is_member
+            && self.directory.topics_of(id).len() == 1
+            && self.directory.kind(topic) != TopicKind::Snapshots
+        {
+            self.with_stream(id, sink, |stream, outlet| {
+                stream.settle_before(stream.unheard_of(), Cause::Expired, outlet);
+                outlet.forget(id);
+            });
+        }
         if self.directory.is_wanted(topic) {
             let is_owed = match self.wake(id).interest() {
                 Interest::Locating(join) => join.reaches_back_to(retired_by, clocks.contact),
                 _ => self.directory.kind(topic) != TopicKind::Snapshots,
             };
-            if is_owed {
+            if is_owed && !self.is_member {
                 let outlet = &mut sink.outlet(&self.directory, self.slot);
                 self.streams[id.index()].give_up_topic(topic, Stamp::at(retired_by), outlet);
             }
@@ -232,7 +245,6 @@ impl Streams {
         self.streams[id.index()].forget_ending(topic);
         self.directory.forget(topic);
         if !is_kept {
-            sink.outlet(&self.directory, self.slot).forget(topic);
             self.turnover.note_forgotten(topic);
         }
     }
@@ -243,23 +255,22 @@ impl Streams {
         self.turnover.forgotten_until = self.turnover.forgotten_until.max(Some(gap.retired_by));
         if self.hides_what_is_owed(gap, clocks, subscriptions) {
             self.turnover.gap_told_at = Some(clocks.contact.uptime().max(gap.retired_by));
-            self.name_forgotten(gap.retired_by, clocks.contact, sink);
+            self.name_forgotten(sink);
         }
     }
 
     /// A rewind may reach topics that have been retired and forgotten. A notice for `>` that still waits serves for it too.
     pub fn name_forgotten_for(&self, rewind: JoinPoint, contact: &Contact, sink: &mut Sink<'_>) {
         let until = self.turnover.forgotten_until.filter(|&at| rewind.reaches_back_to(at, contact));
-        if let Some(until) = until.filter(|_| !sink.inbox.has_loss_of_unnamed(self.slot)) {
-            self.name_forgotten(until, contact, sink);
+        if until.is_some() && !sink.inbox.has_loss_of_unnamed(self.slot) {
+            self.name_forgotten(sink);
         }
     }
 
-    fn name_forgotten(&self, retired_by: Duration, contact: &Contact, sink: &mut Sink<'_>) {
-        sink.inbox.note_loss(self.slot);
-        if sink.merger.has(self.slot) {
-            sink.merger.doubt_list(self.slot, contact.time_of(retired_by), Cause::Expired);
-        } else {
+    /// A merge knows by the numbers whether it lacks anything of a member's forgotten topics.
+    fn name_forgotten(&self, sink: &mut Sink<'_>) {
+        if !self.is_member {
+            sink.inbox.note_loss(self.slot);
             sink.counters.loss_notices += 1;
             sink.inbox.push(self.slot, QueuedEvent::LossOfUnnamed(Cause::Expired));
         }

@@ -116,16 +116,13 @@ struct Keys {
 impl Keys {
     fn of(entry: &Entry, authors: &dyn Authors) -> Self {
         let names = authors.of(entry.author);
-        // The news of a feed may come from any member.
-        let news = FxBuildHasher.hash_one((!names.is_member()).then_some(entry.author));
+        let news = FxBuildHasher.hash_one(entry.author);
         let holds_up = match entry.event {
             QueuedEvent::Message { topic, .. }
             | QueuedEvent::Loss { topic, .. }
             | QueuedEvent::Retired { topic, .. }
-            | QueuedEvent::FeedMessage { topic, .. }
-            | QueuedEvent::FeedLoss { topic, .. }
-            | QueuedEvent::FeedRetired { topic, .. }
-            | QueuedEvent::Disagreement { topic, .. } => {
+            | QueuedEvent::Step { topic, .. }
+            | QueuedEvent::Disagreement { topic: Some(topic), .. } => {
                 let (name, stream, _) = names.topic(topic);
                 [name, stream].map(|it| FxBuildHasher.hash_one(it))
             }

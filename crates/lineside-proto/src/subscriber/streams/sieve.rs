@@ -7,15 +7,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::authors::{Author, Authors};
 use super::chunk::{Chunk, Entry, QueuedEvent, Scope, Spot};
 use crate::subscriber::presence::StreamKey;
-use crate::{Cause, Epoch, SubscriberCounters, TopicId};
+use crate::{Cause, SubscriberCounters, TopicId};
 
 /// The events that keep their order, and that one loss notice can span.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Sequence {
-    Stream(Author, StreamKey),
-    /// Whichever members brought them.
-    TopicOfFeed(Epoch, TopicId),
-}
+pub struct Sequence(Author, StreamKey);
 
 impl Sequence {
     /// Absent for news of a whole epoch.
@@ -23,12 +19,8 @@ impl Sequence {
         match entry.event {
             QueuedEvent::Message { topic, .. }
             | QueuedEvent::Loss { topic, .. }
-            | QueuedEvent::Retired { topic, .. } => {
-                Some(Self::Stream(entry.author, authors.of(entry.author).stream(topic)))
-            }
-            QueuedEvent::FeedMessage { epoch, id, .. }
-            | QueuedEvent::FeedLoss { epoch, id, .. }
-            | QueuedEvent::FeedRetired { epoch, id, .. } => Some(Self::TopicOfFeed(epoch, id)),
+            | QueuedEvent::Retired { topic, .. }
+            | QueuedEvent::Step { topic, .. } => Some(Self(entry.author, authors.of(entry.author).stream(topic))),
             _ => None,
         }
     }
@@ -68,9 +60,9 @@ impl<'a> Sieve<'a> {
                 self.chunks[index].entries.push(entry);
                 continue;
             };
-            let is_plain = matches!(sequence, Sequence::Stream(..));
+
             let notice = self.growing.get(&sequence).copied();
-            let (notice, earlier) = notice.filter(|it| !is_plain || self.news.get(&entry.author) < Some(&it.0)).unzip();
+            let (notice, earlier) = notice.filter(|it| self.news.get(&entry.author) < Some(&it.0)).unzip();
             if let Some(cause) = entry.event.as_message().and_then(|_| verdict(&entry, sequence, earlier)) {
                 has_dropped = true;
                 self.dropped_from.insert(entry.author);
@@ -79,8 +71,9 @@ impl<'a> Sieve<'a> {
                 }
             }
             match entry.event {
-                QueuedEvent::Loss { last: Some(_), scope: Scope::Stream | Scope::SharedStream(_), cause, .. }
-                | QueuedEvent::FeedLoss { last: Some(_), cause, .. } => self.growing.insert(sequence, (spot, cause)),
+                QueuedEvent::Loss { last: Some(_), scope: Scope::Stream | Scope::SharedStream(_), cause, .. } => {
+                    self.growing.insert(sequence, (spot, cause))
+                }
                 _ => self.growing.remove(&sequence),
             };
             self.chunks[index].entries.push(entry);
@@ -90,25 +83,16 @@ impl<'a> Sieve<'a> {
 
     /// Turns a message into a notice. Says whether the earlier notice has taken that in.
     fn name(&mut self, entry: &mut Entry, cause: Cause, earlier: Option<Spot>) -> bool {
-        let (topic, seq, may_skip) = match entry.event {
-            QueuedEvent::Message { topic, seq, stamp, .. } => {
-                let names = self.authors.of(entry.author);
-                let (name, stream_name, _) = names.topic(topic);
-                // The notices of a stream of several topics span those that are not wanted.
-                let is_shared = name != stream_name;
-                let scope = if is_shared { Scope::SharedStream(names.stream(topic).0) } else { Scope::Stream };
-                entry.event = QueuedEvent::Loss { topic, scope, first: seq, last: Some(seq), cause, since: stamp };
-                (topic, seq, is_shared)
-            }
-            QueuedEvent::FeedMessage { epoch, topic, id, seq, .. } => {
-                entry.event = QueuedEvent::FeedLoss { epoch, topic, id, first: seq, last: Some(seq), cause };
-                (topic, seq, false)
-            }
-            _ => return false,
-        };
+        let QueuedEvent::Message { topic, seq, stamp, .. } = entry.event else { return false };
+        let names = self.authors.of(entry.author);
+        let (name, stream_name, _) = names.topic(topic);
+        // The notices of a stream of several topics span those that are not wanted.
+        let is_shared = name != stream_name;
+        let scope = if is_shared { Scope::SharedStream(names.stream(topic).0) } else { Scope::Stream };
+        entry.event = QueuedEvent::Loss { topic, scope, first: seq, last: Some(seq), cause, since: stamp };
+        let may_skip = is_shared || names.is_merged_feed();
         if let Some((chunk, place)) = earlier
-            && let QueuedEvent::Loss { last: Some(last), cause: its_cause, .. }
-            | QueuedEvent::FeedLoss { last: Some(last), cause: its_cause, .. } =
+            && let QueuedEvent::Loss { last: Some(last), cause: its_cause, .. } =
                 &mut self.chunks[chunk].entries[place].event
             && *its_cause == cause
             && (*last + 1 == seq || (may_skip && *last < seq))

@@ -1,7 +1,7 @@
 //! Where streams put what they deliver, and what they cannot deliver yet.
 
 use super::chunk::{Scope, UNDATED};
-use super::merge::{Carrier, MemberLoss, Merger, Output};
+use super::merge::{Merger, Output, Reader};
 use super::{Ended, Hold, Inbox, QueuedEvent};
 use crate::subscriber::presence::Directory;
 use crate::wire::{Record, Stamp};
@@ -13,6 +13,9 @@ pub struct Sink<'a> {
     pub hold: &'a mut Hold,
     pub counters: &'a mut SubscriberCounters,
     pub merger: &'a mut Merger,
+    /// When the datagram in hand came, or a later time.
+    pub now: Instant,
+    pub has_watcher: bool,
 }
 
 /// The same, for the streams of one epoch.
@@ -24,13 +27,15 @@ pub struct Outlet<'a> {
     directory: &'a Directory,
     /// Present if the epoch is a member of a feed.
     merger: Option<&'a mut Merger>,
+    now: Instant,
+    has_watcher: bool,
 }
 
 /// What a loss notice is about.
 #[derive(Debug, Clone, Copy)]
 pub struct Subject {
     pub stream: StreamId,
-    /// The next of its topics to end. In a member's stream, which has one topic at a time, the messages are that one's.
+    /// The next of its topics to end.
     pub ends_next: Option<TopicId>,
     /// Present if only this topic's messages are meant.
     pub only: Option<TopicId>,
@@ -41,12 +46,19 @@ pub struct Subject {
 impl Sink<'_> {
     #[inline]
     pub fn outlet<'a>(&'a mut self, directory: &'a Directory, slot: usize) -> Outlet<'a> {
-        let merger = self.merger.has(slot).then_some(&mut *self.merger);
-        Outlet { inbox: self.inbox, hold: self.hold, counters: self.counters, slot, directory, merger }
+        let Self { inbox, hold, counters, merger, now, has_watcher } = self;
+        let merger = merger.member(slot).is_some().then_some(&mut **merger);
+        Outlet { inbox, hold, counters, slot, directory, merger, now: *now, has_watcher: *has_watcher }
     }
 
-    pub fn for_merge(&mut self) -> (&mut Merger, Output<'_>) {
-        (self.merger, output(self.inbox, self.counters, self.hold))
+    pub fn for_merge(&mut self, now: Instant) -> (&mut Merger, Output<'_>) {
+        (self.merger, Output { now, inbox: self.inbox, counters: self.counters, has_watcher: self.has_watcher })
+    }
+
+    /// The member of a feed in this slot, with its merge.
+    pub fn reader(&mut self, slot: usize) -> Option<Reader<'_>> {
+        let (merger, out) = self.for_merge(self.now);
+        merger.reader(slot, out)
     }
 }
 
@@ -60,10 +72,6 @@ impl Outlet<'_> {
         name != stream_name || self.directory.stream_of(topic).is_some_and(|it| self.directory.topics_of(it).len() > 1)
     }
 
-    pub fn is_merged(&self, topic: TopicId) -> bool {
-        self.merger.is_some() && self.directory.kind(topic) == TopicKind::Plain
-    }
-
     /// Whether a later topic has its name.
     pub fn has_successor(&self, topic: TopicId) -> bool {
         self.directory.names_matching(self.directory.names(topic).0).any(|other| other > topic)
@@ -75,18 +83,16 @@ impl Outlet<'_> {
 
     /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
     #[inline]
-    pub fn message(&mut self, record: &Record<'_>, payload: &[u8]) -> bool {
-        let (slot, is_wanted) = (self.slot, self.directory.is_wanted(record.topic));
-        let record = &self.renumbered(record);
-        if is_wanted && let Some((merger, directory, mut out)) = self.merge_of(record.topic) {
-            merger.message(slot, (record, payload), directory, &mut out);
-        } else if is_wanted {
-            if let Some((merger, directory, mut out)) = self.merge_of_kind(record.topic, TopicKind::State) {
-                merger.note_change(Carrier { slot, topic: record.topic }, directory, &mut out);
-            }
+    pub fn message(&mut self, stream: StreamId, record: &Record<'_>, payload: &[u8]) -> bool {
+        if self.is_merged(record.topic) {
+            self.reader().iter_mut().for_each(|reader| reader.message(stream, record.stamp, payload));
+            return true;
+        }
+        let is_wanted = self.directory.is_wanted(record.topic);
+        if is_wanted {
             self.counters.messages_delivered += 1;
             self.counters.bytes_delivered += payload.len() as u64;
-            self.inbox.push_message(self.slot, record, payload);
+            self.inbox.push_message(self.slot, &self.renumbered(record), payload);
         }
         is_wanted
     }
@@ -101,15 +107,15 @@ impl Outlet<'_> {
     ) {
         let only = only.filter(|&topic| self.directory.stream_of(topic).is_some());
         let Some(topic) = only.or(ends_next).or(self.directory.topics_of(stream).back().copied()) else { return };
+        if self.is_merged(topic) {
+            return self.reader().iter_mut().filter(|_| last.is_some()).for_each(|reader| reader.loss(stream));
+        }
         // An overdue stream gives nothing up, and names exactly whatever it then loses.
         if cause != Cause::Overdue {
             self.inbox.note_loss(self.slot);
         }
         let renumbered = |seq: u64| seq.saturating_sub(self.directory.base_of(topic));
-        let (carrier, first, last) = (Carrier { slot: self.slot, topic }, renumbered(first), last.map(renumbered));
-        if let Some((merger, directory, mut out)) = self.merge_of(carrier.topic) {
-            return merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
-        }
+        let (first, last) = (renumbered(first), last.map(renumbered));
         // What has left the window would have been too old, had it come.
         let is_too_old = || last.is_some() && self.directory.max_age_of_stream(stream, since) <= self.directory.window;
         let cause = if cause == Cause::Expired && is_too_old() { Cause::TooOld } else { cause };
@@ -131,11 +137,6 @@ impl Outlet<'_> {
         }
     }
 
-    /// Whether the merge has weighed a member's topic since this time.
-    pub fn is_judged_by_merge(&self, topic: TopicId, since: Instant) -> bool {
-        self.is_merged(topic) && self.merger.as_ref().is_some_and(|it| it.has_reviewed_after(since))
-    }
-
     /// The open notice for a topic whose subscription has ended before it had message `first`.
     pub fn notice_of_unsubscribe(&self, topic: TopicId, first: u64) -> QueuedEvent {
         let scope = if self.shares_stream(topic) { Scope::Topic } else { Scope::Stream };
@@ -145,47 +146,50 @@ impl Outlet<'_> {
 
     /// Gives that notice.
     pub fn unsubscribed(&mut self, topic: TopicId, first: u64, ended: Ended) {
-        let (carrier, notice) = (Carrier { slot: self.slot, topic }, self.notice_of_unsubscribe(topic, first));
-        match self.merge_of(topic) {
-            Some((merger, directory, mut out)) => merger.name_for_ended(carrier, ended, directory, &mut out),
-            None => self.inbox.push(self.slot, notice),
+        match self.merger.as_deref_mut().and_then(|it| it.member_mut(self.slot)) {
+            Some(member) => member.note_owed_to_ended(ended.count),
+            None => self.inbox.push(self.slot, self.notice_of_unsubscribe(topic, first)),
         }
     }
 
     /// Tells of a topic's end.
     #[cold]
     pub fn retired(&mut self, topic: TopicId, stamp: Stamp) {
-        let carrier = Carrier { slot: self.slot, topic };
-        if self.merge_of(topic).is_none() {
-            self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
-        }
-        self.merge().into_iter().for_each(|(merger, directory, mut out)| merger.retire(carrier, directory, &mut out));
+        self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
     }
 
     /// Tells of a topic that was refused from message `first` on, and has since been retired and forgotten.
     pub fn ended_while_refused(&mut self, topic: TopicId, first: u64, stamp: Stamp) {
-        let (carrier, last, cause) = (Carrier { slot: self.slot, topic }, None, Cause::Refused);
-        if let Some((merger, directory, mut out)) = self.merge_of(topic) {
-            merger.loss(carrier, MemberLoss { first, last, cause }, directory, &mut out);
-        } else {
-            self.counters.count_loss(cause, 0);
-            self.inbox
-                .push(self.slot, QueuedEvent::Loss { topic, scope: Scope::Topic, first, last, cause, since: stamp });
+        if self.merger.is_some() {
+            return self.reader().iter_mut().for_each(Reader::tell_of_refused_and_forgotten);
         }
+        let (scope, cause) = (Scope::Topic, Cause::Refused);
+        self.counters.count_loss(cause, 0);
+        self.inbox.push(self.slot, QueuedEvent::Loss { topic, scope, first, last: None, cause, since: stamp });
         self.retired(topic, stamp);
     }
 
-    /// No later event may mention this topic.
-    pub fn forget(&mut self, topic: TopicId) {
-        let carrier = Carrier { slot: self.slot, topic };
-        self.merge().into_iter().for_each(|(merger, _, mut out)| merger.forget(carrier, &mut out));
+    /// A member of a feed has forgotten the last topic of this stream.
+    pub fn forget(&mut self, stream: StreamId) {
+        self.reader().iter_mut().for_each(|reader| reader.forget(stream));
     }
 
-    /// For a member of a feed: the first of its messages, up to this one, whose number may not have had its turn.
-    pub fn first_needed(&mut self, record: &Record<'_>) -> Option<u64> {
-        let (slot, renumbered) = (self.slot, self.renumbered(record));
-        let first = self.merge_of(record.topic)?.0.first_needed(slot, &renumbered)?;
-        Some(first + self.directory.base_of(record.topic))
+    /// For a member of a feed: the first of a stream's messages, after `next` and up to this one, that the merge may lack.
+    #[inline]
+    pub fn first_needed(&mut self, stream: StreamId, next: u64, record: &Record<'_>) -> Option<u64> {
+        self.reader()?.first_needed(stream, next, record)
+    }
+
+    /// Whether a topic's messages go to a merge. A member's snapshots go straight to the watcher.
+    #[inline]
+    fn is_merged(&self, topic: TopicId) -> bool {
+        self.merger.is_some() && self.directory.kind(topic) != TopicKind::Snapshots
+    }
+
+    #[inline]
+    fn reader(&mut self) -> Option<Reader<'_>> {
+        let out = Output { now: self.now, inbox: self.inbox, counters: self.counters, has_watcher: self.has_watcher };
+        self.merger.as_deref_mut()?.reader(self.slot, out)
     }
 
     /// With the number that the application knows it by.
@@ -194,24 +198,4 @@ impl Outlet<'_> {
         let seq = record.position.seq.saturating_sub(self.directory.base_of(record.topic));
         Record { position: Position { seq, ..record.position }, ..*record }
     }
-
-    #[inline]
-    fn merge_of(&mut self, topic: TopicId) -> Option<(&mut Merger, &Directory, Output<'_>)> {
-        self.merge_of_kind(topic, TopicKind::Plain)
-    }
-
-    #[inline]
-    fn merge_of_kind(&mut self, topic: TopicId, kind: TopicKind) -> Option<(&mut Merger, &Directory, Output<'_>)> {
-        self.merge().filter(|(_, directory, _)| directory.kind(topic) == kind)
-    }
-
-    #[inline]
-    fn merge(&mut self) -> Option<(&mut Merger, &Directory, Output<'_>)> {
-        Some((self.merger.as_deref_mut()?, self.directory, output(self.inbox, self.counters, self.hold)))
-    }
-}
-
-#[inline]
-fn output<'a>(inbox: &'a mut Inbox, counters: &'a mut SubscriberCounters, hold: &Hold) -> Output<'a> {
-    Output { inbox, counters, room_bytes: hold.limit_bytes() / 4 }
 }

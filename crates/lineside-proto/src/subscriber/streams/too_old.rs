@@ -95,10 +95,7 @@ pub fn age_and_limit(now: Instant, entry: &Entry, authors: &dyn Authors) -> Opti
 }
 
 fn is_notice(entry: &Entry) -> bool {
-    matches!(
-        entry.event,
-        QueuedEvent::Loss { cause: Cause::TooOld, .. } | QueuedEvent::FeedLoss { cause: Cause::TooOld, .. }
-    )
+    matches!(entry.event, QueuedEvent::Loss { cause: Cause::TooOld, .. })
 }
 
 /// Moves each notice back to the next event of its stream, or to news of an epoch. So that none waits for ever, the

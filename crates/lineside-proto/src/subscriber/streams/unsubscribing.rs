@@ -30,6 +30,11 @@ impl Streams {
             self.limit_ages_from(topic, clocks.end_at(ended.at), subscriptions);
             let is_kept = subscriptions.join_point(self.directory.names(topic).0).is_some();
             let Some(id) = self.directory.stream_of(topic).filter(|_| !is_kept) else { continue };
+            // The merge takes back its own messages, and gives its own notices.
+            if self.is_member {
+                self.let_go(topic, sink.hold);
+                continue;
+            }
             let is_behind = sent_until.is_some_and(|until| self.is_behind((topic, id), ended.at, until, clocks));
             // A `Retired` that waits keeps the messages before it, and so does a notice of refusal.
             let may_withdraw = !self.refusals.contain(topic) && (is_behind || !self.directory.is_retired(topic));
@@ -45,10 +50,7 @@ impl Streams {
                 replaced = Some(oldest.spot);
                 named.insert((id, self.directory.names(topic).0.to_owned()));
             } else if is_behind && named.insert((id, self.directory.names(topic).0.to_owned())) {
-                // The merge knows better whether a feed's topic is behind, once it has seen the subscription.
-                if !outlet.is_judged_by_merge(topic, ended.join.since) {
-                    outlet.unsubscribed(topic, stream.first_untold(), ended);
-                }
+                outlet.unsubscribed(topic, stream.first_untold(), ended);
             }
             withdrawn.extend(waiting.iter().map(|it| (id, base + it.seq)));
             spots.extend(waiting.iter().map(|it| it.spot).filter(|&it| Some(it) != replaced));

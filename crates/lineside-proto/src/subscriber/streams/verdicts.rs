@@ -19,7 +19,7 @@ impl Streams {
         changed.retain(|&topic| self.refusals.contain(topic) == self.refusals.permit(self.directory.names(topic).0));
         let (admitted, refused): (Vec<_>, Vec<_>) =
             changed.into_iter().partition(|&topic| self.refusals.contain(topic));
-        let mut resuming = Vec::new();
+        let (mut resuming, has_changed) = (Vec::new(), !admitted.is_empty() || !refused.is_empty());
         for topic in admitted {
             let first = self.refusals.topics.remove(&topic).filter(|_| is_delivering);
             if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
@@ -33,7 +33,12 @@ impl Streams {
                 stream.settle_before(stream.unheard_of(), Cause::Refused, outlet);
             });
         }
-        refused.into_iter().filter(|&topic| self.refuse(topic, is_delivering, sink)).collect()
+        let taken = refused.into_iter().filter(|&topic| self.refuse(topic, is_delivering, sink)).collect();
+        sink.reader(self.slot)
+            .iter_mut()
+            .filter(|_| has_changed)
+            .for_each(|reader| reader.set_rights(reader.member.rights));
+        taken
     }
 
     /// Tells of the topics that a new pass lets in too late, since their publisher has forgotten them.
@@ -57,7 +62,7 @@ impl Streams {
             if is_delivering && join.is_some_and(|join| join.reaches_back_to(stamp.uptime(), clocks.contact)) {
                 sink.outlet(&self.directory, self.slot).ended_while_refused(topic, first, stamp);
             }
-            sink.outlet(&self.directory, self.slot).forget(topic);
+
             self.refusals.topics.remove(&topic);
             self.turnover.note_forgotten(topic);
         }
@@ -75,6 +80,10 @@ impl Streams {
         let stream = &self.all()[id.index()];
         let (next, may_resume) = (stream.next().seq, stream.interest() == Interest::None && stream.unheard_of() > 1);
         self.take_up(topic, join, clocks);
+        if let Some(member) = sink.merger.member_mut(self.slot) {
+            member.note_admitted(topic);
+            return None;
+        }
         let first = first?.max(self.former_cursors.get(id.index()).copied().unwrap_or(1));
         // Its stream has run on for another topic's sake.
         if first < next {
@@ -91,7 +100,9 @@ impl Streams {
         let Some(id) = self.directory.stream_of(topic) else { return false };
         let (next, is_wanted) = (self.all()[id.index()].next().seq, self.directory.is_wanted(topic));
         self.refusals.topics.insert(topic, next);
-        if is_wanted && is_delivering {
+        if self.is_member {
+            sink.reader(self.slot).iter_mut().for_each(|reader| reader.refuse(id));
+        } else if is_wanted && is_delivering {
             let only = (self.directory.wanted_topics(id) > 1).then_some(topic);
             self.with_stream(id, sink, |stream, outlet| {
                 outlet.loss(Subject { ends_next: Some(topic), ..stream.subject(only) }, (next, None), Cause::Refused, 0)

@@ -1,248 +1,186 @@
-//! What the merge knows of each epoch that is a member of a feed, and for which times it speaks for the source.
+//! What a desk keeps of one member's epoch: its pledges, and which of the merge's topics each of its streams carries.
 
-use std::ops::{Index, IndexMut};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
+use lineside_merge::{MemberId, Pledge, Rights, TopicKey};
 use rustc_hash::FxHashMap;
 
-use crate::member::SKEW;
-use crate::rights::Pass;
-use crate::wire::{Level, Pledge, Tag};
-use crate::{Epoch, Instant, Source, TopicId};
+use crate::subscriber::freshness::PublisherClock;
+use crate::subscriber::streams::name_table::{BEFORE_ORIGIN, desk_time};
+use crate::wire::Heartbeat;
+use crate::{Epoch, Instant, StreamId, TopicId};
 
-/// How a member stood at the last survey.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Vitals {
-    /// It has been admitted, is heard, has not closed, and keeps its pledge.
-    pub is_live: bool,
-    /// It has answered, and so is no recording.
-    pub has_answered: bool,
-    /// It has ended, or been unheard for a window.
-    pub is_gone: bool,
-    /// It has ended.
-    pub is_over: bool,
-    /// It has closed, though its streams may have more to give.
-    pub has_closed: bool,
-    /// The desk's list refuses it every topic.
-    pub is_barred: bool,
-    /// It has said that its state is complete, and none of that is refused.
-    pub has_whole_state: bool,
-    /// It has not kept its pledge.
-    pub has_lapsed: bool,
-    pub born_by: Instant,
-    pub open_until: Instant,
-    /// A time of ours, and its uptime then.
-    pub clock: (Instant, Duration),
-    /// An uptime at which it had no wanted topic that is not known here.
-    pub listed_until: Duration,
-    /// For how long it may have had such a topic, if that matters.
-    pub lag_of_unnamed: Option<Duration>,
-    /// Some subscription would take a topic that it is not known to have.
-    pub may_have_more: bool,
-    /// The notice for such topics waits for the application.
-    pub is_unnamed_waiting: bool,
-    pub window: Duration,
-}
+/// Beyond so many, every other pledge is dropped. That can only make a stream seem to have got less far.
+const MAX_PLEDGES: usize = 512;
 
 #[derive(Debug)]
 pub struct Member {
-    pub group: usize,
+    pub slot: usize,
     pub name: CompactString,
-    pub epoch: Epoch,
-    pub vitals: Vitals,
-    /// Present if the desk has a list of who may publish what.
-    pub pass: Option<Pass>,
-    /// The latest, and the uptime of its heartbeat.
-    pledge: (Pledge, Duration),
-    /// As last heard before its pledge last lapsed.
-    earlier: Option<Level>,
-    /// It may have skipped whole topics until then, or forgotten some before they were known here.
-    pub broken_at: Instant,
-    /// When it was last level before it lost its source, if it has had that again since.
-    pub left_source_at: Option<Instant>,
-    pub met_at: Instant,
-    /// The last review at which it had not ended.
-    pub given_up_at: Instant,
-    /// When it was last seen not to be live, or to be behind the feed on some topic.
-    pub trailed_at: Instant,
-    /// The same for one that was only a little behind.
-    pub skewed_at: Instant,
-    /// The last review before its latest message.
-    pub brought_at: Instant,
-    /// By its own number for a topic, the group's for that name.
-    pub topics: FxHashMap<TopicId, usize>,
-    /// How many items of its catalog have been looked through for wanted topics.
-    pub topics_seen: u32,
-    /// How often the whole feed had closed before it began.
-    pub generation: u32,
+    pub run: u64,
+    /// The slot of its feed, once it has answered.
+    pub feed: Option<usize>,
+    /// Present while it is in the merge. A member that comes back from a long silence gets a new one.
+    pub id: Option<MemberId>,
+    pub rights: Rights,
+    /// As of the last review.
+    pub is_live: bool,
+    pub clock: PublisherClock,
+    /// A window of them, each with the count of its heartbeat's catalog. A pledge's `uptime` is the time before which
+    /// all that it counts was published, and those ascend.
+    pub(super) pledges: VecDeque<(Pledge, u32)>,
+    /// The highest `forgotten` in any pledge or page of its catalog.
+    pub(super) forgotten: u64,
+    /// By stream.
+    links: Vec<Option<Link>>,
+    pub(super) streams: FxHashMap<TopicKey, StreamId>,
+    /// The streams about which the member must be asked where to begin.
+    pub(super) unplaced: BTreeSet<StreamId>,
+    /// How many items of its catalog have been declared to the merge.
+    pub(super) declared: u32,
+    /// Topics that the desk's list has let in since then, after refusing them.
+    pub(super) admitted: BTreeSet<TopicId>,
+    /// The last of the subscriptions that ended before the names came of topics that they were owed, by its count.
+    pub(super) owes_ended: u64,
 }
 
-impl Vitals {
-    /// Whether it has been given up, and yet may only be cut off.
-    pub fn is_unheard(&self) -> bool {
-        self.is_gone && !self.is_over && !self.has_closed && !self.is_barred
-    }
+/// One of a member's streams. It carries one name, through any retirements.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Link {
+    pub key: TopicKey,
+    /// The member's latest topic of that name.
+    pub topic: TopicId,
+    pub flow: Flow,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Flow {
+    Steady,
+    /// It has given up records, and none has come since to show how far those went.
+    Adrift,
+    /// The merge had no room for a record with this `after`. Later ones are dropped, and fetched again once it has.
+    Blocked {
+        after: u64,
+    },
 }
 
 impl Member {
-    pub fn new(group: usize, source: Source<'_>, clock: (Instant, Duration), pledge: Pledge) -> Self {
-        let born_by = clock.0 - clock.1;
+    pub(super) fn new(slot: usize, name: &str, run: u64) -> Self {
         Self {
-            group,
-            name: source.publisher.into(),
-            epoch: source.epoch,
-            vitals: Vitals { born_by, clock, ..Vitals::default() },
-            pledge: (pledge, clock.1),
-            pass: None,
-            earlier: None,
-            broken_at: Instant::default(),
-            left_source_at: None,
-            met_at: clock.0,
-            given_up_at: clock.0,
-            trailed_at: born_by,
-            skewed_at: born_by,
-            brought_at: born_by,
-            topics: FxHashMap::default(),
-            topics_seen: 0,
-            generation: 0,
+            slot,
+            name: name.into(),
+            run,
+            feed: None,
+            id: None,
+            rights: Rights::WholeFeed,
+            is_live: false,
+            clock: PublisherClock::default(),
+            pledges: VecDeque::new(),
+            forgotten: 0,
+            links: Vec::new(),
+            streams: FxHashMap::default(),
+            unplaced: BTreeSet::new(),
+            declared: 0,
+            admitted: BTreeSet::new(),
+            owes_ended: 0,
         }
     }
 
-    pub fn hear(&mut self, now: Instant, uptime: Duration, pledge: Pledge) {
-        if uptime < self.pledge.1 {
-            return;
+    pub(super) fn run_as_epoch(&self) -> Epoch {
+        Epoch(self.run)
+    }
+
+    /// Takes in a heartbeat's pledge, and says whether it is the latest.
+    pub fn hear(&mut self, beat: &Heartbeat<'_>) -> bool {
+        let Some((_, pledge)) = beat.member_pledge().filter(|it| it.0 == self.run) else { return false };
+        self.note_forgotten(pledge.forgotten);
+        let uptime = beat.uptime.saturating_sub(beat.unsent_for);
+        if !pledge.is_well_formed() || self.pledges.back().is_some_and(|last| uptime <= last.0.uptime) {
+            return false;
         }
-        if let Some((before, level)) = self.pledge.0.level.zip(pledge.level) {
-            self.earlier = if before.kept_since == level.kept_since { self.earlier } else { Some(before) };
-            if before.since != level.since {
-                (self.broken_at, self.left_source_at) =
-                    (now, Some(self.time_of(self.pledge.0.alive_until.min(level.since))));
-            }
+        while self.pledges.get(1).is_some_and(|next| next.0.uptime.saturating_add(beat.window) < uptime) {
+            self.pledges.pop_front();
         }
-        self.pledge = (pledge, uptime);
-    }
-
-    #[inline]
-    pub fn time_of(&self, uptime: Duration) -> Instant {
-        let (time, then) = self.vitals.clock;
-        time + uptime.saturating_sub(then) - then.saturating_sub(uptime)
-    }
-
-    pub fn uptime_at(&self, time: Instant) -> Duration {
-        let (at, uptime) = self.vitals.clock;
-        uptime.saturating_add(time - at).saturating_sub(at - time)
-    }
-
-    pub fn may_publish(&self, name: &str) -> bool {
-        !self.vitals.is_barred && self.pass.as_ref().is_none_or(|it| it.permits(name))
-    }
-
-    /// A fellow that it has heard, and that has gone without closing.
-    pub fn missed(&self) -> Option<Tag> {
-        self.pledge.0.missed
-    }
-
-    /// A time at which it had no wanted topic that is not known here.
-    pub fn listed_until(&self) -> Instant {
-        self.time_of(self.vitals.listed_until)
-    }
-
-    /// From this time on it has published all that its source gave.
-    pub fn level_since(&self) -> Instant {
-        self.pledge.0.level.map_or(Instant::NEVER, |it| self.time_of(it.since))
-    }
-
-    /// The same, and every topic that it has had since is known here.
-    pub fn whole_since(&self) -> Instant {
-        self.level_since().max(self.broken_at)
-    }
-
-    /// Whether it is known to have kept its pledge at this uptime. What it published otherwise may be of any age.
-    pub fn was_level_at(&self, uptime: Duration) -> bool {
-        let Pledge { level, alive_until, .. } = self.pledge.0;
-        level.is_some_and(|it| (it.kept_since..=alive_until).contains(&uptime))
-            || self.earlier.is_some_and(|it| (it.kept_since..=it.at).contains(&uptime))
-    }
-
-    /// What it published before `read_until` is all that its source gave before this time, if it did not hang within its pledge.
-    pub fn vouched_until(&self, read_until: Instant) -> Option<Instant> {
-        let level = self.pledge.0.level?;
-        let read_until = if self.vitals.has_closed { read_until.min(self.vitals.open_until) } else { read_until };
-        if read_until < self.time_of(level.kept_since) {
-            let before_lapse = self.earlier.filter(|it| it.since == level.since).map_or(level.since, |it| it.at);
-            (read_until >= self.time_of(level.since)).then(|| self.time_of(before_lapse).min(read_until))
-        } else if read_until <= self.time_of(self.pledge.0.alive_until) {
-            Some(read_until)
-        } else {
-            Some(self.time_of(level.at))
+        if self.pledges.len() == MAX_PLEDGES {
+            self.pledges = std::mem::take(&mut self.pledges).into_iter().step_by(2).collect();
         }
+        self.pledges.push_back((Pledge { uptime, ..pledge }, beat.topics));
+        true
     }
 
-    /// The same for certain, since it said so then or closed.
-    pub fn sworn_until(&self, read_until: Instant) -> Option<Instant> {
-        let at = if self.vitals.has_closed { Instant::NEVER } else { self.time_of(self.pledge.0.level?.at) };
-        Some(self.vouched_until(read_until)?.min(at))
+    /// It must come before the packet that states it makes the desk forget any topic.
+    pub fn note_forgotten(&mut self, number: u64) {
+        self.forgotten = self.forgotten.max(number);
     }
 
-    /// Whether it has brought its copy of all that another had published by this time.
-    pub fn is_past(&self, time: Instant, read_until: Instant) -> bool {
-        self.sworn_until(read_until) >= Some(time.max(self.trailed_at) + SKEW)
+    /// The desk's list has let in a topic that it had refused.
+    pub fn note_admitted(&mut self, topic: TopicId) {
+        self.admitted.insert(topic);
     }
 
-    /// Whether it is live, and its topics are known as they are now.
-    pub fn is_current(&self, now: Instant) -> bool {
-        self.vitals.is_live && now - self.listed_until() < SKEW
+    /// It has a topic that an ended subscription was owed.
+    pub fn note_owed_to_ended(&mut self, count: u64) {
+        self.owes_ended = self.owes_ended.max(count);
     }
 
-    /// Whether it is publishing, though it is not level.
-    pub fn is_in_backlog(&self, now: Instant) -> bool {
-        self.vitals.has_lapsed && now - self.brought_at < SKEW
-    }
-
-    /// For how long it has neither kept its pledge nor worked through a backlog.
-    pub fn hung_for(&self, now: Instant) -> Duration {
-        let level_at = self.pledge.0.level.map(|it| self.time_of(it.at)).unwrap_or_default();
-        if self.vitals.has_lapsed { now - level_at.max(self.brought_at) } else { Duration::ZERO }
-    }
-}
-
-/// By slot.
-#[derive(Debug, Default)]
-pub struct Members(Vec<Option<Member>>);
-
-impl Members {
+    /// The [`desk_time`] at which it had this uptime, erring early.
     #[inline]
-    pub fn get(&self, slot: usize) -> Option<&Member> {
-        self.0.get(slot)?.as_ref()
+    pub(super) fn time_of(&self, now: Instant, uptime: Duration) -> Duration {
+        // An age is never negative, and the uptime may be a little later than `now`.
+        let later = now + BEFORE_ORIGIN;
+        desk_time(later).saturating_sub(self.clock.age(later, uptime))
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Member> {
-        self.0.iter_mut().flatten()
+    /// A number up to which it had published everything before this uptime.
+    pub(super) fn through_at(&self, uptime: Duration) -> Option<u64> {
+        self.pledges[self.pledges.partition_point(|it| it.0.uptime <= uptime).checked_sub(1)?].0.through()
     }
 
-    pub fn insert(&mut self, slot: usize, member: Member) {
-        self.0.resize_with(self.0.len().max(slot + 1), || None);
-        self.0[slot] = Some(member);
+    /// Its own number for one of the merge's topics.
+    pub fn topic_of(&self, key: TopicKey) -> Option<TopicId> {
+        Some(self.link(*self.streams.get(&key)?)?.topic)
     }
-
-    pub fn remove(&mut self, slot: usize) {
-        self.0[slot] = None;
-    }
-}
-
-impl Index<usize> for Members {
-    type Output = Member;
 
     #[inline]
-    fn index(&self, slot: usize) -> &Member {
-        self.get(slot).expect("a member outlives all mention of it")
+    pub(super) fn link(&self, stream: StreamId) -> Option<Link> {
+        *self.links.get(stream.index())?
     }
-}
 
-impl IndexMut<usize> for Members {
+    pub(super) fn stream_count(&self) -> u32 {
+        self.links.len() as u32
+    }
+
     #[inline]
-    fn index_mut(&mut self, slot: usize) -> &mut Member {
-        self.0[slot].as_mut().expect("a member outlives all mention of it")
+    pub(super) fn set_flow(&mut self, stream: StreamId, flow: Flow) {
+        self.links[stream.index()].iter_mut().for_each(|link| link.flow = flow);
+    }
+
+    /// Says whether the link is new.
+    pub(super) fn add_link(&mut self, stream: StreamId, key: TopicKey, topic: TopicId) -> bool {
+        let earlier = self.link(stream).filter(|it| it.key == key);
+        self.remove_link(stream);
+        self.links.resize(self.links.len().max(stream.index() + 1), None);
+        self.links[stream.index()] = Some(Link { key, topic, flow: earlier.map_or(Flow::Steady, |it| it.flow) });
+        self.streams.insert(key, stream);
+        earlier.is_none()
+    }
+
+    pub(super) fn remove_link(&mut self, stream: StreamId) -> Option<Link> {
+        let link = self.links.get_mut(stream.index())?.take()?;
+        self.streams.remove(&link.key);
+        self.unplaced.remove(&stream);
+        Some(link)
+    }
+
+    pub(super) fn remove_all_links(&mut self) {
+        (self.links, self.streams, self.unplaced, self.declared) = Default::default();
+    }
+
+    /// It is no longer in the merge.
+    pub(super) fn part(&mut self) {
+        (self.id, self.is_live) = (None, false);
+        self.remove_all_links();
     }
 }

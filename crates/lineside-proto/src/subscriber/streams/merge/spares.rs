@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 
-use super::member::Member;
 use crate::Instant;
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::inbox::Inbox;
@@ -20,48 +19,70 @@ const BACK_AFTER: Duration = ms(100);
 /// One that stays a little behind for so long is simply further from the source.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
+/// No more lost members than this are remembered once their epochs have left the table.
+const MAX_MISSED: usize = 1024;
+
+/// How one epoch of a member stands.
+#[derive(Debug, Clone, Copy)]
+pub struct Vitals<'a> {
+    pub slot: usize,
+    pub name: &'a str,
+    pub born_by: Instant,
+    /// It is in the merge, is heard, has not closed, and keeps its pledge.
+    pub is_live: bool,
+    /// It is far behind another member, or the desk is behind on its streams.
+    pub trails: bool,
+    /// It is at least a little behind another.
+    pub is_skewed: bool,
+}
+
+#[derive(Debug)]
+enum Missed {
+    Since(Instant),
+    /// With the last times at which it was seen to trail or not to be live, and to be skewed.
+    Told {
+        trailed_at: Instant,
+        skewed_at: Instant,
+    },
+}
+
 #[derive(Debug, Default)]
 pub struct Spares {
-    /// The members that are not live though another is: since when, and whether that has been told.
-    missed: BTreeMap<CompactString, (Instant, bool)>,
+    /// The members that are not live though another is.
+    missed: BTreeMap<CompactString, Missed>,
 }
 
 impl Spares {
-    /// `members` are those that can be missed, with their slots. Nobody is unless some topic of the feed `is_wanted`.
-    pub fn review<'a>(
-        &mut self,
-        now: Instant,
-        members: impl Iterator<Item = (usize, &'a Member)>,
-        is_wanted: bool,
-        inbox: &mut Inbox,
-    ) {
+    /// Nobody is missed unless some topic of the feed `is_wanted`.
+    pub fn review(&mut self, now: Instant, members: &[Vitals<'_>], is_wanted: bool, inbox: &mut Inbox) {
         let mut by_name = BTreeMap::new();
-        for member in members.filter(|it| it.1.vitals.has_answered) {
-            let best = by_name.entry(&member.1.name).or_insert(member);
-            *best = std::cmp::max_by_key(*best, member, |it| (it.1.vitals.is_live, it.1.vitals.born_by));
+        for member in members {
+            let best = by_name.entry(member.name).or_insert(member);
+            *best = std::cmp::max_by_key(*best, member, |it| (it.is_live, it.born_by));
         }
-        self.missed.retain(|name, (_, is_told)| *is_told || by_name.contains_key(name));
-        let is_fed = is_wanted && by_name.values().any(|it| it.1.vitals.is_live);
-        for (name, (slot, member)) in by_name {
+        let has_room = self.missed.len() < MAX_MISSED;
+        self.missed
+            .retain(|name, it| (has_room && matches!(it, Missed::Told { .. })) || by_name.contains_key(name.as_str()));
+        let is_fed = is_wanted && members.iter().any(|it| it.is_live);
+        for (name, member) in by_name {
             match self.missed.get_mut(name) {
-                Some((_, true)) if is_spare(now, member) => {
-                    self.missed.remove(name);
-                    inbox.push(slot, QueuedEvent::SpareBack);
+                Some(Missed::Told { trailed_at, skewed_at }) => {
+                    *trailed_at = if member.trails || !member.is_live { now } else { *trailed_at };
+                    *skewed_at = if member.is_skewed { now } else { (*skewed_at).max(*trailed_at) };
+                    // The others could fail now at no cost, or at none that a longer wait would cure.
+                    if now - *skewed_at >= BACK_AFTER || now - *trailed_at >= SETTLED_AFTER {
+                        self.missed.remove(name);
+                        inbox.push(member.slot, QueuedEvent::SpareBack);
+                    }
                 }
-                Some((_, true)) => {}
-                _ if member.vitals.is_live || !is_fed => _ = self.missed.remove(name),
-                Some((since, is_told)) if now - *since >= MISSED_AFTER => {
-                    *is_told = true;
-                    inbox.push(slot, QueuedEvent::SpareLost);
+                _ if member.is_live || !is_fed => _ = self.missed.remove(name),
+                Some(missed @ &mut Missed::Since(since)) if now - since >= MISSED_AFTER => {
+                    *missed = Missed::Told { trailed_at: now, skewed_at: now };
+                    inbox.push(member.slot, QueuedEvent::SpareLost);
                 }
                 Some(_) => {}
-                None => _ = self.missed.insert(name.clone(), (now, false)),
+                None => _ = self.missed.insert(name.into(), Missed::Since(now)),
             }
         }
     }
-}
-
-/// Whether the others could fail now at no cost, or at none that a longer wait would cure.
-fn is_spare(now: Instant, member: &Member) -> bool {
-    now - member.trailed_at.max(member.skewed_at) >= BACK_AFTER || now - member.trailed_at >= SETTLED_AFTER
 }

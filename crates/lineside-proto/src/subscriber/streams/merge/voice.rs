@@ -1,148 +1,397 @@
-//! Speaks to the application in a feed's name: its epochs, and the numbers of its topics.
+//! Speaks to the application in a feed's name: turns a merge's events into the inbox's.
+//!
+//! A run is an epoch, and each has an author of its own. A topic is a stream, and keeps its number from run to run.
 
-use std::collections::VecDeque;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use compact_str::CompactString;
+use lineside_merge::{Basis, Event, Kind, MemberId, Position, Sink, Subject, SubscriptionId, TopicKey};
+use rustc_hash::FxHashMap;
 
-use super::member::Members;
-use super::sequence::{Carrier, Outcome};
-use crate::subscriber::streams::chunk::QueuedEvent;
+use super::lag::Lag;
+use crate::subscriber::freshness::Notice;
+use crate::subscriber::streams::authors::{Author, Names};
+use crate::subscriber::streams::chunk::{QueuedEvent, Scope, UNDATED};
 use crate::subscriber::streams::inbox::Inbox;
-use crate::{Cause, Epoch, Instant, MAX_TOPICS, SubscriberCounters, TopicId};
+use crate::subscriber::streams::name_table::{NameTable, TopicNames, desk_time};
+use crate::subscriber::streams::subscriptions::JoinPoint;
+use crate::wire::Stamp;
+use crate::{Cause, Epoch, Instant, Loss, Source, StepChange, StreamId, SubscriberCounters, TopicId, TopicKind, topic};
 
-/// Members that are fed by different sources disagree about everything.
-const ALARMS_PER_SECOND: u32 = 64;
+/// Stands for `>` in every feed. The numbers of real topics begin after it.
+pub(super) const UNNAMED: TopicId = TopicId(0);
 
-/// A message that is younger than this at one survey is judged in time by the next.
-const OLD_AFTER: Duration = Duration::from_millis(50);
+/// No more disagreements than this wait for a review.
+const MAX_DISPUTES: usize = 64;
 
 /// Where a feed's events go.
 pub struct Output<'a> {
+    pub now: Instant,
     pub inbox: &'a mut Inbox,
     pub counters: &'a mut SubscriberCounters,
-    /// What one feed's messages may take while they wait.
-    pub room_bytes: usize,
+    pub has_watcher: bool,
 }
 
-/// What the application knows one life of a name by.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Label {
-    /// It rises from one life to the next, over all names.
-    pub serial: u64,
-    /// The epoch in which something was last told of it.
-    pub epoch: Option<Epoch>,
-    /// It has ended, and so does not move on to later epochs.
-    pub is_final: bool,
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Voice {
-    /// Present from its `NewEpoch` on.
-    pub epoch: Option<Epoch>,
-    epochs: u64,
-    /// A plain publisher has taken the feed's name since a member last joined.
-    pub is_succeeded: bool,
-    /// The latest birth of a member whose message has been delivered.
-    pub youngest: Instant,
-    /// It has delivered a message that was held back, and whose age the inbox has yet to judge.
-    pub has_old_news: bool,
-    serials: u64,
-    /// How many disagreements have been told since a time.
-    alarms: (u32, Instant),
-    /// Hashes of the name of each of the latest lives that have ended, alone and with its last message, and the same in order.
-    last_words: (FxHashSet<u64>, VecDeque<u64>),
+    pub(super) slot: usize,
+    pub names: NameTable,
+    /// Whether the application has been told of this epoch, which it is once the feed has a wanted topic.
+    pub(super) is_announced: bool,
+    /// By the index of their keys.
+    pub(super) topics: Vec<Option<Topic>>,
+    pub(super) keys: FxHashMap<TopicId, TopicKey>,
+    /// How many topics of each name are open. A name can have one of each kind.
+    pub(super) open_names: FxHashMap<CompactString, u8>,
+    /// The topics that have been dropped, each with a position that the inbox must reach before its name can go.
+    dropped: BinaryHeap<Reverse<(u64, TopicId)>>,
+    pub(super) subscriptions: BTreeMap<SubscriptionId, Subscription>,
+    /// The authors of earlier runs whose events may still wait, each with their names and the number after their last.
+    pub former_authors: Vec<(Author, u64, NameTable)>,
+    /// These wait for a review, which knows the members.
+    pub(super) disputes: Vec<(MemberId, Option<TopicKey>, u64)>,
+    pub(super) has_lost: bool,
+    /// The members in the merge, by which a watcher knows their snapshots.
+    pub(super) epochs: Vec<(MemberId, Epoch)>,
+    /// The last notice for `>`, which serves for every subscription that the same review finds to need it.
+    pub(super) last_unnamed: Option<(u64, Option<u64>, Cause)>,
+    /// The [`desk_time`] before which the feed had no member, or had finished its run.
+    pub(super) began_at: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Topic {
+    pub key: TopicKey,
+    pub id: TopicId,
+    pub is_state: bool,
+    pub lag: Lag,
+    /// Present while the desk's list lets no member publish it: where its open notice began.
+    pub refused_after: Option<Position>,
+}
+
+#[derive(Debug)]
+pub(super) struct Subscription {
+    pub pattern: CompactString,
+    pub join: JoinPoint,
+    /// Of the matching names that no member has declared.
+    pub lag: Lag,
+    pub has_started: bool,
 }
 
 /// A voice, with all that it needs for one call.
-pub struct Teller<'a> {
+pub(super) struct Teller<'a, 'b> {
     pub voice: &'a mut Voice,
-    pub inbox: &'a mut Inbox,
-    pub counters: &'a mut SubscriberCounters,
-    pub members: &'a Members,
+    pub out: &'a mut Output<'b>,
+    /// The number for a topic that this call opens.
+    pub new_topic: TopicId,
+    /// For a subscription that is ending, the messages that have been taken back from the inbox.
+    pub withdrawn: &'a [(TopicKey, Position)],
+    /// What the application is told in place of the cause `Unsubscribed`, if anything.
+    pub parting_cause: Option<Cause>,
 }
 
 impl Voice {
-    /// Its serials are above those of any earlier feed of the name.
-    pub fn new(feeds_before: u32) -> Self {
-        Self { serials: u64::from(feeds_before) << u32::BITS, ..Self::default() }
+    pub(super) fn new(slot: usize, source: Source<'_>, window: Duration) -> Self {
+        let mut voice = Self {
+            slot,
+            names: NameTable::new(source, None, window),
+            is_announced: false,
+            topics: Vec::new(),
+            keys: FxHashMap::default(),
+            open_names: FxHashMap::default(),
+            dropped: BinaryHeap::new(),
+            subscriptions: BTreeMap::new(),
+            former_authors: Vec::new(),
+            disputes: Vec::new(),
+            has_lost: false,
+            epochs: Vec::new(),
+            last_unnamed: None,
+            began_at: Duration::MAX,
+        };
+        voice.add_name(UNNAMED, Loss::UNNAMED, TopicKind::Plain);
+        voice
     }
 
-    pub fn take_serial(&mut self) -> u64 {
-        self.serials += 1;
-        self.serials - 1
-    }
-
-    /// A member may go over its source again at any time, long after all else about the life is forgotten.
-    pub fn remember_end(&mut self, name: &str, last_message: Option<(u64, u32)>) {
-        let (all, in_order) = &mut self.last_words;
-        in_order.extend([None, last_message].map(|it| hash(name, it)).into_iter().filter(|&it| all.insert(it)));
-        while let Some(oldest) = in_order.pop_front_if(|_| all.len() > 2 * MAX_TOPICS) {
-            all.remove(&oldest);
-        }
-    }
-
-    /// Whether a life of this name has ended with this number and digest.
-    pub fn was_last_word(&self, name: &str, message: (u64, u32)) -> bool {
-        self.last_words.0.contains(&hash(name, Some(message)))
-    }
-
-    pub fn forget_ends(&mut self) {
-        self.last_words = Default::default();
-    }
-
-    pub fn has_ended_any(&self, name: &str) -> bool {
-        self.last_words.0.contains(&hash(name, None))
-    }
-}
-
-impl Teller<'_> {
     #[inline]
-    pub fn tell(&mut self, label: &mut Label, Carrier { slot, topic }: Carrier, outcome: Outcome<'_>) {
-        let Self { voice, inbox, counters, members } = self;
-        let epoch = label.epoch.filter(|_| label.is_final).or(voice.epoch).unwrap_or_else(|| {
-            voice.epochs += 1;
-            let epoch = Epoch(members[slot].epoch.0.wrapping_add(voice.epochs));
-            inbox.push(slot, QueuedEvent::FeedBegan(epoch));
-            *voice.epoch.insert(epoch)
-        });
-        label.epoch = Some(epoch);
-        let id = TopicId(label.serial as u32);
-        match outcome {
-            Outcome::Message { number, stamp, payload } => {
-                counters.messages_delivered += 1;
-                counters.bytes_delivered += payload.len() as u64;
-                voice.youngest = voice.youngest.max(members[slot].vitals.born_by);
-                voice.has_old_news |= stamp.uptime() + OLD_AFTER < members[slot].vitals.clock.1;
-                let event = |payload| QueuedEvent::FeedMessage { epoch, topic, id, seq: number, stamp, payload };
-                inbox.push_with_payload(slot, payload, event);
+    pub(super) fn topic(&self, key: TopicKey) -> &Topic {
+        self.topics[key.index()].as_ref().expect("a merge speaks only of open topics")
+    }
+
+    pub(super) fn topic_mut(&mut self, key: TopicKey) -> Option<&mut Topic> {
+        self.topics.get_mut(key.index())?.as_mut().filter(|it| it.key == key)
+    }
+
+    pub(super) fn run(&self) -> u64 {
+        self.names.epoch.0
+    }
+
+    /// Whether a subscription selects only one name, and that has a topic of its own.
+    pub(super) fn is_named(&self, subscription: &Subscription) -> bool {
+        subscription.has_started && self.open_names.contains_key(&subscription.pattern)
+    }
+
+    /// Frees the names of dropped topics that no waiting event needs.
+    pub(super) fn drop_unmentioned_names(&mut self, inbox: &mut Inbox) {
+        while let Some(&Reverse((_, topic))) = self.dropped.peek().filter(|first| first.0.0 <= inbox.position()) {
+            self.dropped.pop();
+            if let Some(number) = inbox.last_mention(self.slot, topic) {
+                self.dropped.push(Reverse((number + 1, topic)));
+            } else {
+                self.names.topics.remove(topic);
+                self.names.max_ages.remove(topic);
             }
-            Outcome::Loss { first, last, cause } => {
-                counters.count_loss(cause, last.map_or(0, |it| it + 1 - first));
-                inbox.push(slot, QueuedEvent::FeedLoss { epoch, topic, id, first, last, cause });
-            }
-            Outcome::Retired(stamp) => inbox.push(slot, QueuedEvent::FeedRetired { epoch, topic, id, stamp }),
         }
     }
 
-    /// The name has had a life that cannot be delivered, and whose numbers are not known.
-    pub fn tell_of_missed_life(&mut self, carrier: Carrier) {
-        let label = &mut Label { serial: self.voice.take_serial(), ..Label::default() };
-        self.tell(label, carrier, Outcome::Loss { first: 1, last: None, cause: Cause::Overtaken });
+    /// Later events of this slot are another author's.
+    pub fn end_author(&mut self, inbox: &mut Inbox) {
+        let mut copy = NameTable::new(self.names.source(), None, self.names.window);
+        if let Some(end) = inbox.end_of(self.slot) {
+            copy.update_from(&self.names);
+            self.former_authors.push((inbox.author(self.slot), end, copy));
+        }
+        inbox.vacate(self.slot);
     }
 
-    pub fn may_alarm(&self, now: Instant) -> bool {
-        self.voice.alarms.0 < ALARMS_PER_SECOND || now - self.voice.alarms.1 >= Duration::from_secs(1)
-    }
-
-    pub fn tell_of_disagreement(&mut self, now: Instant, carrier: Carrier, number: u64) {
-        let (count, since) = self.voice.alarms;
-        self.voice.alarms = if now - since >= Duration::from_secs(1) { (1, now) } else { (count + 1, since) };
-        self.inbox.push(carrier.slot, QueuedEvent::Disagreement { topic: carrier.topic, seq: number });
+    fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {
+        self.names
+            .topics
+            .push(id, TopicNames { name: name.into(), stream_name: None, stream: (StreamId(id.0), 0), kind });
+        self.names.topic_count = id.0 + 1;
     }
 }
 
-fn hash(name: &str, message: Option<(u64, u32)>) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::default().hash_one((name, message))
+impl Sink for Teller<'_, '_> {
+    #[inline]
+    fn push(&mut self, event: Event<'_>) {
+        let Event::Delivered { topic, position, payload: Some(payload), published_at, .. } = event else {
+            return self.tell(event);
+        };
+        self.announce();
+        let (topic, seq, stamp) = (self.voice.topic(topic).id, position.number, Stamp::at(published_at));
+        self.out.counters.messages_delivered += 1;
+        self.out.counters.bytes_delivered += payload.len() as u64;
+        self.out.inbox.push_payload(self.voice.slot, (topic, seq, stamp), payload);
+    }
+
+    /// The inbox dates what waits in it, so here an event counts as handed over unless it has been taken back.
+    fn unread_after(&self, topic: TopicKey) -> Option<Position> {
+        Some(self.withdrawn[self.withdrawn.binary_search_by_key(&topic, |it| it.0).ok()?].1)
+    }
+
+    fn withdraw(&mut self, _: TopicKey) {}
+}
+
+impl Teller<'_, '_> {
+    #[cold]
+    fn tell(&mut self, event: Event<'_>) {
+        match event {
+            Event::Started { subscription, .. } => {
+                self.voice.subscriptions.entry(subscription).and_modify(|it| it.has_started = true);
+            }
+            Event::Opened { topic, name, kind } => self.open(topic, name, kind),
+            Event::Dropped(key) => self.drop_topic(key),
+            Event::Delivered { topic, published_at, .. } => {
+                self.push_event(QueuedEvent::Retired {
+                    topic: self.voice.topic(topic).id,
+                    stamp: Stamp::at(published_at),
+                });
+            }
+            Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
+            Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
+            Event::NewRun(run) => {
+                if run != self.voice.run() {
+                    self.voice.end_author(self.out.inbox);
+                }
+                (self.voice.names.epoch, self.voice.is_announced, self.voice.last_unnamed) = (Epoch(run), false, None);
+                if !self.voice.keys.is_empty() {
+                    self.announce();
+                }
+            }
+            Event::Closed(_) if self.voice.is_announced => self.push_event(QueuedEvent::Closed),
+            Event::Closed(_) => {}
+            Event::Disagreement { member, topic, position } => {
+                let has_room = self.voice.disputes.len() < MAX_DISPUTES;
+                self.voice.disputes.extend(has_room.then_some((member, topic, position.number)));
+            }
+            Event::OutOfStep(topic) => self.step(topic, StepChange::OutOfStep),
+            Event::InStep { topic, basis, since } => {
+                let member = match basis {
+                    Basis::Empty => None,
+                    Basis::Snapshot(member) => self.voice.epochs.iter().find(|it| it.0 == member).map(|it| it.1),
+                };
+                self.step(topic, StepChange::InStep { member, since: since.number });
+            }
+        }
+    }
+
+    #[inline]
+    fn announce(&mut self) {
+        if !self.voice.is_announced {
+            self.voice.is_announced = true;
+            self.out.inbox.push(self.voice.slot, QueuedEvent::NewEpoch);
+        }
+    }
+
+    fn push_event(&mut self, event: QueuedEvent) {
+        self.announce();
+        self.out.inbox.push(self.voice.slot, event);
+    }
+
+    fn open(&mut self, key: TopicKey, name: &str, kind: Kind) {
+        let (voice, id, is_state) = (&mut *self.voice, self.new_topic, kind == Kind::State);
+        voice.add_name(id, name, if is_state { TopicKind::State } else { TopicKind::Plain });
+        voice.topics.resize_with(voice.topics.len().max(key.index() + 1), || None);
+        voice.topics[key.index()] = Some(Topic { key, id, is_state, lag: Lag::default(), refused_after: None });
+        voice.keys.insert(id, key);
+        *voice.open_names.entry(name.into()).or_default() += 1;
+        self.announce();
+        self.step(key, StepChange::Opened);
+    }
+
+    fn drop_topic(&mut self, key: TopicKey) {
+        self.step(key, StepChange::Dropped);
+        let (id, voice) = (self.voice.topic(key).id, &mut *self.voice);
+        voice.topics[key.index()] = None;
+        voice.keys.remove(&id);
+        voice.dropped.push(Reverse((0, id)));
+        let name = &voice.names.entry(id).name;
+        match voice.open_names.get_mut(name) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = voice.open_names.remove(name),
+        }
+    }
+
+    fn step(&mut self, key: TopicKey, change: StepChange) {
+        let Topic { id: topic, is_state, .. } = *self.voice.topic(key);
+        if is_state && self.out.has_watcher {
+            self.push_event(QueuedEvent::Step { topic, change });
+        }
+    }
+
+    fn tell_of_loss(
+        &mut self,
+        subject: Subject,
+        after: Position,
+        through: Option<Position>,
+        cause: lineside_merge::Cause,
+    ) {
+        let (subscription, run) = match subject {
+            Subject::Unnamed(id) | Subject::Pattern(id) => (self.voice.subscriptions.get(&id), self.voice.run()),
+            Subject::Topic(_) | Subject::Feed => (None, self.voice.run()),
+        };
+        if matches!(subject, Subject::Unnamed(_)) && subscription.is_some_and(|it| self.voice.is_named(it)) {
+            return;
+        }
+        let cause = match cause {
+            lineside_merge::Cause::Expired => Cause::Expired,
+            lineside_merge::Cause::NoMember => Cause::NoMember,
+            lineside_merge::Cause::TooOld => Cause::TooOld,
+            lineside_merge::Cause::Overtaken => Cause::Overtaken,
+            lineside_merge::Cause::Stalled if self.voice.epochs.is_empty() => Cause::PublisherGone,
+            lineside_merge::Cause::Stalled => Cause::Overdue,
+            lineside_merge::Cause::Unsubscribed => match self.parting_cause {
+                Some(cause) => cause,
+                None => return,
+            },
+            lineside_merge::Cause::Unobserved => {
+                let unseen =
+                    subscription.map_or(Duration::ZERO, |it| self.voice.began_at.saturating_sub(owed_from(it.join)));
+                return self.tell_of_blackout(unseen);
+            }
+        };
+        // A notice is in its epoch's numbers. So what it has of any other run is told as a life that was missed.
+        if let Some(through) = through.filter(|it| after.run != run || it.run != run) {
+            let first_missed =
+                if after.number == Position::END || after.run == run { after.run + 1 } else { after.run };
+            self.tell_of_missed_run(first_missed.min(through.run));
+            if !(after.run..=through.run).contains(&run) {
+                return;
+            }
+        }
+        let first = match after {
+            _ if after == Position::end_of(run) && through.is_none() => {
+                return self.tell_of_missed_run(run.saturating_add(1));
+            }
+            _ if after == Position::end_of(run) || through == Some(Position::start_of(run)) => return,
+            _ if after.run == run => after.number + 1,
+            _ => 1,
+        };
+        let last = through.filter(|&it| it < Position::end_of(run)).map(|it| it.number);
+        // Nobody can say how long a run was whose end no member has stated.
+        let cause = if cause == Cause::NoMember && last.is_none() { Cause::PublisherGone } else { cause };
+        match subject {
+            Subject::Topic(key) => self.tell_of_topic(key, (first, last), cause),
+            Subject::Pattern(id) if cause == Cause::Overtaken => self.tell_of_pattern(id, (first, last), cause),
+            _ => self.tell_of_unnamed_range((first, last), cause),
+        }
+    }
+
+    pub fn tell_of_topic(&mut self, key: TopicKey, (first, last): (u64, Option<u64>), cause: Cause) {
+        let Topic { id, ref lag, .. } = *self.voice.topic(key);
+        let is_dated = last.is_some() && cause != Cause::Overtaken;
+        let since = if is_dated { Stamp::at(lag.fresh_at()) } else { UNDATED };
+        // What has left the window would have been too old, had it come.
+        let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
+        let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
+        self.announce();
+        self.push_loss(id, (first, last), cause, since);
+    }
+
+    /// A pattern with no wildcard is its one topic, if that is open.
+    fn tell_of_pattern(&mut self, id: SubscriptionId, range: (u64, Option<u64>), cause: Cause) {
+        let pattern = self.voice.subscriptions.get(&id).map(|it| &it.pattern).filter(|it| !topic::has_wildcard(it));
+        let mut open = self.voice.topics.iter().flatten();
+        match pattern.and_then(|name| open.find(|it| self.voice.names.entry(it.id).name == name)) {
+            Some(topic) => self.tell_of_topic(topic.key, range, cause),
+            None => self.tell_of_unnamed_range(range, cause),
+        }
+    }
+
+    /// Gives the open notice for `>`.
+    pub fn tell_of_unnamed(&mut self, cause: Cause) {
+        self.tell_of_unnamed_range((1, None), cause);
+    }
+
+    fn tell_of_unnamed_range(&mut self, (first, last): (u64, Option<u64>), cause: Cause) {
+        let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
+            told_first <= first && told_last == last && told_cause == cause
+        };
+        if !self.voice.last_unnamed.is_some_and(is_told) {
+            self.voice.last_unnamed = Some((first, last, cause));
+            self.push_loss(UNNAMED, (first, last), cause, UNDATED);
+        }
+    }
+
+    /// Numbers belong to the whole feed, so a range does not say how many messages it held. It counts as one.
+    fn push_loss(&mut self, topic: TopicId, (first, last): (u64, Option<u64>), cause: Cause, since: Stamp) {
+        self.voice.has_lost |= !matches!(cause, Cause::Overdue | Cause::Unsubscribed);
+        self.out.counters.count_loss(cause, u64::from(last.is_some() && topic != UNNAMED));
+        self.out
+            .inbox
+            .push(self.voice.slot, QueuedEvent::Loss { topic, scope: Scope::Stream, first, last, cause, since });
+    }
+
+    fn tell_of_missed_run(&mut self, run: u64) {
+        let (publisher, epoch) = (&self.voice.names.publisher, Epoch(run));
+        let is_same = |it: &Notice| matches!(it, Notice::Missed { publisher: its_name, epoch: its } if (its_name, *its) == (publisher, epoch));
+        if !self.out.inbox.notices.iter().any(is_same) {
+            self.out.counters.loss_notices += 1;
+            self.out.inbox.notices.push_back(Notice::Missed { publisher: publisher.clone(), epoch });
+        }
+    }
+
+    fn tell_of_blackout(&mut self, length: Duration) {
+        let length = length.min(desk_time(self.out.now));
+        if !self.out.inbox.notices.iter().any(|it| matches!(it, Notice::Blackout(told) if *told >= length)) {
+            self.out.inbox.notices.push_back(Notice::Blackout(length));
+        }
+    }
+}
+
+/// The [`desk_time`] from which a subscription is owed everything.
+pub(super) fn owed_from(join: JoinPoint) -> Duration {
+    desk_time(join.since).saturating_sub(join.rewind)
 }

@@ -16,7 +16,7 @@ const REST_PER_ERRAND: Duration = Duration::from_micros(1);
 impl Streams {
     /// The streams that wait to hear where their subscriptions begin.
     pub fn locating(&self) -> impl Iterator<Item = (StreamId, JoinPoint)> {
-        let may_start = self.has_forgotten(0);
+        let may_start = self.has_forgotten(0) && !self.is_member;
         let asking = self
             .errands
             .iter()
@@ -27,7 +27,7 @@ impl Streams {
     }
 
     fn was_retired_before(&self, topic: TopicId, join: JoinPoint, contact: &Contact) -> bool {
-        self.directory.retired_at(topic).is_some_and(|at| !join.reaches_back_to(at, contact))
+        !self.is_member && self.directory.retired_at(topic).is_some_and(|at| !join.reaches_back_to(at, contact))
     }
 
     /// A subscription with this pattern has begun.
@@ -50,7 +50,10 @@ impl Streams {
             }
             self.limit_ages_from(topic, join.start(clocks.contact), subscriptions);
             let stream = self.take_up(topic, join, clocks);
-            if !join.rewind.is_zero() && subscriptions.is_furthest(self.directory.names(topic).0, join) {
+            if !join.rewind.is_zero()
+                && !self.is_member
+                && subscriptions.is_furthest(self.directory.names(topic).0, join)
+            {
                 let is_past_window = join.rewind > self.directory.window;
                 self.streams[stream.index()].rewind(join, join.start(clocks.contact), is_past_window);
             }
@@ -59,6 +62,9 @@ impl Streams {
 
     /// The subscriptions since this time may have begun late. Each goes back to its call, as a rewind would.
     pub fn begin_again(&mut self, after: Instant, clocks: Clocks<'_>, subscriptions: &Subscriptions) {
+        if self.is_member {
+            return;
+        }
         for topic in self.refusals.select(&self.directory, ">") {
             if let Some(join) = subscriptions.join_point(self.directory.names(topic).0).filter(|it| it.since >= after)
                 && !self.was_retired_before(topic, join, clocks.contact)
@@ -106,7 +112,7 @@ impl Streams {
 
     /// There is no need to ask where to begin a stream that is younger than its subscription, with its rewind.
     pub fn start_those_owed_everything(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
-        if !self.has_forgotten(0) {
+        if !self.has_forgotten(0) || self.is_member {
             return;
         }
         let outlet = &mut sink.outlet(&self.directory, self.slot);
@@ -141,6 +147,12 @@ impl Streams {
     pub fn take_up(&mut self, topic: TopicId, join: JoinPoint, clocks: Clocks<'_>) -> StreamId {
         let was_wanted = self.directory.is_wanted(topic);
         let id = self.directory.set_wanted(topic, true);
+        self.needs_tuning = true;
+        if self.is_member {
+            self.wake(id).want(join);
+            self.note_interest(id);
+            return id;
+        }
         let ((until, newest), is_retired) = (self.listings.of(id), self.directory.is_retired(topic));
         let stream = self.wake(id);
         // A later topic of its name has left the older messages out of account.
@@ -166,7 +178,6 @@ impl Streams {
         }
         self.laggards.remove(id);
         self.note_interest(id);
-        self.needs_tuning = true;
         id
     }
 

@@ -31,6 +31,12 @@ pub struct Backlog {
 #[derive(Debug)]
 pub struct Streams {
     pub slot: usize,
+    /// The epoch is a member of a feed, whose merge says where each stream begins and gives every notice.
+    pub is_member: bool,
+    /// It has been in that merge.
+    pub was_merged: bool,
+    /// The merge may need more of it than its streams are owed so far.
+    pub awaits_merge: bool,
     pub directory: Directory,
     pub name_scan: NameScan,
     pub refusals: Refusals,
@@ -66,6 +72,9 @@ impl Streams {
     pub fn new(slot: usize) -> Self {
         Self {
             slot,
+            is_member: false,
+            was_merged: false,
+            awaits_merge: false,
             directory: Directory::default(),
             name_scan: NameScan::default(),
             refusals: Refusals::default(),

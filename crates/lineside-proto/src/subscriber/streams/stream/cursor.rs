@@ -80,7 +80,7 @@ pub struct Stream {
     pub(super) owed_from: u64,
     /// Where its open notice began, unless its epoch has been back or has listed it since.
     pub(super) left_open_at: Option<u64>,
-    id: StreamId,
+    pub(super) id: StreamId,
     /// The record at `next` is held, and waits only for the next turn.
     pub(super) is_deferred: bool,
     /// The message at `next`, if that is large and has begun to come.

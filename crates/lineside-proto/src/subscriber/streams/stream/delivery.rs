@@ -1,5 +1,7 @@
 //! Takes in the records of a stream, and hands over its messages in order.
 
+use std::time::Duration;
+
 use super::cursor::{Interest, Stream};
 use crate::subscriber::streams::Hold;
 use crate::subscriber::streams::assembly::Assembly;
@@ -17,9 +19,10 @@ impl Stream {
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
         if record.position.seq > self.next.seq
-            && let Some(seq) = outlet.first_needed(record)
+            && self.interest == Interest::Following
+            && let Some(seq) = outlet.first_needed(self.id, self.next.seq, record)
         {
-            self.settle_before(seq, Cause::Expired, outlet);
+            self.pass_copies(seq, outlet);
         }
         if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
@@ -30,6 +33,30 @@ impl Stream {
         } else {
             self.hold(record, outlet);
         }
+    }
+
+    /// For a member's stream: passes over the messages before this one, which other members have supplied.
+    #[cold]
+    fn pass_copies(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+        self.abandon_assembly(outlet.hold);
+        self.next = Position::start_of(seq);
+        self.deliver_held(0, outlet);
+    }
+
+    /// For a member's stream: goes on from this message. `listing` is its last, as of an uptime.
+    pub fn place(&mut self, seq: u64, (listed_at, newest): (Duration, u64), outlet: &mut Outlet<'_>) {
+        self.abandon_assembly(outlet.hold);
+        self.held.drop_before(seq, outlet.hold);
+        if seq < self.next.seq {
+            self.dropped_until = self.known;
+        }
+        (self.interest, self.next, self.left_open_at) = (Interest::Following, Position::start_of(seq), None);
+        self.known = self.known.max(self.next);
+        (self.bounds, self.skips) = Default::default();
+        self.progress.begin_again();
+        self.progress.note_claim(listed_at, newest, seq);
+        self.deliver_held(0, outlet);
+        self.settle_before(self.oldest, Cause::Expired, outlet);
     }
 
     /// Goes on with a delivery that was put off, at least as far as message `seq`. Says whether there was one.
@@ -100,7 +127,7 @@ impl Stream {
         if record.pieces > 1 || self.assembly.is_some() {
             return self.assemble(record, outlet);
         }
-        let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(record, record.bytes);
+        let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(self.id, record, record.bytes);
         self.note_passed(record, is_told);
         (self.next, self.parked_for) = (record.end(), None);
         self.pass_endings(outlet);
@@ -128,7 +155,8 @@ impl Stream {
         } else if let Some(lacking) = assembly.first_lacking(self.next.piece) {
             self.next.piece = lacking;
         } else {
-            let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(piece, assembly.message());
+            let is_told =
+                self.bounds.admit(piece.topic, piece.stamp) && outlet.message(self.id, piece, assembly.message());
             self.note_passed(piece, is_told);
             self.abandon_assembly(outlet.hold);
             self.next.seq += 1;

@@ -133,8 +133,14 @@ fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
 fn compare(steps: &[Step], defers: bool) -> Result<(), TestCaseError> {
     let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
     hold.deliverable_bytes = if defers { 0 } else { usize::MAX };
-    let mut sink =
-        Sink { inbox: &mut inbox, hold: &mut hold, counters: &mut Default::default(), merger: &mut Default::default() };
+    let mut sink = Sink {
+        inbox: &mut inbox,
+        hold: &mut hold,
+        counters: &mut Default::default(),
+        merger: &mut Default::default(),
+        now: Instant::default(),
+        has_watcher: false,
+    };
     let mut directory = Directory::default();
     directory.add_stream();
     let topic = directory.add(

@@ -179,21 +179,9 @@ impl Stream {
         let until = rewind.within.end.min(self.next.seq);
         let room = MOST_WAITING_NOTICES.saturating_sub(outlet.inbox.overtaken()).max(LEAST_NOTICES);
         let (overtaken, mut messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
-        for (topic, mut range) in overtaken {
-            // Each of a member's topics has numbers of its own, so each is given its part.
-            for ending in self.endings.as_ref().map(|it| it.after(range.start)).into_iter().flatten() {
-                if range.is_empty() || !outlet.is_merged(ending.topic) {
-                    break;
-                } else if range.start <= ending.last {
-                    let part = (range.start, Some(ending.last.min(range.end - 1)));
-                    outlet.loss(self.subject(Some(ending.topic)), part, Cause::Overtaken, 0);
-                    range.start = ending.last.saturating_add(1);
-                }
-            }
-            if !range.is_empty() {
-                let range = (range.start, Some(range.end - 1));
-                outlet.loss(self.subject(topic), range, Cause::Overtaken, std::mem::take(&mut messages));
-            }
+        for (topic, range) in overtaken.into_iter().filter(|it| !it.1.is_empty()) {
+            let range = (range.start, Some(range.end - 1));
+            outlet.loss(self.subject(topic), range, Cause::Overtaken, std::mem::take(&mut messages));
         }
         let first = seq.max(self.told_until);
         if first < until {

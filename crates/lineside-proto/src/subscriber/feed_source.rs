@@ -1,0 +1,92 @@
+//! What a watcher of state needs to know about a feed with members, beyond its events.
+
+use std::time::Duration;
+
+use super::parts::Subscriber;
+use super::streams::{Feed, Merger};
+use crate::{Epoch, Instant, Source, SubscriptionId, TopicId};
+
+/// A feed's merge. All this is as of the last event, so ask only when none is waiting.
+#[derive(Debug, Clone, Copy)]
+pub struct MergedFeed<'a> {
+    feed: &'a Feed,
+    subscriber: &'a Subscriber,
+}
+
+impl<'a> MergedFeed<'a> {
+    /// Its name, and its present run.
+    pub fn source(self) -> Source<'a> {
+        self.feed.source()
+    }
+
+    /// Whether its last run has been finished.
+    pub fn has_closed(self) -> bool {
+        self.feed.has_closed()
+    }
+
+    /// Whether it has no member left, and a plain publisher has taken its name.
+    pub fn is_succeeded(self) -> bool {
+        self.feed.is_succeeded
+    }
+
+    /// Whether any member has been heard within a window, and has not left.
+    pub fn has_members(self) -> bool {
+        self.feed.has_members()
+    }
+
+    /// Whether every topic with keys that matches a subscription has been opened. That is so if no member may publish any.
+    pub fn has_all_state(self, subscription: SubscriptionId) -> bool {
+        !self.feed.has_subscription(subscription) || self.feed.is_unnamed_empty(subscription)
+    }
+
+    /// For how long it may have had a topic that matches a subscription, and that has not been opened.
+    pub fn lag_of_unnamed(self, now: Instant, subscription: SubscriptionId) -> Option<Duration> {
+        self.feed.lag_of_unnamed(now, subscription)
+    }
+
+    /// The lag of a wanted topic.
+    pub fn lag(self, now: Instant, topic: TopicId) -> Option<Duration> {
+        self.feed.lag_of(now, topic)
+    }
+
+    /// If a topic needs a snapshot, the members that can give one: the epoch, its own number for the topic, and the
+    /// number in the run at or after which the snapshot must be begun.
+    pub fn snapshot_sources(self, topic: TopicId) -> impl Iterator<Item = (Epoch, TopicId, u64)> + 'a {
+        let (Subscriber { feeds, desk, .. }, key) = (self.subscriber, self.feed.key_of(topic));
+        self.feed.members.iter().filter_map(move |&slot| {
+            let (member, key) = (desk.merger.member(slot)?, key?);
+            Some((feeds[slot].as_ref()?.epoch, member.topic_of(key)?, self.feed.merge.snapshot_since(member.id?, key)?))
+        })
+    }
+}
+
+impl Subscriber {
+    /// The feeds with members that it knows of.
+    pub fn merged_feeds(&self) -> impl Iterator<Item = MergedFeed<'_>> {
+        self.desk.merger.feeds().map(|feed| MergedFeed { feed, subscriber: self })
+    }
+
+    /// The snapshot that was asked of a member has all been delivered. Says whether the merge can use it. If so, keep it
+    /// until the topic's next [`Step`](crate::Step).
+    pub fn offer_snapshot(&mut self, now: Instant, member: Epoch, topic: TopicId) -> bool {
+        let Some((slot, Some(epoch))) = self.slots.get(&member).map(|&slot| (slot, &self.feeds[slot])) else {
+            return false;
+        };
+        let span = epoch.discovery.snapshots.delivered_span(topic.snapshots(), epoch.streams());
+        let Some((stream, span)) = epoch.directory().stream_of(topic).zip(span) else { return false };
+        self.monitor.survey_by(now);
+        self.desk.reader(now, slot).is_some_and(|mut reader| reader.offer_snapshot(stream, span))
+    }
+
+    /// The watcher has missed changes of a feed's topic that the merge had delivered, so the topic is out of step.
+    pub fn interrupt(&mut self, now: Instant, topic: TopicId) {
+        let mut sink = self.desk.sink();
+        let (merger, mut out) = sink.for_merge(now);
+        Merger::feeds_mut(merger).for_each(|feed| feed.interrupt(topic, &mut out));
+    }
+
+    /// Drops all that it knows of a feed's runs and numbers. Its members, if it has any, begin it afresh.
+    pub fn forget_merged_feed(&mut self, now: Instant, name: &str) {
+        self.desk.merger.feed_named(name).map(Feed::slot).into_iter().for_each(|slot| self.remove_feed(now, slot));
+    }
+}
