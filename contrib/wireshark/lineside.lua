@@ -44,8 +44,11 @@ local layouts = {
     },
     Boot = { "boot_id tag", "born_after time" },
     Turnover = { "live_topics number", "forgotten number" },
-    Pledge = { "alive_until time", "missed ?tag", "is_member flag", "level ?Level" },
-    Level = { "level_since time", "kept_since time", "at time" },
+    Pledge = { "alive_until time", "member ?Account" },
+    Account = {
+        "run number", "spans spans", "expired number", "forgotten_number number", "level_at ?time",
+        "has_whole_state flag", "is_closed flag",
+    },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state ?KeptState", "has_answered flag" },
     Foreigner = { "other_epoch tag", "other_name text", "other_address address", "other_port number", "other_format number" },
     LastEnd = { "ends number", "other_epoch tag", "gone_by time", "other_state ?KeptState" },
@@ -76,16 +79,27 @@ local layouts = {
     CatalogEntry = { "topic text", "stream number", "topic_kind number", "stream_name ?text" },
     Catalog = {
         "first_topic number", "more flag", "entry *item",
-        sections = { [1] = "forgotten number", [2] = "most_topics number" },
+        sections = { [1] = "forgotten number", [2] = "most_topics number", [3] = "forgotten_number number" },
     },
     LaterTopic = { "declared CatalogEntry", "generation number", "base number", "retired_at ?time" },
     Retirement = { "retired_topic number", "last_seq number", "retired_at time" },
     Tombstone = { "first_forgotten number", "forgotten_until number" },
     Gap = { "dropped_items number", "retired_by time", "last_stream number" },
     Since = { "stream number", "uptime time", "rewind time" },
-    Locate = { "token tag", "nonce tag", "topics number", "since *Since" },
+    Reaching = { "subscription number", "uptime time" },
+    Placing = { "topic_id number", "above number" },
+    Locate = {
+        "token tag", "nonce tag", "topics number", "since *Since",
+        sections = { [1] = "reaching *Reaching", [2] = "placing *Placing" },
+    },
     Start = { "stream number", "seq number" },
-    Located = { "nonce tag", "uptime time", "start *Start" },
+    Reach = { "through number", "was_level flag" },
+    Reached = { "subscription number", "located ?Reach" },
+    Placed = { "topic_id number", "above number", "seq number", "floor number" },
+    Located = {
+        "nonce tag", "uptime time", "start *Start",
+        sections = { [1] = "reached *Reached", [2] = "placed *Placed" },
+    },
     SnapshotNeed = { "stream number", "since_change number" },
     SnapshotRequest = { "token tag", "need *SnapshotNeed" },
     Snapshot = { "stream number", "snapshots_topic number", "first_seq number", "until_seq number", "since_change number", "through_change number", "expires_at time" },
@@ -167,7 +181,7 @@ for _, layout in pairs(layouts) do
     parse_specs(layout.sections or {})
 end
 for name, type in pairs({
-    is_copy = "flag", version = "number", unknown_section = "number",
+    is_copy = "flag", version = "number", unknown_section = "number", after = "number",
     epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
     label_flags = "number", label_number = "number", identity = "text", lan_address = "text",
@@ -189,10 +203,10 @@ local function take(reader, len)
     return reader.tvb(len > 0 and reader.at - len or 0, len)
 end
 
--- Seven bits a byte, lowest first.
+-- Seven bits a byte, lowest first. Only a number in a member's run can take ten bytes.
 local function take_number(reader)
     local start, value = reader.at, UInt64(0)
-    for shift = 0, 56, 7 do
+    for shift = 0, 63, 7 do
         local byte = take(reader, 1):uint()
         value = value:bor(UInt64(byte % 128):lshift(shift))
         if byte < 128 then return reader.tvb(start, reader.at - start), value end
@@ -282,7 +296,17 @@ local function read_item(reader, tree)
     reader.item = number + (layout == "Gap" and seen.dropped_items[#seen.dropped_items]:tonumber() or 1)
 end
 
-local special = { record = read_record, item = read_item }
+-- A count, and then each end of each span as its distance from the end before.
+local function read_spans(reader, tree)
+    local reached = UInt64(0)
+    for index = 1, 2 * take_count(reader) do
+        local range, distance = take_number(reader)
+        reached = reached + distance
+        add(reader, tree, index % 2 == 1 and "after" or "through", range, reached)
+    end
+end
+
+local special = { record = read_record, item = read_item, spans = read_spans }
 
 local function read_field(reader, tree, spec)
     if encodings[spec.type] then return add(reader, tree, spec.name, encodings[spec.type](reader)) end
@@ -351,7 +375,7 @@ local function summary(kind, seen)
             words[#words + 1] = name .. "=" .. tostring(values[1]) .. (#values > 1 and (" (+%d)"):format(#values - 1) or "")
         end
     end
-    if seen.topic_id then words[#words + 1] = "records=" .. #seen.topic_id end
+    if seen.published_ms then words[#words + 1] = "records=" .. #seen.published_ms end
     return table.concat(words, " ")
 end
 

@@ -393,17 +393,17 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     OK(lineside_config_set(config, "close_linger", "0s"));
     OK(lineside_subscriber_open(NULL, &subscriber));
     OK(lineside_subscribe(subscriber, "twin.news", 0, NULL));
-    REFUSED(lineside_publisher_open_as(config, feed, "a/b", 1000000000, &members[0]));
+    REFUSED(lineside_publisher_open_member(config, feed, "a/b", 1, 1000000000, &members[0]));
+    REFUSED(lineside_publisher_open_member(config, feed, NULL, 1, 1000000000, &members[0]));
+    CHECK(lineside_publisher_open_member(config, feed, "a", 0, 1000000000, &members[0]) == LINESIDE_BAD_SETTING);
+    /* This is how a program that was built before runs existed opens a member. */
+    CHECK(lineside_publisher_open_as(config, feed, "a", 1000000000, &members[0]) == LINESIDE_BAD_SETTING);
+    CHECK(members[0] == NULL && strstr(lineside_last_error(), "`run`"));
     REFUSED(lineside_alive(NULL));
     for (int i = 0; i < 2; i++) {
-        OK(lineside_publisher_open_as(config, feed, names[i], 600000000000, &members[i]));
+        OK(lineside_publisher_open_member(config, feed, names[i], 7, 600000000000, &members[i]));
         OK(lineside_declare(members[i], "twin.news", &news));
-        OK(lineside_declare_state(members[i], "twin.state", &state));
-        OK(lineside_put_numbered(members[i], state, 1, "N17", names[i], 1));
-        OK(lineside_mark_complete(members[i]));
-        OK(lineside_try_put_numbered(members[i], state, 2, "N19", "x", 1));
-        OK(lineside_delete_numbered(members[i], state, 3, "N19"));
-        OK(lineside_try_delete_numbered(members[i], state, 4, "N21"));
+        OK(lineside_resume_after(members[i], 0));
         OK(lineside_alive(members[i]));
     }
     lineside_config_free(config);
@@ -412,7 +412,7 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     OK(lineside_publish_numbered(members[0], news, 1, "x", 1));
     REFUSED(lineside_publish_numbered(members[0], news, 1, "x", 1));
     lineside_event event = await_event(subscriber, LINESIDE_MESSAGE);
-    CHECK(is(event.publisher, feed) && event.seq == 1 && event.payload_size == 1);
+    CHECK(is(event.publisher, feed) && event.epoch == 7 && event.seq == 1 && event.payload_size == 1);
     OK(lineside_try_publish_numbered(members[1], news, 1, "y", 1));
     event = await_event(subscriber, LINESIDE_DISAGREEMENT);
     CHECK(is(event.publisher, "twin/b") && is(event.topic, "twin.news") && event.seq == 1);
@@ -420,6 +420,22 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     event = await_event(subscriber, LINESIDE_LOSS);
     CHECK(event.cause == LINESIDE_CAUSE_NO_MEMBER && event.seq == 2);
     CHECK(await_event(subscriber, LINESIDE_MESSAGE).seq == 3);
+
+    for (int i = 0; i < 2; i++) {
+        OK(lineside_declare_state(members[i], "twin.state", &state));
+        OK(lineside_put_numbered(members[i], state, 3, "N17", names[i], 1));
+        REFUSED(lineside_put_numbered(members[i], state, 4, "N18", "x", 1));
+        OK(lineside_mark_complete(members[i]));
+        OK(lineside_try_put_numbered(members[i], state, 4, "N19", "x", 1));
+        OK(lineside_delete_numbered(members[i], state, 5, "N19"));
+        REFUSED(lineside_try_delete_numbered(members[i], state, 9, "N21"));
+        OK(lineside_skip_to(members[i], 8));
+        OK(lineside_try_delete_numbered(members[i], state, 9, "N21"));
+        REFUSED(lineside_retire(members[i], news));
+        OK(lineside_retire_numbered(members[i], news, 10));
+        OK(lineside_alive(members[i]));
+    }
+    CHECK(is(await_event(subscriber, LINESIDE_RETIRED).topic, "twin.news"));
 
     OK(lineside_watcher_open(NULL, &watcher));
     OK(lineside_watch(watcher, "twin.state", &feed, 1, &watch));
@@ -430,6 +446,8 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     OK(lineside_alive(members[1]));
     await_update(watcher, LINESIDE_MEMBER_BACK);
     while (!is(await_event(subscriber, LINESIDE_SPARE_BACK).publisher, "twin/b")) continue;
+    OK(lineside_finish(members[0]));
+    CHECK(is(await_event(subscriber, LINESIDE_CLOSED).publisher, feed));
     lineside_watcher_close(watcher);
     lineside_subscriber_close(subscriber);
     for (int i = 0; i < 2; i++) lineside_publisher_close(members[i]);

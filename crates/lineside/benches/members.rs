@@ -33,23 +33,33 @@ fn now_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
 }
 
+/// The source's events are its messages, with a change of the clock before the first of each millisecond.
+fn number_of(index: u64, rate: u64) -> u64 {
+    index + index / (rate / 1000)
+}
+
+fn index_of(number: u64, rate: u64) -> u64 {
+    number - number / (rate / 1000 + 1)
+}
+
 /// The source is the wall clock. Each line of input hangs or wakes the application, and the end of input closes it.
 fn be_member(name: &str, rate: u64) {
     static IS_HUNG: AtomicBool = AtomicBool::new(false);
     let input = std::thread::spawn(|| std::io::stdin().lines().for_each(|_| _ = IS_HUNG.fetch_not(Relaxed)));
     let config = Config { close_linger: Some(WITHIN), ..Config::default() };
-    let publisher = Publisher::open_as(&config, "feed", Role::member(name, WITHIN)).unwrap();
+    let publisher = Publisher::open_as(&config, "feed", Role::member(name, 1, WITHIN)).unwrap();
     let topics = Vec::from_iter((0..TOPICS).map(|n| publisher.declare(&format!("train.{n}")).unwrap()));
     let (clock, due) = (publisher.declare_state("clock").unwrap(), || now_us() / 100 * (rate / 10_000));
-    let (mut next, mut millis) = (due(), now_us() / 1000);
-    publisher.numbered(millis).put(clock, "ms", &millis.to_le_bytes()).unwrap();
+    let mut next = due();
+    let mut millis = next / (rate / 1000);
+    publisher.numbered(number_of(next, rate) - 1).put(clock, "ms", &millis.to_le_bytes()).unwrap();
     publisher.mark_complete();
     while !input.is_finished() {
         sleep(MS / 4);
         let (woke_at, mut has_backlog) = (now_us(), due() - next > rate / 2);
         while next < due() && !IS_HUNG.load(Relaxed) {
             let topic = topics[(next % TOPICS) as usize];
-            publisher.numbered(next / TOPICS).publish(topic, &[next as u8; 240]).unwrap();
+            publisher.numbered(number_of(next, rate)).publish(topic, &[next as u8; 240]).unwrap();
             next += 1;
             if has_backlog && due() - next < rate / 100 {
                 has_backlog = false;
@@ -57,7 +67,7 @@ fn be_member(name: &str, rate: u64) {
             }
             if next / (rate / 1000) > millis {
                 millis += 1;
-                publisher.numbered(millis).put(clock, "ms", &millis.to_le_bytes()).unwrap();
+                publisher.numbered(number_of(next, rate) - 1).put(clock, "ms", &millis.to_le_bytes()).unwrap();
             }
             if next.is_multiple_of(rate / 100) && due() - next < rate / 100 {
                 publisher.alive().unwrap();
@@ -68,16 +78,17 @@ fn be_member(name: &str, rate: u64) {
 
 fn be_desk((mut subscriber, map): (Subscriber, LiveMap), rate: u64, seen: &Mutex<Seen>, is_over: impl Fn() -> bool) {
     subscriber.subscribe("train.>").unwrap();
-    let (watch, mut last, mut shown) = (map.watch_expecting("clock", &["feed"]).unwrap(), [0; 2 * TOPICS as usize], 0);
+    let (watch, mut last, mut shown) = (map.watch_expecting("clock", &["feed"]).unwrap(), [0; TOPICS as usize], 0);
     while !is_over() {
         let events = subscriber.poll(MS).unwrap();
         let (now, mut seen) = (now_us(), seen.lock().unwrap());
         for event in events {
             match event {
                 Event::Message(it) => {
-                    let before = std::mem::replace(&mut last[it.topic_id.0 as usize], it.seq.0);
-                    let index = it.seq.0 * TOPICS + it.topic["train.".len()..].parse::<u64>().unwrap();
-                    if (before > 0 && before + 1 != it.seq.0) || it.payload != [index as u8; 240] {
+                    let (index, topic) = (index_of(it.seq.0, rate), it.topic["train.".len()..].parse::<u64>().unwrap());
+                    let before = std::mem::replace(&mut last[topic as usize], index);
+                    let is_next = index % TOPICS == topic && (before == 0 || before + TOPICS == index);
+                    if !is_next || it.payload != [index as u8; 240] {
                         seen.wrong.insert("order or content".into());
                     }
                     seen.messages += 1;

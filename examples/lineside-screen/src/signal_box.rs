@@ -16,10 +16,13 @@ type Area = BTreeMap<(&'static str, String), Value>;
 /// Both members of a box number its changes by the tick, and by their place in that.
 const NUMBERS_A_TICK: u64 = 1000;
 
+/// The railway begins only once, with its stage.
+const RUN: u64 = 1;
+
 const ALIVE_WITHIN: Duration = Duration::from_secs(2);
 
 pub fn run(name: &str, member: &str, opened: SystemTime) -> Result<()> {
-    let publisher = Publisher::open_as(&config(), name, Role::member(member, ALIVE_WITHIN))?;
+    let publisher = Publisher::open_as(&config(), name, Role::member(member, RUN, ALIVE_WITHIN))?;
     let mut topics = BTreeMap::new();
     for kind in ["station", "track", "signal", "train"] {
         topics.insert(kind, publisher.declare_state(&format!("railway.{name}.{kind}"))?);
@@ -32,8 +35,7 @@ pub fn run(name: &str, member: &str, opened: SystemTime) -> Result<()> {
     }
     let mut told = survey(&railway, name);
     for ((kind, key), value) in &told {
-        let last_of_tick = (railway.ticks + 1) * NUMBERS_A_TICK - 1;
-        publisher.numbered(last_of_tick).put(topics[kind], key, value.to_string().as_bytes())?;
+        publisher.numbered(last_number(&railway)).put(topics[kind], key, value.to_string().as_bytes())?;
     }
     publisher.mark_complete();
     loop {
@@ -52,8 +54,14 @@ pub fn run(name: &str, member: &str, opened: SystemTime) -> Result<()> {
                 None => publisher.numbered(number).delete(topics[kind], key)?,
             }
         }
+        publisher.skip_to(last_number(&railway))?;
         told = area;
     }
+}
+
+/// The last that the railway's present tick could use.
+fn last_number(railway: &Railway) -> u64 {
+    (railway.ticks + 1) * NUMBERS_A_TICK - 1
 }
 
 /// Even the track's shape is state, put once. The desk knows nothing of the railway but what it is given.

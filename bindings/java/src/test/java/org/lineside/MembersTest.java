@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class MembersTest extends OnPrivateBus {
     @Test
     void membersAreMergedAndOneThatLosesItsSourceIsALostSpare() throws Exception {
-        try (Publisher a = Publisher.openMember("feed", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("feed", "b", LONG, CONFIG)) {
+        try (Publisher a = Publisher.openMember("feed", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("feed", "b", 1, LONG, CONFIG)) {
             assertThrows(IllegalArgumentException.class, () -> a.declare("signal.9").publish(new byte[1]));
             a.declare("signal.9").publishNumbered(7, new byte[1]);
             b.declare("signal.9").publishNumbered(7, new byte[1]);
@@ -34,8 +34,8 @@ class MembersTest extends OnPrivateBus {
 
     @Test
     void membersThatDifferAboutAMessageRaiseADisagreement() throws Exception {
-        try (Publisher a = Publisher.openMember("feed", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("feed", "b", LONG, CONFIG)) {
+        try (Publisher a = Publisher.openMember("feed", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("feed", "b", 1, LONG, CONFIG)) {
             a.declare("signal.9").publishNumbered(1, new byte[] {1});
             b.declare("signal.9").publishNumbered(1, new byte[] {2});
             List<Event.Disagreement> seen = new ArrayList<>();
@@ -53,8 +53,8 @@ class MembersTest extends OnPrivateBus {
 
     @Test
     void aWatcherIsToldOfAMemberThatDiffersGoesAndReturns() throws Exception {
-        try (Publisher a = Publisher.openMember("box", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("box", "b", LONG, CONFIG);
+        try (Publisher a = Publisher.openMember("box", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("box", "b", 1, LONG, CONFIG);
                 Watcher watcher = Watcher.open(CONFIG)) {
             a.declareState("td").putNumbered(5, "K", new byte[] {1});
             b.declareState("td").putNumbered(5, "K", new byte[] {2});
@@ -76,6 +76,34 @@ class MembersTest extends OnPrivateBus {
             while (!seen.contains(new Update.MemberBack(watch, "box/b"))) {
                 watcher.poll(LONG, seen::add);
             }
+        }
+    }
+
+    @Test
+    void skippedNumbersAreNoLossAndAFinishedRunIsClosed() throws Exception {
+        try (Publisher a = Publisher.openMember("feed", "a", 7, LONG, CONFIG)) {
+            Topic signal = a.declare("signal.9");
+            a.resumeAfter(0);
+            assertThrows(IllegalArgumentException.class, () -> a.skipTo(-1));
+            a.skipTo(1023);
+            signal.publishNumbered(1024, new byte[1]);
+            assertThrows(IllegalArgumentException.class, signal::retire);
+            signal.retireNumbered(1025);
+            a.alive();
+            a.finish();
+            List<String> seen = new ArrayList<>();
+            while (!seen.contains("closed")) {
+                subscriber.poll(LONG, event -> {
+                    if (event instanceof Message message) {
+                        seen.add(message.epoch().bits() + " " + message.seq());
+                    } else if (event instanceof Event.Retired || event instanceof Event.Loss) {
+                        seen.add(event.getClass().getSimpleName());
+                    } else if (event instanceof Event.Closed closed && closed.publisher().equals("feed")) {
+                        seen.add("closed");
+                    }
+                });
+            }
+            assertEquals(List.of("7 1024", "Retired", "closed"), seen);
         }
     }
 }
