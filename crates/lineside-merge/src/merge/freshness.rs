@@ -24,21 +24,24 @@ pub(super) struct Freshness {
     vouchers: VecDeque<Voucher>,
     /// Each time at which the highest announced position rose, and that position.
     highs: VecDeque<(Duration, Position)>,
+    /// When it last rose. Rises that come close together share an entry, which has the time of the first.
+    rose_at: Duration,
 }
 
 impl Freshness {
     pub fn new(behind_after: Duration) -> Self {
-        Self { behind_after, vouchers: VecDeque::new(), highs: VecDeque::new() }
+        Self { behind_after, vouchers: VecDeque::new(), highs: VecDeque::new(), rose_at: Duration::ZERO }
     }
 
     /// The source has reached this position.
     pub fn announce(&mut self, now: Duration, position: Position) {
         let is_full = self.highs.len() == MAX_HISTORY;
         match self.highs.back_mut() {
-            Some(last) if position <= last.1 => {}
+            Some(last) if position <= last.1 => return,
             Some(last) if is_full || now < last.0 + self.behind_after / 64 => last.1 = position,
             _ => self.highs.push_back((now, position)),
         }
+        self.rose_at = self.rose_at.max(now);
     }
 
     pub fn vouch(&mut self, member: MemberId, through: Position, sent_at: Duration, lease_until: Duration) {
@@ -71,6 +74,12 @@ impl Freshness {
     pub fn announced(&self, now: Duration, age: Duration) -> Position {
         let later = self.highs.partition_point(|high| high.0.saturating_add(age) <= now);
         later.checked_sub(1).map_or(Position::ORIGIN, |index| self.highs[index].1)
+    }
+
+    /// A position that had certainly been announced before this time. [`Self::announced`] can err high.
+    pub fn surely_announced_before(&self, time: Duration) -> Option<Position> {
+        let begun = self.highs.partition_point(|high| high.0 < time);
+        Some(self.highs[begun.checked_sub(if self.rose_at < time { 1 } else { 2 })?].1)
     }
 
     /// The lowest position whose [lag](Self::lag) is under `limit`.

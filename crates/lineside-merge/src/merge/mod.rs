@@ -131,7 +131,7 @@ impl Merge {
         since: Duration,
         max_age: Option<Duration>,
     ) {
-        let announced = Some(self.freshness.announced(since, Duration::ZERO)).filter(|&it| it != Position::ORIGIN);
+        let announced = self.freshness.surely_announced_before(since);
         let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(since, announced)));
         self.subscriptions.push(Subscription { id, pattern: pattern.into(), max_age, alarm, phase });
     }

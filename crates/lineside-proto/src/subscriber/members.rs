@@ -210,11 +210,8 @@ impl Subscriber {
             (feed.subscriptions_seen, feed.has_members() || (feed.is_judged() && !epochs.is_empty()));
         feed.subscriptions_seen = subscriptions.issued();
         for (id, pattern, join) in subscriptions.after(seen) {
-            if join.since > now {
-                feed.subscriptions_seen = feed.subscriptions_seen.min(id.0 - 1);
-            } else if feed.has_subscription(id)
-                || (!epochs.is_empty() && !epochs.iter().any(|it| it.may_publish(pattern)))
-            {
+            if feed.has_subscription(id) || (!epochs.is_empty() && !epochs.iter().any(|it| it.may_publish(pattern))) {
+                continue;
             } else if may_give_more {
                 feed.subscribe(now, id, subscriptions);
             } else {

@@ -35,11 +35,6 @@ impl MaxAges {
         self.0.is_none()
     }
 
-    /// For a message that is published now.
-    pub fn of(&self, topic: TopicId) -> Duration {
-        self.limits(topic).map_or(Duration::MAX, |limits| limits.latest)
-    }
-
     /// For a message with this stamp.
     #[inline]
     pub fn at(&self, topic: TopicId, stamp: Stamp) -> Duration {

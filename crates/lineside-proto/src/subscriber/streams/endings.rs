@@ -42,11 +42,6 @@ impl Endings {
         later.take_while(|it| it.at == at).find(|it| it.topic == topic).copied()
     }
 
-    /// Those that come after this message.
-    pub fn after(&self, seq: u64) -> impl Iterator<Item = &Ending> {
-        self.list.range(self.list.partition_point(|it| it.last < seq)..)
-    }
-
     /// Passes the next, if it comes before this message.
     pub fn pass_before(&mut self, seq: u64) -> Option<&mut Ending> {
         let ending = self.list.get_mut(self.passed).filter(|it| it.last < seq)?;

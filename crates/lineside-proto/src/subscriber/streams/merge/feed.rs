@@ -205,9 +205,10 @@ impl Feed {
         self.merge.subscriptions().all(|(_, position)| position.is_some())
     }
 
-    /// Gives the merge a subscription whose time has come.
+    /// Gives the merge a subscription. One that was made ahead of its time begins now.
     pub fn subscribe(&mut self, now: Instant, id: SubscriptionId, subscriptions: &Subscriptions) {
         let Some((pattern, join, max_age)) = subscriptions.get(id) else { return };
+        let join = JoinPoint { since: join.since.min(now), ..join };
         self.merge.subscribe(desk_time(now), merge_id(id), pattern, owed_from(join), max_age);
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
