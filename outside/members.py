@@ -10,6 +10,12 @@ SPARE_LOST, SPARE_BACK, DISAGREEMENT = range(35, 38)
 MEMBER_LOST, MEMBER_BACK, MEMBER_DIFFERS = range(51, 54)
 NO_MEMBER = 9
 ALIVE_WITHIN = 0.5  # as in client.c
+TOPICS = 8  # which take the source's numbers in turn
+
+
+def numbers_of(topic: int, after: int, through: int) -> range:
+    """Those of a topic's events in a range of the source."""
+    return range(after + 1 + (topic - after) % TOPICS, through + 1, TOPICS)
 
 
 class Feed(World):
@@ -32,7 +38,7 @@ class Feed(World):
         maps: dict[int, dict] = collections.defaultdict(dict)
         for topic, number in sorted(self.first):
             change = apply(maps[topic], *min(self.versions[topic, number]))
-            self.digests[topic, number] = self.digests[topic, number - 1] ^ change
+            self.digests[topic, number] = self.digests[topic, number - TOPICS] ^ change
 
     def is_live(self, l: Node, a: float, z: float) -> bool:
         """Whether it certainly was, throughout."""
@@ -80,13 +86,18 @@ class Feed(World):
                     b.add("epoch", f"an open notice at {d.sec(t):.3f}, while a member is live")
             elif kind in (MESSAGE, LOSS):
                 last = number if kind == MESSAGE else x
-                if number != reached[topic] + 1:
-                    b.add("order" if number <= reached[topic] else "gap", f"{where} follows #{reached[topic]}")
+                if number <= reached[topic]:
+                    b.add("order", f"{where} follows #{reached[topic]}")
+                elif topic < TOPICS and numbers_of(topic, reached[topic], number - 1):
+                    b.add("gap", f"{where} follows #{reached[topic]}")
                 if kind == MESSAGE and (flag or (topic, number) not in self.first):
                     b.add("content", where)
-                if kind == LOSS and any((topic, n) in self.sure for n in range(number, last + 1)):
+                # A notice is of the feed's numbers, so it is needless if a live member had all of them, or any of the topic's.
+                named = [((n - 1) % TOPICS, n) for n in range(number, min(last, number + 10**6) + 1)] * (kind == LOSS)
+                had = [k for k in named if k in self.sure]
+                if had and (had == named or any(k[0] == topic for k in had)):
                     b.add("needless-loss", f"{where} is named, though a live member had it")
-                if kind == LOSS and flag != NO_MEMBER and (topic, number) not in self.first:
+                if kind == LOSS and flag != NO_MEMBER and not any(k in self.first for k in named):
                     b.add("phantom", f"{where} has the cause {flag}, though no member published it")
                 if kind == MESSAGE:
                     handed[topic, number] = d.sec(t)
@@ -110,11 +121,12 @@ class Feed(World):
             if kind in (PUT, DELETE):
                 digests[topic] ^= apply(maps[topic], key, value)
             if kind == IN_STEP or (kind in (PUT, DELETE) and number):
-                if flag or digests[topic] != self.digests[topic, number]:
+                last = max(numbers_of(topic, max(0, number - TOPICS), number), default=0)
+                if flag or digests[topic] != self.digests[topic, last]:
                     b.add("state-wrong", f"{where}: the map is not the source's")
                 if number < reached[topic]:
                     b.add("state-order", f"{where} goes back from {reached[topic]}")
-                handed |= {(topic, n): d.sec(t) for n in range(reached[topic] + 1, number + 1)}
+                handed |= {(topic, n): d.sec(t) for n in numbers_of(topic, reached[topic], number)}
                 reached[topic] = max(number, reached[topic])
         for topic, number in self.sure.keys() - handed.keys():
             b.add("state-late", f"p0.{topic} never reached change {number}")
