@@ -1,5 +1,6 @@
-//! Topics that end: named cases here, feeds of several `members`, and random `worlds` with their own `judge`.
+//! Topics that end: named cases here, feeds of several `members` and how their `feeds` are merged, and random `worlds` with their own `judge`.
 
+mod feeds;
 mod judge;
 mod members;
 mod namesakes;

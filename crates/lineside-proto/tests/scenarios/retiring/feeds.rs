@@ -1,0 +1,241 @@
+//! How the merge of a feed's members meets subscriptions, runs and the inbox.
+
+use lineside_proto::wire::Body;
+use lineside_proto::{Event, Settings};
+
+use super::members::{feed, publish, start_in_run, start_member};
+use super::{start_desk, take_events, told};
+use crate::harness::{Bus, NOW, Node, ms};
+
+/// As [`told`], with the feed's own news and every warning.
+fn story(bus: &mut Bus, desk: Node) -> Vec<String> {
+    let mut story = Vec::new();
+    take_events(bus, desk, |event| match event {
+        Event::Message(it) => story.push(format!("{} {}:{}", it.topic, it.source.epoch.0, it.seq)),
+        Event::Loss(it) => {
+            let last = it.last.map(|last| last.to_string()).unwrap_or_default();
+            story.push(format!("{} {}:{}..{last} {:?}", it.stream, it.source.epoch.0, it.first, it.cause));
+        }
+        Event::NewEpoch(it) if it.publisher == "feed" => story.push(format!("run {}", it.epoch.0)),
+        Event::Closed(it) if it.publisher == "feed" => story.push(format!("closed {}", it.epoch.0)),
+        Event::Behind(it) => story.push(format!("behind {}", it.topic)),
+        Event::SpareLost(it) => story.push(format!("lost {}", it.publisher)),
+        Event::SpareBack(it) => story.push(format!("back {}", it.publisher)),
+        Event::Disagreement(it) => story.push(format!("{} differs on {} {}", it.source.publisher, it.topic, it.seq)),
+        Event::Blackout(_) => story.push("blackout".to_owned()),
+        _ => {}
+    });
+    story
+}
+
+fn finish(bus: &mut Bus, member: Node) {
+    let (publisher, now) = bus.publisher(member);
+    publisher.finish(now).unwrap();
+    bus.close(member);
+}
+
+fn messages(topic: &str, numbers: impl IntoIterator<Item = u64>) -> Vec<String> {
+    numbers.into_iter().map(|number| format!("{topic} {number}")).collect()
+}
+
+#[test]
+fn the_death_of_either_member_delays_no_message() {
+    for victim in 0..2 {
+        let (mut bus, members, desk) = feed();
+        let mut rest = Vec::new();
+        for number in 2..1000 {
+            if number == 500 {
+                bus.crash(members[victim]);
+            }
+            let living = members.into_iter().filter(|&it| number < 500 || it != members[victim]);
+            living.for_each(|member| publish(&mut bus, member, "t", &[number], false));
+            bus.run(ms(10));
+            let mut story = story(&mut bus, desk);
+            assert_eq!(story.extract_if(.., |it| *it == format!("t 1:{number}")).count(), 1, "{number}: {story:?}");
+            rest.extend(story);
+        }
+        bus.run(ms(30_000));
+        rest.extend(story(&mut bus, desk));
+        assert_eq!(rest, [format!("lost feed/{}", ["a", "b"][victim])]);
+    }
+}
+
+#[test]
+fn a_new_topic_needs_no_question_to_its_members() {
+    let (mut bus, members, desk) = feed();
+    let questions = bus.net.record(|it| matches!(it.body(), Body::Locate(_)));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "u", &[2], false));
+    bus.run(ms(100));
+    assert_eq!((told(&mut bus, desk), questions.borrow().len()), (messages("u", [2]), 0));
+}
+
+#[test]
+fn a_rewind_into_one_members_gap_is_served_by_the_other() {
+    let mut bus = Bus::new();
+    let [a, b] = ["feed/a", "feed/b"].map(|name| start_member(&mut bus, name));
+    for number in 1..=30 {
+        bus.run(ms(100));
+        let readers = [a, b].into_iter().filter(|&it| it == b || !(11..=25).contains(&number));
+        readers.for_each(|member| publish(&mut bus, member, "t", &[number], false));
+    }
+    let desk = start_desk(&mut bus, "other");
+    bus.subscribe(desk, "t", ms(1550));
+    bus.run(ms(1000));
+    assert_eq!(told(&mut bus, desk), messages("t", 15..=30));
+}
+
+#[test]
+fn runs_that_wait_together_in_the_inbox_keep_their_own_epochs() {
+    let (mut bus, mut members, desk) = feed();
+    for run in 2..=3 {
+        members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], false));
+        members.into_iter().for_each(|member| finish(&mut bus, member));
+        bus.run(ms(100));
+        members = ["feed/a", "feed/b"].map(|name| start_in_run(&mut bus, name, run, 0));
+        members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[1], false));
+        bus.run(ms(500));
+    }
+    let mut story = story(&mut bus, desk);
+    story.retain(|it| !it.starts_with("behind"));
+    assert_eq!(story, ["t 1:2", "closed 1", "run 2", "t 2:1", "t 2:2", "closed 2", "run 3", "t 3:1"]);
+}
+
+#[test]
+fn a_finished_feed_is_never_behind_and_a_replay_of_it_repeats_nothing() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| finish(&mut bus, member));
+    bus.run(ms(120_000));
+    assert_eq!(story(&mut bus, desk), ["closed 1"]);
+    let replay = start_member(&mut bus, "feed/c");
+    publish(&mut bus, replay, "t", &[1], false);
+    bus.run(ms(1000));
+    assert_eq!(story(&mut bus, desk), [""; 0]);
+}
+
+#[test]
+fn the_end_of_a_run_that_nobody_finished_and_a_skipped_run_are_both_named() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| bus.crash(member));
+    bus.run(ms(11_000));
+    told(&mut bus, desk);
+    let member = start_in_run(&mut bus, "feed/a", 3, 0);
+    publish(&mut bus, member, "t", &[1], false);
+    bus.run(ms(1000));
+    let story = story(&mut bus, desk);
+    let expected =
+        ["> 2:1.. PublisherGone", "t 1:2.. PublisherGone", "> 1:2.. PublisherGone", "closed 1", "run 3", "t 3:1"];
+    assert_eq!(
+        Vec::from_iter(story.iter().filter(|it| !it.starts_with("behind") && !it.starts_with("lost"))),
+        expected
+    );
+}
+
+#[test]
+fn a_feed_whose_members_have_all_gone_gets_open_notices_after_a_window() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| bus.close(member));
+    bus.run(ms(9000));
+    assert_eq!(told(&mut bus, desk), ["closed", "closed"]);
+    bus.run(ms(60_000));
+    assert_eq!(told(&mut bus, desk), ["> 2.. PublisherGone", "t 2.. PublisherGone"]);
+}
+
+#[test]
+fn unsubscribing_takes_back_waiting_messages_and_a_rewind_brings_them_again() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+    let id = bus.subscribe(desk, "t", NOW);
+    publish(&mut bus, member, "t", &[1], false);
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 1"]);
+    publish(&mut bus, member, "t", &[2, 3], false);
+    bus.run(ms(500));
+    bus.unsubscribe(desk, id);
+    publish(&mut bus, member, "t", &[4], false);
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 2.. Unsubscribed"]);
+    bus.subscribe(desk, "t", ms(1100));
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), messages("t", 2..=4));
+}
+
+#[test]
+fn a_member_that_lingers_serves_a_rewind_after_its_close() {
+    let (mut bus, members, desk) = feed();
+    let late = start_desk(&mut bus, "other");
+    bus.run(ms(500));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2, 3], false));
+    members.into_iter().for_each(|member| bus.close(member));
+    bus.run(ms(300));
+    bus.subscribe(late, "t", ms(400));
+    bus.run(ms(500));
+    for desk in [desk, late] {
+        assert_eq!(Vec::from_iter(told(&mut bus, desk).into_iter().filter(|it| it != "closed")), messages("t", 2..=3));
+    }
+}
+
+#[test]
+fn records_that_find_the_merge_full_are_fetched_again_once_the_gap_is_filled() {
+    let mut bus = Bus::new();
+    bus.settings = Settings { held_bytes: 4 << 20, ..Settings::default() };
+    let ([a, b], desk) = (["feed/a", "feed/b"].map(|name| start_member(&mut bus, name)), start_desk(&mut bus, ">"));
+    bus.run(ms(500));
+    // Only `a` has number 1, and only `b` has the 20,000 that follow.
+    for thousand in 0..20 {
+        publish(&mut bus, b, "t", &Vec::from_iter(2 + thousand * 1000..1002 + thousand * 1000), false);
+        bus.run(ms(50));
+    }
+    assert_eq!(told(&mut bus, desk), [""; 0]);
+    publish(&mut bus, a, "t", &[1], false);
+    let mut all = Vec::new();
+    for _ in 0..500 {
+        bus.run(ms(10));
+        all.extend(told(&mut bus, desk));
+    }
+    assert!(all == messages("t", 1..=20_001), "{} events, ending with {:?}", all.len(), all.last());
+}
+
+#[test]
+fn a_copy_that_differs_is_told_in_its_members_name() {
+    let (mut bus, [a, b], desk) = feed();
+    publish(&mut bus, a, "t", &[2], false);
+    bus.run(ms(20));
+    let (publisher, now) = bus.publisher(b);
+    let topic = publisher.declare(now, "t").unwrap();
+    publisher.publish_numbered(now, now, topic, 2, b"another").unwrap();
+    bus.run(ms(100));
+    assert_eq!(story(&mut bus, desk), ["t 1:2", "feed/b differs on t 2"]);
+}
+
+#[test]
+fn a_backlog_keeps_its_topic_behind_until_the_application_has_read_it() {
+    let (mut bus, [a, b], desk) = feed();
+    bus.crash(b);
+    bus.pause(a);
+    bus.run(ms(2000));
+    assert!(story(&mut bus, desk).contains(&"behind t".to_owned()));
+    bus.resume(a);
+    publish(&mut bus, a, "t", &[2, 3], false);
+    bus.run(ms(150));
+    let is_behind = |bus: &mut Bus| {
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.freshness(now, "t").unwrap().is_behind
+    };
+    assert!(is_behind(&mut bus));
+    assert_eq!(told(&mut bus, desk), messages("t", 2..=3));
+    bus.run(ms(30));
+    assert!(!is_behind(&mut bus));
+}
+
+#[test]
+fn two_feeds_in_the_same_run_give_their_topics_different_numbers() {
+    let mut bus = Bus::new();
+    let (members, desk) = (["one/a", "two/a"].map(|name| start_member(&mut bus, name)), start_desk(&mut bus, ">"));
+    members.into_iter().zip(["t", "u"]).for_each(|(member, topic)| publish(&mut bus, member, topic, &[1], false));
+    bus.run(ms(500));
+    let mut ids = Vec::new();
+    take_events(&mut bus, desk, |event| {
+        ids.extend(if let Event::Message(it) = event { Some(it.topic_id) } else { None })
+    });
+    assert!(ids.len() == 2 && ids[0] != ids[1], "{ids:?}");
+}
