@@ -24,21 +24,24 @@ pub(super) struct Freshness {
     vouchers: VecDeque<Voucher>,
     /// Each time at which the highest announced position rose, and that position.
     highs: VecDeque<(Duration, Position)>,
+    /// When it last rose. Rises that come close together share an entry, which has the time of the first.
+    rose_at: Duration,
 }
 
 impl Freshness {
     pub fn new(behind_after: Duration) -> Self {
-        Self { behind_after, vouchers: VecDeque::new(), highs: VecDeque::new() }
+        Self { behind_after, vouchers: VecDeque::new(), highs: VecDeque::new(), rose_at: Duration::ZERO }
     }
 
     /// The source has reached this position.
     pub fn announce(&mut self, now: Duration, position: Position) {
         let is_full = self.highs.len() == MAX_HISTORY;
         match self.highs.back_mut() {
-            Some(last) if position <= last.1 => {}
+            Some(last) if position <= last.1 => return,
             Some(last) if is_full || now < last.0 + self.behind_after / 64 => last.1 = position,
             _ => self.highs.push_back((now, position)),
         }
+        self.rose_at = self.rose_at.max(now);
     }
 
     pub fn vouch(&mut self, member: MemberId, through: Position, sent_at: Duration, lease_until: Duration) {
@@ -46,6 +49,13 @@ impl Freshness {
             self.vouchers.pop_front();
         }
         self.vouchers.push_back(Voucher { member, through, sent_at, lease_until });
+    }
+
+    /// The member had lost its source by this time.
+    pub fn end_leases(&mut self, member: MemberId, at: Duration) {
+        for voucher in self.vouchers.iter_mut().filter(|voucher| voucher.member == member) {
+            voucher.lease_until = voucher.lease_until.min(at);
+        }
     }
 
     pub fn withdraw(&mut self, member: MemberId) {
@@ -66,6 +76,12 @@ impl Freshness {
         later.checked_sub(1).map_or(Position::ORIGIN, |index| self.highs[index].1)
     }
 
+    /// A position that had certainly been announced before this time. [`Self::announced`] can err high.
+    pub fn surely_announced_before(&self, time: Duration) -> Option<Position> {
+        let begun = self.highs.partition_point(|high| high.0 < time);
+        Some(self.highs[begun.checked_sub(if self.rose_at < time { 1 } else { 2 })?].1)
+    }
+
     /// The lowest position whose [lag](Self::lag) is under `limit`.
     pub fn due(&self, now: Duration, limit: Duration) -> Option<Position> {
         let valid = self.vouchers.iter().filter(|voucher| self.age_of(voucher, now) < limit);
@@ -74,8 +90,16 @@ impl Freshness {
 
     /// How far behind a reader at this position is. A member that trails cannot hide what another has announced.
     pub fn lag(&self, now: Duration, position: Position) -> Option<Duration> {
-        let reached = self.vouchers.iter().filter(|voucher| voucher.through <= position);
-        let vouched = reached.map(|voucher| self.age_of(voucher, now)).min()?;
+        let mut vouched = None;
+        for voucher in self.vouchers.iter().rev() {
+            // Heartbeats are heard in about the order of their sending, and stopping early can only overstate the lag.
+            if vouched.is_some_and(|best| now.saturating_sub(voucher.sent_at) > best + self.behind_after) {
+                break;
+            } else if voucher.through <= position {
+                vouched = Some(self.age_of(voucher, now).min(vouched.unwrap_or(Duration::MAX)));
+            }
+        }
+        let vouched = vouched?;
         let overtaken = self.highs.get(self.highs.partition_point(|high| high.1 <= position));
         Some(vouched.max(overtaken.map_or(Duration::ZERO, |high| now.saturating_sub(high.0))))
     }
