@@ -149,14 +149,16 @@ pub struct Retired<'a> {
     pub source: Source<'a>,
     /// Its name.
     pub topic: &'a str,
-    /// As in its messages. No later topic of the epoch has this number.
+    /// As in its messages. No later topic of a plain publisher's epoch has this number.
     pub topic_id: TopicId,
+    /// The retirement's number in a feed's source. It is zero if the publisher is no feed.
+    pub seq: Seq,
 }
 
 impl<'a> Retired<'a> {
-    /// For tests and recordings. Its number is zero.
+    /// For tests and recordings. Its numbers are zero.
     pub fn new(source: Source<'a>, topic: &'a str) -> Self {
-        Self { source, topic, topic_id: TopicId(0) }
+        Self { source, topic, topic_id: TopicId(0), seq: Seq(0) }
     }
 }
 

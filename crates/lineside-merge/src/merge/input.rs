@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::member::{Catalog, Member, Progress};
-use super::state::{Alignment, align};
+use super::state::{Alignment, align, empty_from};
 use super::topic::{Topic, Track, held_cost};
 use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
 use crate::{Basis, Event, Kind, MemberId, Pledge, Position, Record, Sink, TopicKey};
@@ -106,10 +106,27 @@ impl Merge {
             Some(key) => Some(key).filter(|&key| self.topics[key].is_wanted),
             None => self.open(name, kind, sink).inspect_err(|_| self.members[index].catalog = Catalog::Stale)?,
         };
-        if let Some(topic) = key.map(|key| &mut self.topics[key]).filter(|topic| topic.track(id).is_none()) {
-            topic.tracks.push(Track { member: id, progress: None });
+        if let Some(topic) = key.map(|key| &mut self.topics[key]) {
+            match topic.track_mut(id) {
+                Some(track) => track.retired_by = None,
+                None => topic.tracks.push(Track { member: id, progress: None, retired_by: None }),
+            }
         }
         Ok(key)
+    }
+
+    /// The last topic of this name in the member's catalog is retired, at this number or an earlier one. It has no keys
+    /// from there on, which spares a state topic the snapshot that a retired one cannot give.
+    pub fn note_retired(&mut self, id: MemberId, key: TopicKey, by: u64) {
+        if let Some(track) = self.topics.get_mut(key).and_then(|topic| topic.track_mut(id)) {
+            track.retired_by.get_or_insert(by);
+        }
+    }
+
+    /// Whether the member had no keys on this topic at some number from `from` up to the topic's cursor.
+    pub fn shows_empty(&self, id: MemberId, key: TopicKey, from: u64) -> bool {
+        let found = self.member(id).zip(self.topics.get(key));
+        found.is_some_and(|(member, topic)| empty_from(topic, member, member.position(from)).is_some())
     }
 
     /// The member's catalog no longer has this topic. `forgotten` is from the page of the catalog that showed this.

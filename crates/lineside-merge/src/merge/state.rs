@@ -1,7 +1,7 @@
 //! Decides when a state topic's keys can be rebuilt, and from what. The keys themselves are the watcher's.
 
 use super::cursor::Cursor;
-use super::member::Member;
+use super::member::{Catalog, Member};
 use super::topic::Topic;
 use crate::{Basis, Event, MemberId, Position, Sink};
 
@@ -21,6 +21,19 @@ pub(super) fn empty_at(cursor: &Cursor, member: &Member) -> Option<Position> {
     member.unlisted_empty_at().filter(|at| (cursor.unbroken_from..=cursor.at).contains(at))
 }
 
+/// The first position from `from` up to the topic's cursor at which this member is known to have had no keys on it.
+pub(super) fn empty_from(topic: &Topic, member: &Member, from: Position) -> Option<Position> {
+    let Catalog::Read { through, has_whole_state: true } = member.catalog else { return None };
+    let first = match topic.track(member.id) {
+        Some(track) => track.retired_by?,
+        // A topic that was forgotten at a higher number may still have had keys.
+        None => member.speaks_for_feed().then_some(member.forgotten)?,
+    };
+    // Until its catalog was read, it declared the name no more. That says nothing of the time before its load.
+    let at = member.position(first.max(member.pledge.spans.last()?.after)).max(from);
+    (at <= member.position(through).min(topic.cursor.at) && topic.cursor.at.run == member.run).then_some(at)
+}
+
 pub(super) fn align(topic: &mut Topic, basis: Basis, since: Position, sink: &mut impl Sink) {
     topic.alignment = Some(Alignment::InStep);
     sink.push(Event::InStep { topic: topic.key, basis, since });
@@ -35,8 +48,8 @@ pub(super) fn try_align(topic: &mut Topic, members: &[Member], sink: &mut impl S
             align(topic, Basis::Snapshot(member), since, sink);
         }
         Some(Alignment::OutOfStep | Alignment::Joining { .. }) => {
-            let mut lacking = members.iter().filter(|member| topic.track(member.id).is_none());
-            if let Some(since) = lacking.find_map(|member| empty_at(&topic.cursor, member)) {
+            let from = topic.cursor.unbroken_from;
+            if let Some(since) = members.iter().find_map(|member| empty_from(topic, member, from)) {
                 align(topic, Basis::Empty, since, sink);
             }
         }

@@ -40,6 +40,8 @@ pub(super) struct Track {
     pub member: MemberId,
     /// Absent until the member's stream has been placed.
     pub progress: Option<Progress>,
+    /// The member had retired the topic by this number, and has not declared it again.
+    pub retired_by: Option<u64>,
 }
 
 #[derive(Debug, Clone, Hash)]

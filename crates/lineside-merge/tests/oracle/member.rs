@@ -189,7 +189,7 @@ impl Member {
     pub fn finish_snapshots(&mut self) -> Vec<(usize, Packet)> {
         let through = self.through();
         let finished = self.snapshots.drain(..).filter_map(|(desk, stream, since, first)| {
-            let keys = [first, self.keys[self.streams.get(&stream)?.name][1]];
+            let keys = [first, self.keys[self.streams.get(&stream)?.name][1], 0];
             Some((desk, Packet::Snapshot { stream, since, through, keys }))
         });
         finished.collect()

@@ -127,7 +127,8 @@ impl Scenario {
             }
             world.source.add(Position::start_of(run + step), world.now, None);
             for name in (0..NAMES.len()).filter(|&name| world.has_state && kind_of(name) == Kind::State) {
-                if let Some(keys) = world.rng.choice([None, Some([0, 0]), Some([run as u8, 0]), Some([0, 9])]).unwrap()
+                if let Some(keys) =
+                    world.rng.choice([None, Some([0; 3]), Some([run as u8, 0, 0]), Some([0, 9, 0])]).unwrap()
                 {
                     world.source.load(name, keys);
                 }

@@ -79,8 +79,8 @@ pub(super) fn read<'a>(
             topic.map_or(Loss::UNNAMED, |it| names.topic(it).0),
             Seq(seq),
         )),
-        QueuedEvent::Retired { topic: topic_id, .. } => {
-            Event::Retired(Retired { source, topic: names.topic(topic_id).0, topic_id })
+        QueuedEvent::Retired { topic: topic_id, seq, .. } => {
+            Event::Retired(Retired { source, topic: names.topic(topic_id).0, topic_id, seq: Seq(seq) })
         }
         QueuedEvent::LossOfUnnamed(cause) => Event::Loss(Loss { cause, ..Loss::of_unnamed(source) }),
         QueuedEvent::NewEpoch => Event::NewEpoch(source),

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use lineside_merge::Position;
+
 use super::parts::Subscriber;
-use super::streams::{Feed, Merger};
+use super::streams::{Feed, Member, Merger, desk_time};
 use crate::{Epoch, Instant, Source, SubscriptionId, TopicId};
 
 /// A feed's merge. All this is as of the last event, so ask only when none is waiting.
@@ -24,29 +26,51 @@ impl<'a> MergedFeed<'a> {
         self.feed.has_closed()
     }
 
-    /// Whether it has no member left, and a plain publisher has taken its name.
-    pub fn is_succeeded(self) -> bool {
-        self.feed.is_succeeded
-    }
-
-    /// Whether any member has been heard within a window, and has not left.
-    pub fn has_members(self) -> bool {
-        self.feed.has_members()
-    }
-
     /// Whether every topic with keys that matches a subscription has been opened. That is so if no member may publish any.
     pub fn has_all_state(self, subscription: SubscriptionId) -> bool {
         !self.feed.has_subscription(subscription) || self.feed.is_unnamed_empty(subscription)
     }
 
-    /// For how long it may have had a topic that matches a subscription, and that has not been opened.
+    /// For how long it may have had a topic that matches a subscription, and that has not been opened. As for the
+    /// other lags here, there is none unless a member has vouched within a window.
     pub fn lag_of_unnamed(self, now: Instant, subscription: SubscriptionId) -> Option<Duration> {
-        self.feed.lag_of_unnamed(now, subscription)
+        if !self.feed.has_subscription(subscription) {
+            return Some(Duration::ZERO);
+        }
+        let position = self.feed.merge.unnamed_position(lineside_merge::SubscriptionId(subscription.0))?;
+        self.feed.merge.lag(desk_time(now), position)
     }
 
-    /// The lag of a wanted topic.
-    pub fn lag(self, now: Instant, topic: TopicId) -> Option<Duration> {
-        self.feed.lag_of(now, topic)
+    /// The lag of a reader that has had everything up to this number of this run.
+    pub fn lag_at(self, now: Instant, (run, number): (Epoch, u64)) -> Option<Duration> {
+        self.feed.merge.lag(desk_time(now), Position::new(run.0, number))
+    }
+
+    /// The run, and the number in it up to which all of a wanted topic has been delivered or named.
+    pub fn cursor(self, topic: TopicId) -> Option<(Epoch, u64)> {
+        self.feed.merge.position(self.feed.key_of(topic)?).map(|it| (Epoch(it.run), it.number))
+    }
+
+    /// A member's own number for a topic, if it has declared that and not retired it.
+    pub fn open_topic_of(self, member: Epoch, topic: TopicId) -> Option<TopicId> {
+        let member = self.member(member)?;
+        let names = self.subscriber.feeds[member.slot].as_ref()?.directory();
+        member.topic_of(self.feed.key_of(topic)?).filter(|&it| !names.is_retired(it))
+    }
+
+    /// Whether a member has read the present run up to this number.
+    pub fn has_read(self, member: Epoch, number: u64) -> bool {
+        self.member(member).is_some_and(|it| it.run == self.source().epoch.0 && it.through() >= Some(number))
+    }
+
+    /// Whether a member had no keys on a topic at some number from this one up to the topic's cursor.
+    pub fn shows_empty(self, member: Epoch, topic: TopicId, from: u64) -> bool {
+        let ids = self.member(member).and_then(|it| it.id).zip(self.feed.key_of(topic));
+        ids.is_some_and(|(member, key)| self.feed.merge.shows_empty(member, key, from))
+    }
+
+    fn member(self, epoch: Epoch) -> Option<&'a Member> {
+        self.subscriber.desk.merger.member(*self.subscriber.slots.get(&epoch)?)
     }
 
     /// If a topic needs a snapshot, the members that can give one: the epoch, its own number for the topic, and the
@@ -55,7 +79,8 @@ impl<'a> MergedFeed<'a> {
         let (Subscriber { feeds, desk, .. }, key) = (self.subscriber, self.feed.key_of(topic));
         self.feed.members.iter().filter_map(move |&slot| {
             let (member, key) = (desk.merger.member(slot)?, key?);
-            Some((feeds[slot].as_ref()?.epoch, member.topic_of(key)?, self.feed.merge.snapshot_since(member.id?, key)?))
+            let epoch = feeds[slot].as_ref()?.epoch;
+            Some((epoch, self.open_topic_of(epoch, topic)?, self.feed.merge.snapshot_since(member.id?, key)?))
         })
     }
 }

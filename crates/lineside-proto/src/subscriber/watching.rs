@@ -6,7 +6,6 @@ use super::parts::Subscriber;
 use super::presence::Lived;
 use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
-
 use crate::{Epoch, Instant, Source, TopicId, topic};
 
 impl Subscriber {
@@ -50,6 +49,14 @@ impl Subscriber {
         if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot])) {
             feed.want_snapshot(now, topic, since, &mut self.desk);
             self.timers.set(slot, feed.deadline());
+        }
+    }
+
+    /// The same, but only its last message is fetched.
+    pub fn want_end_of_snapshot(&mut self, now: Instant, epoch: Epoch, topic: TopicId, since: u64) {
+        self.want_snapshot(now, epoch, topic, Some(since));
+        if let Some(feed) = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_mut()) {
+            feed.discovery.snapshots.want_only_the_end(topic.snapshots());
         }
     }
 

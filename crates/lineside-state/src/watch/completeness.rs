@@ -31,8 +31,10 @@ impl Watches {
         // A topic that is not known yet lags too.
         let is_open = watch.is_open(&streams);
         let doubts = concerning(watch, &self.doubted, subscriber).chain(self.in_doubt_since).filter(|_| is_open);
-        let listed_at =
-            concerning(watch, &self.late_listings, subscriber).chain(doubts).chain(watch.feeds.listed_at).fold(self.listed_at, Instant::min);
+        let listed_at = concerning(watch, &self.late_listings, subscriber)
+            .chain(doubts)
+            .chain(watch.feeds.listed_at)
+            .fold(self.listed_at, Instant::min);
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
         // One that has hung may have had any topic to declare since.
         let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
@@ -146,11 +148,7 @@ impl Watches {
         for (watch, member, alarm) in self.alarms.take().filter(|it| self.watches.contains_key(&it.0)) {
             self.outbox.push(Queued::Alarm(watch, member, alarm));
         }
-        let streams = self
-            .table
-            .streams
-            .iter()
-            .filter(|(_, it)| it.standing != Standing::Removed);
+        let streams = self.table.streams.iter().filter(|(_, it)| it.standing != Standing::Removed);
         let untold =
             BTreeSet::from_iter(streams.flat_map(|(_, it)| &it.views).filter(|it| !it.is_in_step()).map(|it| it.watch));
         for (&id, watch) in &mut self.watches {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lineside_proto::member::feed_of;
+use lineside_proto::member::{MAX_NUMBER, feed_of};
 use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, Step, StepChange, Subscriber};
 
 use super::alarms::Alarm;
@@ -33,8 +33,8 @@ impl Watches {
             return;
         }
         self.with_topic(names, |this, topic| match step.change {
-            StepChange::InStep { since, snapshot } if topic.id == step.topic_id => {
-                this.finish_join(now, subscriber, (names, topic), (since.0, snapshot))
+            StepChange::InStep { since, member } if topic.id == step.topic_id => {
+                this.finish_join(now, subscriber, (names, topic), (since, member.is_some()))
             }
             StepChange::OutOfStep => {
                 let cause = if std::mem::replace(&mut topic.run, run) == run { Lapse::Loss } else { Lapse::EpochEnded };
@@ -70,7 +70,7 @@ impl Watches {
             if (topic.run, topic.id) != (version.0, message.topic_id) {
                 return;
             }
-            (topic.has_changed, topic.is_retired) = (true, false);
+            topic.has_changed = true;
             let slot = this.slot_of(topic);
             if let Progress::Joining(join) = &mut topic.progress {
                 let (before, date) = (join.bytes(), Span::at(published_at));
@@ -82,7 +82,7 @@ impl Watches {
             }
             let Some(slot) = topic.is_in_step().then(|| this.show(now, names, topic)).flatten() else {
                 topic.set_progress(Progress::Broken);
- return;
+                return;
             };
             this.date(now, subscriber, topic, (version.0, version.1.saturating_sub(1)));
             let stream = &mut this.table.streams[slot];
@@ -90,7 +90,13 @@ impl Watches {
             topic.audit.note_change(version.1, change, stream.value(change.key));
             topic.number = version.1;
             stream.merged.iter_mut().for_each(|it| it.reached = version);
-            stream.take_next((now, published_at), version, change, (slot, this.pace), (&mut this.outbox, &mut this.room));
+            stream.take_next(
+                (now, published_at),
+                version,
+                change,
+                (slot, this.pace),
+                (&mut this.outbox, &mut this.room),
+            );
             if !stream.is_in_step() {
                 (topic.calm_until, _) = (now + CALM_AFTER_NO_ROOM, topic.set_progress(Progress::Broken));
             }
@@ -103,7 +109,7 @@ impl Watches {
             if (topic.run, topic.id) != (retired.source.epoch, retired.topic_id) {
                 return;
             }
-            (topic.has_changed, topic.is_retired, topic.audit) = (false, true, Audit::after_retirement(now));
+            (topic.has_changed, topic.audit) = (false, Audit::after_retirement(now));
             this.date(now, subscriber, topic, (topic.run, retired.seq.0.saturating_sub(1)));
             this.remove_topics_stream(now, topic, Lapse::Retired);
             // Whatever was missed before, the topic now has no keys.
@@ -119,7 +125,8 @@ impl Watches {
                 if topic.run == loss.source.epoch {
                     (topic.calm_until, _) = (now + CALM_AFTER_LOSS, topic.set_progress(Progress::Broken));
                     let is_shown = |slot: usize| this.table.streams[slot].replica.version().is_some();
-                    this.losses += u64::from(topic.slot.is_some_and(|it| this.table.streams.contains(it) && is_shown(it)));
+                    this.losses +=
+                        u64::from(topic.slot.is_some_and(|it| this.table.streams.contains(it) && is_shown(it)));
                     this.lapse_topic(now, topic, Lapse::Loss);
                 }
             });
@@ -186,7 +193,8 @@ impl Watches {
     /// The slot of the stream that shows a topic. If that has been taken from it, its keys have gone too.
     #[inline]
     pub(super) fn slot_of(&self, topic: &mut FeedTopic) -> Option<usize> {
-        let is_its_own = |slot| self.table.streams.get(slot).and_then(|it| it.merged).is_some_and(|it| it.topic == topic.id);
+        let is_its_own =
+            |slot| self.table.streams.get(slot).and_then(|it| it.merged).is_some_and(|it| it.topic == topic.id);
         if topic.slot.is_some_and(|slot| !is_its_own(slot)) {
             (topic.slot, _) = (None, topic.set_progress(Progress::Broken));
         }
@@ -218,7 +226,7 @@ impl Watches {
             if had_stream {
                 (stream.standing, stream.has_last_state) = (Standing::InStep, false);
             } else {
-                stream.come_into_step(now, Join::empty((topic.run, topic.number)), &mut self.room);
+                stream.come_into_step(now, Join::empty((topic.run, topic.number.min(MAX_NUMBER))), &mut self.room);
                 stream.began_with_a_sum = false;
             }
             self.note_standing(now, slot);
@@ -285,7 +293,8 @@ impl Watches {
             self.remove_topics_stream(now, topic, Lapse::Retired);
         } else if let Some(slot) = self.attach(now, names, topic) {
             // The end of a run is no number that an application knows, and a load may be later than the last change.
-            let seq = summary.map_or(0, |it| it.last).max(last).max(before.map_or(0, |it| it.1));
+            let seq = summary.map_or(0, |it| if it.last > 0 { it.last } else { number.min(MAX_NUMBER) });
+            let seq = seq.max(last).max(before.map_or(0, |it| it.1));
             (changes.version, changes.through) = ((topic.run, seq), Some(seq));
             let stream = &mut self.table.streams[slot];
             let members = subscriber.state_sources().filter(|it| it.feed() == Some(names.0));

@@ -8,7 +8,7 @@ use super::feed_events::Names;
 use super::feed_topic::{FeedTopic, Progress, Wish};
 use super::freshness::lag_of;
 use super::parts::{FeedsOfWatch, Watches};
-use super::roster::{Holder, is_running};
+use super::roster::{Holder, is_given_up, is_running};
 use super::stream::Stream;
 use super::update::Lapse;
 use super::view::Standing;
@@ -32,7 +32,7 @@ impl Watches {
                 self.roster.has_member_of(name) && lags.min().is_some_and(|lag| lag < subscriber.behind_after())
             };
             if subscriber.merged_feeds().any(|it| it.source().publisher == name && !is_current(it)) {
-                subscriber.forget_feed(name);
+                subscriber.forget_merged_feed(now, name);
                 self.feeds.remove(name.as_str());
                 let streams = self.table.streams.iter_mut().filter(|(_, it)| it.publisher == name);
                 streams.for_each(|(_, it)| it.merged = None);
@@ -65,7 +65,8 @@ impl Watches {
                 continue;
             };
             if !members.is_empty() {
-                feed.hosts = members.iter().filter_map(|it| Some((it.source().publisher.into(), it.hosts()?))).collect();
+                feed.hosts =
+                    members.iter().filter_map(|it| Some((it.source().publisher.into(), it.hosts()?))).collect();
             }
             let can_answer = members.iter().any(|it| !it.is_silent());
             feed.is_busy = false;
@@ -73,7 +74,8 @@ impl Watches {
                 for (topic_name, topic) in &mut feed.topics {
                     let may_fetch = topic.slot.is_none_or(|slot| !waiting.contains(&slot));
                     self.review_topic(now, subscriber, survey, ((name, topic_name), topic), (may_fetch, &mut wishes));
-                    feed.is_busy |= can_answer && (topic.fetch.is_some() || (topic.slot.is_some() && !topic.is_in_step()));
+                    feed.is_busy |=
+                        can_answer && (topic.fetch.is_some() || (topic.slot.is_some() && !topic.is_in_step()));
                 }
             }
             self.review_listing(now, subscriber, survey);
@@ -86,7 +88,7 @@ impl Watches {
                 Wish::Summary(member, topic, since) => subscriber.want_end_of_snapshot(now, member, topic, since),
                 Wish::Offer(member, topic) => _ = subscriber.offer_snapshot(now, member, topic),
                 Wish::GiveUp(member, topic) => subscriber.want_snapshot(now, member, topic, None),
-                Wish::Interrupt(topic) => subscriber.interrupt(topic),
+                Wish::Interrupt(topic) => subscriber.interrupt(now, topic),
             }
         }
     }
@@ -128,7 +130,12 @@ impl Watches {
     }
 
     /// Notes for each watch whether it knows all the feed's topics, and removes the streams that the feed turns out to lack.
-    fn review_listing(&mut self, now: Instant, subscriber: &Subscriber, Survey { feed, members, live }: Survey<'_, '_>) {
+    fn review_listing(
+        &mut self,
+        now: Instant,
+        subscriber: &Subscriber,
+        Survey { feed, members, live }: Survey<'_, '_>,
+    ) {
         let name = feed.source().publisher;
         if members.is_empty() || self.roster.holder_of(name) == Some(Holder::Plain) {
             return;
@@ -148,7 +155,9 @@ impl Watches {
         if self.has_news && self.roster.is_succeeded_by_members(name) {
             let is_left = |it: &Stream| {
                 let is_unfed = it.source.is_none() && it.merged.is_none() && it.standing != Standing::Removed;
-                is_unfed && it.publisher == name && it.views.iter().any(|it| feed.has_all_state(it.watch.subscription()))
+                is_unfed
+                    && it.publisher == name
+                    && it.views.iter().any(|it| feed.has_all_state(it.watch.subscription()))
             };
             self.slots(is_left).into_iter().for_each(|slot| self.remove_stream(now, slot));
         }
@@ -193,10 +202,11 @@ impl Watches {
         wishes: &mut Vec<Wish>,
     ) {
         let is_open_at = |it: &StateSource<'_>| feed.open_topic_of(it.source().epoch, topic.id).is_some();
-        let is_kept_up = !feed.has_closed() && members.iter().any(|it| !it.is_closed() && !it.is_given_up(now));
+        let is_kept_up = !feed.has_closed() && members.iter().any(|it| !it.is_closed() && !is_given_up(now, *it));
         match topic.slot.map(|slot| &mut self.table.streams[slot]) {
             Some(stream) if !is_kept_up => {
-                stream.has_last_state |= stream.is_in_step() && members.iter().all(|it| it.is_closed() || feed.has_closed());
+                stream.has_last_state |=
+                    stream.is_in_step() && members.iter().all(|it| it.is_closed() || feed.has_closed());
                 self.lapse_topic(now, topic, Lapse::EpochEnded);
             }
             Some(stream) if !stream.is_in_step() => {
@@ -211,7 +221,9 @@ impl Watches {
                     self.remove_topics_stream(now, topic, Lapse::Retired);
                 }
             }
-            None if !topic.is_retired && !live.is_empty() && live.iter().all(is_open_at) => _ = self.show(now, names, topic),
+            None if topic.audit.may_ask(now) && !live.is_empty() && live.iter().all(is_open_at) => {
+                _ = self.show(now, names, topic)
+            }
             _ => {}
         }
         if topic.slot.is_none() && self.patterns.selecting(names.0, names.1).next().is_none() {

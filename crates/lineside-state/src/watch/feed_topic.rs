@@ -94,8 +94,6 @@ pub(super) struct FeedTopic {
     pub number: u64,
     /// Its last event was a change, so it exists even if it has no keys.
     pub has_changed: bool,
-    /// Its last event was its retirement.
-    pub is_retired: bool,
     pub audit: Audit,
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
@@ -116,7 +114,6 @@ impl FeedTopic {
             slot: None,
             number: 0,
             has_changed: false,
-            is_retired: false,
             audit: Audit::default(),
             fetch: None,
             calm_until: Instant::default(),
@@ -211,7 +208,9 @@ impl FeedTopic {
                 Some((_, Some(through))) if feed.cursor(self.id).is_some_and(|it| it.1 < through) => return differing,
                 Some((_, Some(through))) => match self.audit.end_asking(through).zip(fetch.summary) {
                     Some((ours, theirs)) => {
-                        differing.extend(self.audit.judge(now, member, self.number, ours == theirs.checksum).then_some(member));
+                        differing.extend(
+                            self.audit.judge(now, member, self.number, ours == theirs.checksum).then_some(member),
+                        );
                         self.tries = 0;
                     }
                     None => self.audit.give_up_asking(now),
@@ -230,7 +229,8 @@ impl FeedTopic {
         for member in live.iter().map(|it| it.source().epoch) {
             if !self.audit.is_open(now, member, self.number) {
             } else if let Some(topic) = feed.open_topic_of(member, self.id) {
-                unasked.extend((self.audit.may_ask(now) && feed.has_read(member, self.number)).then_some((member, topic)));
+                unasked
+                    .extend((self.audit.may_ask(now) && feed.has_read(member, self.number)).then_some((member, topic)));
             } else if feed.shows_empty(member, self.id, self.number) {
                 let agrees = self.audit.checksum() == Checksum::default();
                 differing.extend(self.audit.judge(now, member, self.number, agrees).then_some(member));

@@ -8,8 +8,8 @@ use indexmap::IndexMap;
 use lineside_proto::Epoch;
 
 use super::dates::Span;
-use crate::keeper::Keeper;
 use crate::change::{Change, overwrite};
+use crate::keeper::Keeper;
 
 /// A join that has had to remember this many deletes is begun again.
 const MOST_DELETES: usize = 1 << 20;

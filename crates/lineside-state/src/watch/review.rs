@@ -83,7 +83,8 @@ impl Watches {
         let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
         self.doubted = remembered.filter_map(|it| Some((it.source().epoch, it.in_doubt_since(now)?))).collect();
         self.in_doubt_since = unheard.min();
-        self.has_heard_anybody |= subscriber.counters().publishers > 0 || !self.roster.lives.is_empty() || !self.roster.feeds.is_empty();
+        self.has_heard_anybody |=
+            subscriber.counters().publishers > 0 || !self.roster.lives.is_empty() || !self.roster.feeds.is_empty();
         let waiting = self.waiting_streams(subscriber);
         self.review_streams(now, subscriber, &waiting);
         self.review_feeds(now, subscriber, &waiting);
@@ -155,12 +156,14 @@ impl Watches {
 
     /// The slots of the streams that must wait for their turn to fetch a snapshot.
     fn waiting_streams(&self, subscriber: &Subscriber) -> BTreeSet<usize> {
-        let heard = FxHashSet::from_iter(subscriber.state_sources().filter(|it| !it.is_silent()).map(|it| it.source().epoch));
+        let heard =
+            FxHashSet::from_iter(subscriber.state_sources().filter(|it| !it.is_silent()).map(|it| it.source().epoch));
         let is_heard = |it: &Stream| it.source.is_some_and(|(epoch, _)| heard.contains(&epoch));
         let stuck = self.table.streams.iter().filter(|(_, it)| it.times_stuck > 0 && !it.is_in_step() && is_heard(it));
         let stuck = stuck.map(|(slot, it)| (slot, it.is_joining(), it.times_stuck));
         let heard_feeds = self.feeds.iter().filter(|(name, _)| self.roster.has_member_of(name));
-        self.pacing.waiting(stuck.chain(heard_feeds.flat_map(|(_, feed)| feed.topics.values()).filter_map(FeedTopic::stuck)))
+        self.pacing
+            .waiting(stuck.chain(heard_feeds.flat_map(|(_, feed)| feed.topics.values()).filter_map(FeedTopic::stuck)))
     }
 
     /// Begins, ends and gives up joins.
@@ -249,9 +252,8 @@ impl Watches {
     fn follow_roster(&mut self, now: Instant, subscriber: &Subscriber) {
         // While a twin was followed, a topic may have been retired and its name given to another, whose numbers begin again.
         let sources = FxHashMap::from_iter(subscriber.state_sources().map(|it| (it.source().epoch, it)));
-        let has_ended = |(epoch, topic)| {
-            sources.get(&epoch).is_some_and(|from| from.is_current() && from.has_ended(topic))
-        };
+        let has_ended =
+            |(epoch, topic)| sources.get(&epoch).is_some_and(|from| from.is_current() && from.has_ended(topic));
         for slot in
             self.slots(|it| it.source.is_none() && it.standing != Standing::Removed && it.origin.is_some_and(has_ended))
         {

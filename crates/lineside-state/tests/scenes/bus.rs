@@ -136,6 +136,23 @@ impl Bus {
         self.nodes.len() - 1
     }
 
+    /// A member of a feed, whose name is like `feed/a`. The bus's own record has no members, so no update is checked.
+    pub fn start_member(&mut self, name: &str, run: u64, alive_within_ms: u64) -> usize {
+        let node = self.start_feed(name);
+        self.feed(node).publisher.join_feed(run, Duration::from_millis(alive_within_ms)).unwrap();
+        self.is_checked = false;
+        node
+    }
+
+    /// A member's put or delete. Until the member is complete, that is part of its load.
+    pub fn change_numbered(&mut self, node: usize, topic: &str, number: u64, key: &str, value: Option<&[u8]>) {
+        let (now, Feed { keeper, publisher, .. }, mut payload) = (self.now(), self.feed(node), Vec::new());
+        let topic = keeper.declare(now, publisher, topic).unwrap();
+        Change { key, value }.write(&mut payload);
+        let store = if publisher.is_complete() { Keeper::change_numbered } else { Keeper::load };
+        store(keeper, (now, now), publisher, topic, number, &payload).unwrap();
+    }
+
     pub fn start_desk(&mut self, pace: Pace) -> usize {
         let desk = Desk {
             subscriber: Subscriber::new(self.settings.clone(), self.seed(), self.now()).unwrap(),

@@ -16,7 +16,7 @@ pub enum QueuedEvent {
     // None of its messages was published before `since`.
     Loss { topic: TopicId, scope: Scope, first: u64, last: Option<u64>, cause: Cause, since: Stamp },
     LossOfUnnamed(Cause),
-    Retired { topic: TopicId, stamp: Stamp },
+    Retired { topic: TopicId, seq: u64, stamp: Stamp },
     NewEpoch,
     Silent,
     Back,

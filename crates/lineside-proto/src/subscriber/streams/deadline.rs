@@ -15,6 +15,8 @@ pub struct Deadline {
     heard: Duration,
     alive_until: Option<Duration>,
     behind_after: Duration,
+    /// As a member, it has said that it was level with its source.
+    pub has_been_level: bool,
 }
 
 impl Deadline {
@@ -22,8 +24,8 @@ impl Deadline {
         if beat.uptime >= self.heard {
             // One that closed in good time has no more to do.
             let alive_until = Some(pledge.alive_until).filter(|&until| beat.closed_at.is_none_or(|at| until <= at));
-
-            *self = Self { heard: beat.uptime, alive_until, behind_after };
+            let has_been_level = self.has_been_level || beat.member_pledge().is_some_and(|it| it.1.lease.is_some());
+            *self = Self { heard: beat.uptime, alive_until, behind_after, has_been_level };
         }
     }
 

@@ -308,7 +308,7 @@ impl Runs {
 fn subjects(event: &QueuedEvent) -> impl Iterator<Item = (Subject, Stamp)> + use<> {
     let of_topic = match *event {
         QueuedEvent::Message { topic, stamp, .. }
-        | QueuedEvent::Retired { topic, stamp }
+        | QueuedEvent::Retired { topic, stamp, .. }
         | QueuedEvent::Loss { topic, since: stamp, .. } => Some((Subject::Topic(topic), stamp)),
         QueuedEvent::Step { topic, .. } | QueuedEvent::Disagreement { topic: Some(topic), .. } => {
             Some((Subject::Topic(topic), UNDATED))

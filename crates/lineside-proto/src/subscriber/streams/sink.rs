@@ -155,7 +155,7 @@ impl Outlet<'_> {
     /// Tells of a topic's end.
     #[cold]
     pub fn retired(&mut self, topic: TopicId, stamp: Stamp) {
-        self.inbox.push(self.slot, QueuedEvent::Retired { topic, stamp });
+        self.inbox.push(self.slot, QueuedEvent::Retired { topic, seq: 0, stamp });
     }
 
     /// Tells of a topic that was refused from message `first` on, and has since been retired and forgotten.

@@ -378,18 +378,7 @@ impl Feed {
         named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged())
     }
 
-    /// The lag at a wanted topic's cursor.
-    pub fn lag_of(&self, now: Instant, topic: TopicId) -> Option<Duration> {
-        let key = self.key_of(topic).filter(|&key| self.merge.position(key).is_some())?;
-        Some(self.voice.topic(key).lag.at(desk_time(now)))
-    }
-
-    /// The same for the names that match a subscription, and that no member has declared.
-    pub fn lag_of_unnamed(&self, now: Instant, id: SubscriptionId) -> Option<Duration> {
-        Some(self.voice.subscriptions.get(&merge_id(id))?.lag.at(desk_time(now)))
-    }
-
-    /// Whether none of those has any keys.
+    /// Whether no name has any keys that matches a subscription, and that no member has declared.
     pub fn is_unnamed_empty(&self, id: SubscriptionId) -> bool {
         self.merge.is_unnamed_empty(merge_id(id))
     }

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::streams::name_table::{BEFORE_ORIGIN, desk_time};
+use crate::time::ms;
 use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, StreamId, TopicId};
 
@@ -136,6 +137,16 @@ impl Member {
     /// A number up to which it had published everything before this uptime.
     pub(super) fn through_at(&self, uptime: Duration) -> Option<u64> {
         self.pledges[self.pledges.partition_point(|it| it.0.uptime <= uptime).checked_sub(1)?].0.through()
+    }
+
+    /// A number that is at least that of anything which it published at this uptime. A catalog rounds uptimes down.
+    pub(super) fn through_after(&self, uptime: Duration) -> Option<u64> {
+        self.pledges.get(self.pledges.partition_point(|it| it.0.uptime <= uptime.saturating_add(ms(1))))?.0.through()
+    }
+
+    /// The last number that it has pledged.
+    pub fn through(&self) -> Option<u64> {
+        self.pledges.back()?.0.through()
     }
 
     /// Its own number for one of the merge's topics.

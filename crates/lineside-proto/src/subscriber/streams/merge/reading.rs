@@ -181,11 +181,14 @@ impl Reader<'_> {
         let Some(id) = self.member.id else { return false };
         let (mut are_steady, mut range) = (true, (Duration::MAX, None));
         for stream in (0..self.member.stream_count()).map(StreamId) {
-            let Some(Link { key, flow, .. }) = self.member.link(stream) else { continue };
+            let Some(Link { key, topic, flow }) = self.member.link(stream) else { continue };
             let Some(cursor) = self.feed.merge.position(key) else {
                 self.member.remove_link(stream);
                 continue;
             };
+            if let Some(by) = streams.directory().retired_at(topic).and_then(|at| self.member.through_after(at)) {
+                self.feed.merge.note_retired(id, key, by);
+            }
             match (flow, streams.read_until(stream)) {
                 (Flow::Steady, Some(until)) => {
                     range = if range.0 == until { range } else { (until, self.member.through_at(until)) };

@@ -193,9 +193,10 @@ impl Teller<'_, '_> {
             }
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
             Event::Dropped(key) => self.drop_topic(key),
-            Event::Delivered { topic, published_at, .. } => {
+            Event::Delivered { topic, position, published_at, .. } => {
                 self.push_event(QueuedEvent::Retired {
                     topic: self.voice.topic(topic).id,
+                    seq: position.number,
                     stamp: Stamp::at(published_at),
                 });
             }
