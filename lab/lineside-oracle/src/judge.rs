@@ -143,6 +143,16 @@ impl Judge {
         Ok(())
     }
 
+    /// A watcher is told that these were the name's keys at a position, and is owed every change from there on.
+    pub fn take_picture(&mut self, source: &Source, name: Name, position: Position, keys: Keys) -> Verdict {
+        let account = &mut self.accounts.names[name];
+        let skips_back = source.between(name, position, account.told).next().is_some();
+        require!(position.run >= account.told.run && !skips_back, Order, name, position, account.told);
+        (account.owed_from, account.told) = (Some(position), position);
+        self.replicas[name] = Replica { keys: Some(keys), kept: Vec::new() };
+        self.check_picture(source, name, position)
+    }
+
     /// Judges what the application sees of a name, once it has read as much as it is going to in this tick.
     pub fn look(&mut self, source: &Source, now: Tick, name: Name, view: View, has_read_all: bool) -> Verdict {
         require!(view.is_current == view.is_lag_small, WrongLag, name, view);

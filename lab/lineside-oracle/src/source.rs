@@ -109,6 +109,10 @@ impl Source {
         Some(self.events[name][self.events[name].binary_search_by_key(&position, |it| it.0).ok()?].1)
     }
 
+    pub fn has_events(&self, name: Name) -> bool {
+        !self.events[name].is_empty()
+    }
+
     pub fn between(&self, name: Name, after: Position, through: Position) -> impl Iterator<Item = Position> {
         self.indexes(name, after, through).map(move |index| self.position(name, index))
     }

@@ -1,29 +1,21 @@
 //! Whether the first state that a desk gets of a life hides changes that it could have had singly.
 
-use std::time::Duration;
-
-use lineside_proto::Source;
-use lineside_seeds::KnownBug;
-use lineside_state::{Change, Pace};
+use lineside_proto::{Epoch, Source};
+use lineside_state::Pace;
 
 use crate::bus::Bus;
 
 /// A life puts these keys, is complete, and puts those. A member's numbers rise only from then on.
 fn is_a_sum(first_number: Option<u64>, loaded: &[&str], later: &[&str]) -> bool {
     let mut bus = Bus::new(1);
-    let node = bus.start_feed(if first_number.is_some() { "box/a" } else { "box" });
-    if first_number.is_some() {
-        bus.feed(node).publisher.pledge(Duration::from_secs(60), true).unwrap();
-    }
-    bus.is_checked = false;
-    let topic = bus.declare(node, "signal");
+    let node = if first_number.is_some() { bus.start_member("box/a", 1, 60_000) } else { bus.start_feed("box") };
     for (index, key) in loaded.iter().chain(later).enumerate() {
-        let number = first_number.map(|first| first + (index + 1).saturating_sub(loaded.len()) as u64);
-        let mut payload = Vec::from_iter(number.into_iter().flat_map(Change::numbering));
-        Change { key, value: Some(&[index as u8]) }.write(&mut payload);
-        let (now, feed) = (bus.now(), bus.feed(node));
-        feed.keeper.change((now, now), &mut feed.publisher, topic, &payload).unwrap();
-        feed.publisher.note_alive(now);
+        match first_number.map(|first| first + (index + 1).saturating_sub(loaded.len()) as u64) {
+            Some(number) => bus.change_numbered(node, "signal", number, key, Some(&[index as u8])),
+            None => bus.try_change(node, "signal", key, Some(&[index as u8])).unwrap(),
+        }
+        let now = bus.now();
+        bus.feed(node).publisher.note_alive(now);
         if index + 1 == loaded.len() {
             bus.complete(node);
         }
@@ -31,7 +23,7 @@ fn is_a_sum(first_number: Option<u64>, loaded: &[&str], later: &[&str]) -> bool 
     let desk = bus.start_desk(Pace::Every);
     bus.watch(desk, "signal", &[]);
     bus.run(1000);
-    let source = Source { publisher: "box", epoch: bus.feed(node).publisher.epoch() };
+    let source = Source { publisher: "box", epoch: first_number.map_or(bus.feed(node).publisher.epoch(), |_| Epoch(1)) };
     bus.desk(desk).watches.began_with_a_sum(source, "signal").unwrap()
 }
 
@@ -46,16 +38,9 @@ fn a_load_hides_nothing_though_it_sets_a_key_twice() {
 fn a_lone_members_load_hides_nothing_whatever_its_number() {
     let loads: [[&[&str]; 2]; 2] = [[&["N17", "N18", "N17"], &[]], [&["N17"], &["N18"]]];
     let cases = [1, 900].into_iter().flat_map(|number| loads.map(|load| (number, load)));
-    let bug = KnownBug::new("A lone member's first load is reported as if it hid earlier changes");
-    bug.breaks("a load passes for a sum", 3).in_cases(cases, |(number, load)| {
+    for (number, load) in cases {
         assert!(!is_a_sum(Some(number), load[0], load[1]), "a load passes for a sum");
-    });
-}
-
-#[test]
-fn a_members_load_may_hide_a_fellows_changes_unless_it_has_a_key_for_each_number() {
-    assert!(is_a_sum(Some(900), &["N17"], &["N18"]));
-    assert!(!is_a_sum(Some(1), &["N17"], &["N18"]));
+    }
 }
 
 #[test]

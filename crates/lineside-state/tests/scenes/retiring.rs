@@ -85,11 +85,11 @@ fn watchers_that_start_or_are_cut_off_while_topics_come_and_go_end_with_exactly_
     }
 }
 
-/// The bus's own record has one history for each name and no members, so these are judged by lookups alone.
-fn put_unrecorded(bus: &mut Bus, node: usize, number: Option<u64>, topic: &str, key: &str) {
+/// The bus's own record has one history for each name, so this is judged by lookups alone.
+fn put_unrecorded(bus: &mut Bus, node: usize, topic: &str, key: &str) {
     let (now, feed) = (bus.now(), bus.feed(node));
     let id = feed.keeper.declare(now, &mut feed.publisher, topic).unwrap();
-    let mut payload = Vec::from_iter(number.into_iter().flat_map(Change::numbering));
+    let mut payload = Vec::new();
     Change { key, value: Some(b"Leeds") }.write(&mut payload);
     feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
     bus.is_checked = false;
@@ -103,7 +103,7 @@ fn a_name_that_is_declared_again_has_only_its_new_keys() {
         bus.put(feed, "train.1", "at", "Hull");
         retire(&mut bus, feed, "train.1");
         bus.run(wait);
-        put_unrecorded(&mut bus, feed, None, "train.1", "from");
+        put_unrecorded(&mut bus, feed, "train.1", "from");
         bus.run(100);
         bus.heal(desk);
         bus.run(1000);
@@ -118,28 +118,46 @@ fn one_member_retires_a_feeds_state_though_the_other_hangs_and_comes_back() {
     ["train.1", "train.2"].into_iter().for_each(retire_beside_a_hung_member);
 }
 
+/// A member that has loaded one key of `train.1`, and is level.
+fn start_member(bus: &mut Bus, name: &str, number: u64, key: &str) -> usize {
+    let (member, now) = (bus.start_member(name, 1, 1_000_000), bus.now());
+    bus.change_numbered(member, "train.1", number, key, Some(b"Leeds"));
+    bus.complete(member);
+    bus.feed(member).publisher.note_alive(now);
+    member
+}
+
+fn next_number(bus: &mut Bus, member: usize) -> u64 {
+    bus.feed(member).publisher.through().unwrap() + 1
+}
+
+fn put_next(bus: &mut Bus, member: usize, topic: &str, key: &str) {
+    let number = next_number(bus, member);
+    bus.change_numbered(member, topic, number, key, Some(b"Leeds"));
+}
+
+fn retire_next(bus: &mut Bus, member: usize, topic: &str) {
+    let (number, now, feed) = (next_number(bus, member), bus.now(), bus.feed(member));
+    let id = feed.keeper.declare(now, &mut feed.publisher, topic).unwrap();
+    feed.keeper.retire_numbered(now, &mut feed.publisher, id, number).unwrap();
+}
+
 fn retire_beside_a_hung_member(next: &str) {
     let mut bus = Bus::new(1);
-    let (members, desk) = (["box/a", "box/b"].map(|name| bus.start_feed(name)), bus.start_desk(Pace::Every));
-    for member in members {
-        bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
-        let now = bus.now();
-        bus.feed(member).publisher.note_alive(now);
-        put_unrecorded(&mut bus, member, Some(1), "train.1", "at");
-        bus.complete(member);
-    }
+    let members = ["box/a", "box/b"].map(|name| start_member(&mut bus, name, 1, "at"));
+    let desk = bus.start_desk(Pace::Every);
     let watch = bus.watch(desk, "train.>", &["box"]);
     bus.run(500);
     assert_eq!(bus.get(desk, "train.1", "at"), Some(("Leeds".into(), true)));
     bus.nodes[members[1]].is_paused = true;
-    retire(&mut bus, members[0], "train.1");
+    retire_next(&mut bus, members[0], "train.1");
     bus.run(1000);
     assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
     bus.heal(members[1]);
     bus.run(1000);
     assert!(bus.get(desk, "train.1", "at").is_none() && bus.status(desk, watch).is_complete);
-    retire(&mut bus, members[1], "train.1");
-    members.into_iter().for_each(|member| put_unrecorded(&mut bus, member, Some(1), next, "from"));
+    retire_next(&mut bus, members[1], "train.1");
+    members.into_iter().for_each(|member| put_next(&mut bus, member, next, "from"));
     bus.run(1000);
     assert_eq!([bus.get(desk, "train.1", "at"), bus.get(desk, next, "from")], [None, Some(("Leeds".into(), true))]);
 }
@@ -162,15 +180,11 @@ fn the_last_change_of_a_retired_topic_is_called_stale_only_if_it_is_old() {
     }
 }
 
-/// Both have the key "first", at a number that later topics of the name do not reach.
+/// Both have the key "first".
 fn two_members(seed: u64) -> (Bus, [usize; 2]) {
     let mut bus = Bus::new(seed);
     let mut members = ["box/a", "box/b"].map(|name| {
-        let (member, now, phase) = (bus.start_feed(name), bus.now(), bus.dice.u64(..50));
-        bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
-        bus.feed(member).publisher.note_alive(now);
-        put_unrecorded(&mut bus, member, Some(9), "train.1", "first");
-        bus.complete(member);
+        let (member, phase) = (start_member(&mut bus, name, 9, "first"), bus.dice.u64(..50));
         bus.run(phase);
         member
     });
@@ -180,8 +194,8 @@ fn two_members(seed: u64) -> (Bus, [usize; 2]) {
 }
 
 fn change_trains(bus: &mut Bus, member: usize, [old, new]: [u32; 2], key: &str) {
-    retire(bus, member, &format!("train.{old}"));
-    put_unrecorded(bus, member, Some(1), &format!("train.{new}"), key);
+    retire_next(bus, member, &format!("train.{old}"));
+    put_next(bus, member, &format!("train.{new}"), key);
 }
 
 fn live_keys(bus: &mut Bus, desk: usize) -> Vec<String> {

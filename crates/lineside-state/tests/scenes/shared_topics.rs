@@ -490,18 +490,14 @@ fn a_standby_does_not_take_over_with_what_it_loaded_before_the_primarys_last_cha
 }
 
 fn start_member(bus: &mut Bus) -> usize {
-    let (member, now) = (bus.start_feed("box/a"), bus.now());
-    bus.feed(member).publisher.pledge(std::time::Duration::from_secs(1000), true).unwrap();
+    let (member, now) = (bus.start_member("box/a", 1, 1_000_000), bus.now());
+    bus.feed(member).publisher.resume_after(now, 1).unwrap();
     bus.feed(member).publisher.note_alive(now);
     member
 }
 
 fn change_as_member(bus: &mut Bus, member: usize, number: u64, aspect: Option<&str>) {
-    let (now, feed) = (bus.now(), bus.feed(member));
-    let id = feed.keeper.declare(now, &mut feed.publisher, TOPIC).unwrap();
-    let mut payload = Vec::from_iter(Change::numbering(number));
-    Change { key: "N17", value: aspect.map(str::as_bytes) }.write(&mut payload);
-    feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
+    bus.change_numbered(member, TOPIC, number, "N17", aspect.map(str::as_bytes));
     bus.complete(member);
 }
 

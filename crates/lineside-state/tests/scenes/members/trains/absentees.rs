@@ -1,17 +1,9 @@
 //! Stories in which a member that the desk no longer hears, or never has, publishes what no other does.
 
-use super::cases::{MESSAGES, SEEDS, tell, tell_with_seed};
+use super::cases::{MESSAGES, tell};
 use super::railway::Railway;
 
 impl Railway {
-    pub fn unsubscribe(&mut self) {
-        self.readers[0].unsubscribe(&mut self.bus);
-    }
-
-    pub fn subscribe(&mut self, rewind_ms: u64) {
-        self.readers[0].subscribe(&mut self.bus, rewind_ms, None);
-    }
-
     /// Member 0 is cut off, and given up by all, before some desks begin.
     fn open_desks_without_a_member(&mut self) {
         self.cut(0);
@@ -21,9 +13,9 @@ impl Railway {
     }
 }
 
-/// Unless the last member `has_heard` the dead one, nothing tells a new desk that this is no new run.
-pub fn replay_after_a_close(seed: u64, has_heard: bool) {
-    tell_with_seed(seed, 2, |it| {
+/// The last member may never have heard the dead one.
+fn replay_after_a_close(has_heard: bool) {
+    tell(2, |it| {
         it.kill(0);
         if !has_heard {
             it.restart(1);
@@ -40,7 +32,39 @@ pub fn replay_after_a_close(seed: u64, has_heard: bool) {
 
 #[test]
 fn a_desk_that_never_heard_a_dead_member_is_not_given_its_replay_after_the_other_has_closed() {
-    SEEDS.for_each(|seed| replay_after_a_close(seed, true));
+    replay_after_a_close(true);
+}
+
+#[test]
+fn a_replay_comes_once_though_nobody_ever_heard_its_member() {
+    replay_after_a_close(false);
+}
+
+#[test]
+fn a_desk_that_never_heard_a_cut_off_spare_is_warned_though_the_feed_never_starts_again() {
+    let mut it = Railway::with_members(0, 2);
+    it.open_desks_without_a_member();
+    it.advance(2);
+    it.close(1);
+    let train = it.advance(2);
+    it.run(8000);
+    assert_eq!(it.notice_from(1, MESSAGES, (train, 3)), Some(true));
+}
+
+#[test]
+fn a_rewind_names_what_it_asks_for_and_no_more_though_its_member_started_late() {
+    let mut it = Railway::with_members(0, 0);
+    it.unsubscribe();
+    let train = it.make(MESSAGES, 100);
+    it.start(0, 0);
+    it.run(1000);
+    it.advance(5);
+    it.subscribe(0);
+    it.run(100);
+    it.advance(1);
+    it.subscribe(1000);
+    it.run(500);
+    assert_eq!(it.notice_from(0, MESSAGES, (train, 101)), Some(false), "{:?}", it.take_troubles());
 }
 
 #[test]
@@ -70,9 +94,9 @@ fn a_spare_that_died_before_a_desk_began_brings_no_notice_at_a_clean_close() {
         let train = it.advance(5);
         it.run(1000);
         it.take_troubles();
-        it.close(1);
+        it.begin_next_run(true);
         it.run(6000);
-        it.readers[1].unsubscribe(&mut it.bus);
+        it.readers[1].unsubscribe(&mut it.bus, &it.source);
         it.run(500);
         it.assert_delivered(train, 1..=5);
         assert_eq!(it.readers[1].troubles, [""; 0]);
@@ -88,15 +112,13 @@ fn a_desk_that_never_heard_a_cut_off_member_is_warned_when_the_feed_goes_on_afte
             it.close(1);
             it.take_troubles();
             it.run(wait);
-            it.make("m.new", 1);
-            it.advance(2);
+            let (new, train) = (it.make("m.new", 1), it.advance(2));
             it.kill(0);
             it.start(next, 0);
             it.run(1000);
-            let troubles = &it.readers[1].troubles;
-            for notice in ["> 1..None", "m.1A01 3..None"] {
-                assert!(troubles.iter().any(|it| it.starts_with(notice)), "{wait} {next}: {troubles:?}");
-            }
+            let notices = [it.notice_from(1, "m.new", (new, 1)), it.notice_from(1, ">", (new, 1))];
+            let is_named = notices != [None; 2] && it.notice_from(1, MESSAGES, (train, 3)).is_some();
+            assert!(is_named, "{wait} {next}: {:?}", it.readers[1].troubles);
         });
     }
 }

@@ -56,6 +56,23 @@ fn an_earlier_and_longer_train_in_a_backlog_does_not_go_on_where_the_running_one
 }
 
 #[test]
+fn an_earlier_train_in_the_backlog_of_a_desks_first_member_does_not_end_the_running_one() {
+    tell(0, |it| {
+        it.make(MESSAGES, 160);
+        it.make("m.other", 200);
+        it.end(MESSAGES);
+        it.make(MESSAGES, 265);
+        it.run(1000);
+        it.start(0, usize::MAX).step_ms = 1;
+        it.start(1, 0);
+        for _ in 0..100 {
+            it.make(MESSAGES, 1);
+            it.run(10);
+        }
+    });
+}
+
+#[test]
 fn members_that_begin_a_run_from_different_places_bring_its_trains_in_order() {
     tell(1, |it| {
         it.close(0);

@@ -10,14 +10,18 @@ pub const STATE: &str = "s.1A01";
 
 /// Which member is heard first differs from one seed to the next.
 pub fn tell(members: usize, story: impl Fn(&mut Railway)) {
-    SEEDS.for_each(|seed| tell_with_seed(seed, members, &story));
+    SEEDS.for_each(|seed| tell_on(Railway::with_members(seed, members), &story));
+}
+
+/// For a story in which a member misses part of its source.
+pub fn tell_without_state(members: usize, story: impl Fn(&mut Railway)) {
+    SEEDS.for_each(|seed| tell_on(Railway::without_state(seed, members), &story));
 }
 
 /// The seeds on which each story is told.
 pub const SEEDS: std::ops::Range<u64> = 0..4;
 
-pub fn tell_with_seed(seed: u64, members: usize, story: impl Fn(&mut Railway)) {
-    let mut railway = Railway::with_members(seed, members);
+fn tell_on(mut railway: Railway, story: impl Fn(&mut Railway)) {
     story(&mut railway);
     railway.run(4000);
     railway.assert_all_is_well();
@@ -26,7 +30,9 @@ pub fn tell_with_seed(seed: u64, members: usize, story: impl Fn(&mut Railway)) {
 impl Railway {
     /// Makes so many numbers of a train of each kind, and returns the one of messages.
     pub fn advance(&mut self, count: u64) -> usize {
-        self.make(STATE, count);
+        if self.has_state {
+            self.make(STATE, count);
+        }
         let train = self.make(MESSAGES, count);
         self.run(200);
         train
@@ -45,6 +51,11 @@ impl Railway {
 
     pub fn cut_desks_off(&mut self, is_cut: bool) {
         self.desks().into_iter().for_each(|node| self.bus.nodes[node].is_cut = is_cut);
+    }
+
+    /// Whether a reader has had a notice that begins with this number of a train, and whether that is open.
+    pub fn notice_from(&self, reader: usize, topic: &str, (train, number): (usize, usize)) -> Option<bool> {
+        self.readers[reader].notice_from(&self.source, topic, self.source.trains[train].positions[number])
     }
 
     #[track_caller]
@@ -136,8 +147,7 @@ fn a_picture_does_not_go_back_when_the_leader_closes_while_another_member_loads(
         it.run(500);
         it.close(0);
         it.run(500);
-        let node = it.member(1).node;
-        it.bus.complete(node);
+        it.members[1].as_mut().unwrap().complete(&mut it.bus);
         it.run(500);
         it.heal(1);
     });
@@ -181,8 +191,7 @@ fn numbers_that_begin_again_at_once_come_whole_in_a_new_epoch() {
         tell(2, |it| {
             it.make(MESSAGES, 5000);
             it.run(500);
-            (0..2).for_each(|index| if closes { it.close(index) } else { it.kill(index) });
-            it.source.start_afresh(it.bus.ms);
+            it.begin_next_run(closes);
             it.run(5);
             it.start(0, 0);
             let train = it.make(MESSAGES, 20);
@@ -203,8 +212,7 @@ fn state_begins_its_numbers_again_though_one_members_close_is_heard_late() {
         it.advance(100);
         let late = it.member(1).node;
         it.cut(1);
-        (0..2).for_each(|index| it.close(index));
-        it.source.start_afresh(it.bus.ms);
+        it.begin_next_run(true);
         it.advance(3);
         it.start(0, 0);
         it.run(1000);
@@ -215,11 +223,11 @@ fn state_begins_its_numbers_again_though_one_members_close_is_heard_late() {
 #[test]
 fn a_loss_after_a_renewed_subscription_names_the_numbers_that_were_lost() {
     tell(2, |it| {
-        it.advance(10);
-        it.readers[0].unsubscribe(&mut it.bus);
+        let train = it.advance(10);
+        it.unsubscribe();
         it.run(500);
         it.advance(100);
-        it.readers[0].subscribe(&mut it.bus, 0, Some(300));
+        it.readers[0].subscribe(&mut it.bus, &it.source, 0, Some(300));
         it.run(500);
         it.cut_desks_off(true);
         it.advance(20);
@@ -227,7 +235,7 @@ fn a_loss_after_a_renewed_subscription_names_the_numbers_that_were_lost() {
         it.cut_desks_off(false);
         it.run(500);
         it.advance(10);
-        assert!(it.take_troubles().iter().all(|it| !it.contains(" 11..")));
+        assert_eq!(it.notice_from(0, MESSAGES, (train, 11)), None);
     });
 }
 
@@ -235,9 +243,9 @@ fn a_loss_after_a_renewed_subscription_names_the_numbers_that_were_lost() {
 fn numbers_that_only_a_cut_off_member_has_come_after_a_renewed_subscription() {
     tell(1, |it| {
         let train = it.advance(20);
-        it.readers[0].unsubscribe(&mut it.bus);
+        it.unsubscribe();
         it.run(500);
-        it.readers[0].subscribe(&mut it.bus, 0, None);
+        it.subscribe(0);
         it.run(500);
         it.cut(0);
         it.advance(10);
@@ -254,13 +262,13 @@ fn numbers_that_only_a_cut_off_member_has_come_after_a_renewed_subscription() {
 fn a_rewind_after_a_restart_brings_what_only_the_older_member_has() {
     tell(2, |it| {
         let train = it.advance(10);
-        it.readers[0].unsubscribe(&mut it.bus);
+        it.unsubscribe();
         it.run(300);
         it.advance(10);
         let index = it.bus.dice.usize(..2);
         it.restart(index);
         it.advance(10);
-        it.readers[0].subscribe(&mut it.bus, 1600, None);
+        it.readers[0].subscribe(&mut it.bus, &it.source, 1600, None);
         it.run(500);
         it.assert_delivered(train, 1..=30);
     });
@@ -273,7 +281,7 @@ fn a_rewind_names_the_messages_of_a_train_that_has_been_retired() {
         it.open_desks();
         it.run(500);
         it.arrive();
-        it.readers[1].subscribe(&mut it.bus, 1500, None);
+        it.readers[1].subscribe(&mut it.bus, &it.source, 1500, None);
     });
 }
 
@@ -286,7 +294,7 @@ fn a_rewind_names_no_number_that_a_slower_member_has_brought() {
             it.run(10);
             match step {
                 50..56 => it.open_desks(),
-                120 => it.readers[1..].iter_mut().for_each(|reader| reader.subscribe(&mut it.bus, 1500, None)),
+                120 => it.readers[1..].iter_mut().for_each(|reader| reader.subscribe(&mut it.bus, &it.source, 1500, None)),
                 _ => {}
             }
         }
@@ -297,7 +305,7 @@ fn a_rewind_names_no_number_that_a_slower_member_has_brought() {
 fn a_train_whose_first_or_last_messages_only_a_cut_off_member_had_gets_a_notice() {
     for loses_tail in [false, true] {
         tell(1, |it| {
-            it.advance(if loses_tail { 10 } else { 0 });
+            let train = it.advance(if loses_tail { 10 } else { 0 });
             it.cut(0);
             it.advance(10);
             it.start(1, 0);
@@ -310,8 +318,7 @@ fn a_train_whose_first_or_last_messages_only_a_cut_off_member_had_gets_a_notice(
             it.run(2200);
             it.heal(0);
             it.run(500);
-            let notice = format!("{MESSAGES} {}..", if loses_tail { 11 } else { 1 });
-            assert!(it.take_troubles().iter().any(|it| it.starts_with(&notice)));
+            assert!(it.notice_from(0, MESSAGES, (train, if loses_tail { 11 } else { 1 })).is_some());
         });
     }
 }
@@ -417,7 +424,7 @@ fn a_members_backlog_does_not_hold_up_a_new_desk() {
 
 #[test]
 fn a_gap_does_not_wait_for_a_level_member_that_has_no_more_to_publish() {
-    tell(2, |it| {
+    tell_without_state(2, |it| {
         let train = it.advance(5);
         it.make(MESSAGES, 2);
         (0..2).for_each(|index| it.member(index).place += 1 + index);
@@ -428,7 +435,7 @@ fn a_gap_does_not_wait_for_a_level_member_that_has_no_more_to_publish() {
 
 #[test]
 fn a_gap_waits_for_the_backlog_of_a_member_that_has_just_woken() {
-    tell(2, |it| {
+    tell_without_state(2, |it| {
         let train = it.advance(5);
         it.pause(1);
         it.make(MESSAGES, 10);
@@ -510,7 +517,7 @@ fn a_member_that_starts_in_a_cut_from_before_the_desk_began_repeats_nothing() {
 
 #[test]
 fn a_refused_members_messages_that_waited_behind_a_gap_are_not_delivered() {
-    let mut it = Railway::with_members(1, 1);
+    let mut it = Railway::without_state(1, 1);
     let (train, stray) = (it.advance(5), it.start(1, 0).node);
     it.bus.nodes[stray].host = 7;
     it.run(500);

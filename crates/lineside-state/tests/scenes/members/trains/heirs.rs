@@ -1,7 +1,8 @@
 //! Stories in which one member takes over from others, or goes over trains that they have brought.
 
-use super::cases::{MESSAGES, STATE, tell};
+use super::cases::{MESSAGES, STATE, tell, tell_without_state};
 use super::railway::Railway;
+use super::source::Start;
 
 #[test]
 fn a_member_that_goes_over_its_source_after_one_has_died_and_the_other_closed_repeats_nothing() {
@@ -72,7 +73,7 @@ fn a_removed_train_does_not_come_back_when_only_a_hung_member_is_left() {
 #[test]
 fn a_member_that_was_given_up_gets_an_open_notice_when_its_stand_in_closes() {
     tell(2, |it| {
-        it.advance(3);
+        let train = it.advance(3);
         it.cut(0);
         it.run(4000);
         it.close(1);
@@ -80,7 +81,7 @@ fn a_member_that_was_given_up_gets_an_open_notice_when_its_stand_in_closes() {
         it.kill(0);
         it.start(1, 0);
         it.run(1000);
-        assert!(it.take_troubles().iter().any(|it| it.starts_with(&format!("{MESSAGES} 4..None"))));
+        assert!(it.notice_from(0, MESSAGES, (train, 4)).is_some());
     });
 }
 
@@ -100,7 +101,7 @@ fn a_train_that_begins_as_a_member_starts_is_neither_stale_nor_unsynced() {
 
 #[test]
 fn a_subscriptions_first_message_comes_though_the_quicker_member_has_missed_it() {
-    tell(2, |it| {
+    tell_without_state(2, |it| {
         let train = it.advance(5);
         it.open_desks();
         it.run(1000);
@@ -115,13 +116,13 @@ fn a_subscriptions_first_message_comes_though_the_quicker_member_has_missed_it()
 fn a_renewed_subscription_does_not_wait_for_a_member_that_died_before_it() {
     tell(2, |it| {
         let train = it.advance(2);
-        it.readers[0].unsubscribe(&mut it.bus);
+        it.unsubscribe();
         it.run(500);
         it.restart(0);
         it.advance(2);
         it.kill(1);
         it.run(500);
-        it.readers[0].subscribe(&mut it.bus, 0, None);
+        it.subscribe(0);
         it.run(200);
         it.advance(1);
         it.assert_delivered(train, [1, 2, 5]);
@@ -134,7 +135,7 @@ fn a_spares_long_cut_brings_no_loss_on_a_topic_that_was_dropped_meanwhile() {
         it.advance(2);
         it.cut(1);
         (0..3).for_each(|_| _ = it.advance(2));
-        it.readers[0].unsubscribe(&mut it.bus);
+        it.unsubscribe();
         (0..20).for_each(|_| _ = it.advance(2));
         it.heal(1);
         it.run(3000);
@@ -144,13 +145,13 @@ fn a_spares_long_cut_brings_no_loss_on_a_topic_that_was_dropped_meanwhile() {
 
 #[test]
 fn a_gap_waits_as_long_as_the_subscription_that_was_owed_it_allows() {
-    tell(2, |it| {
+    tell_without_state(2, |it| {
         let train = it.advance(1);
         it.cut(1);
         it.make(MESSAGES, 2);
         it.member(0).place += 1;
         it.run(700);
-        it.readers[0].subscribe(&mut it.bus, 0, Some(200));
+        it.readers[0].subscribe(&mut it.bus, &it.source, 0, Some(200));
         it.run(500);
         it.heal(1);
         it.run(500);
@@ -161,11 +162,12 @@ fn a_gap_waits_as_long_as_the_subscription_that_was_owed_it_allows() {
 /// With a second member, on a host of its own, that reads nothing of the source.
 fn with_a_stray() -> (Railway, usize) {
     let mut it = Railway::with_members(1, 1);
-    let (stray, now) = (it.bus.start_feed("feed/stray"), it.bus.now());
+    let (stray, now) = (it.bus.start_member("feed/stray", 1, 60_000), it.bus.now());
     it.bus.nodes[stray].host = 7;
     let publisher = &mut it.bus.feed(stray).publisher;
-    publisher.pledge(std::time::Duration::from_secs(60), true).unwrap();
+    publisher.resume_after(now, 0).unwrap();
     publisher.note_alive(now);
+    it.expect_disagreement();
     it.run(500);
     (it, stray)
 }
@@ -176,8 +178,8 @@ fn a_member_does_not_keep_a_topic_current_that_it_may_not_publish() {
     crate::rights::allow(&mut it.bus, it.readers[0].node, MESSAGES, &[0]);
     it.make(MESSAGES, 1);
     it.run(700);
-    it.source.first = it.source.log.len();
-    let stray = it.start(1, 0).node;
+    let start = Start { place: it.source.log.len(), has_state: true, declares_nothing: true, ..Start::default() };
+    let stray = it.start_so(1, start).node;
     it.bus.nodes[stray].host = 7;
     it.make("m.open", 1);
     it.run(1000);
@@ -196,14 +198,15 @@ fn a_topic_that_a_stray_has_retired_is_back_once_that_is_refused() {
         it.advance(2);
         let viewers = std::mem::take(&mut it.viewers);
         viewers.iter().for_each(|viewer| it.bus.kill(viewer.node));
-        it.bus.is_checked = false;
         let desk = it.bus.start_desk(lineside_state::Pace::Latest);
         it.bus.watch(desk, "s.>", &["feed"]);
         it.run(1000);
+        let number = it.source.log.len() as u64 + 1;
         let (now, topic, feed) = (it.bus.now(), it.bus.declare(stray, STATE), it.bus.feed(stray));
-        feed.keeper.retire(now, &mut feed.publisher, topic).unwrap();
-        it.run(1000);
+        feed.keeper.retire_numbered(now, &mut feed.publisher, topic, number).unwrap();
         it.member(1).is_hung = true;
+        it.expect_disagreement();
+        it.run(1000);
         crate::rights::allow(&mut it.bus, desk, ">", &[0]);
         it.advance(1);
         it.run(1000);
@@ -217,13 +220,13 @@ fn a_busy_topic_comes_again_once_a_member_with_a_far_higher_number_is_refused() 
     let train = it.advance(2);
     let (now, desk, publisher) = (it.bus.now(), it.readers[0].node, &mut it.bus.feed(stray).publisher);
     let topic = publisher.declare(now, MESSAGES).unwrap();
-    publisher.publish(now, topic, &100_000_u64.to_le_bytes()).unwrap();
+    publisher.publish_numbered(now, now, topic, 100_000, b"").unwrap();
     it.readers[0].away_until = u64::MAX;
     (0..20).for_each(|_| _ = it.advance(1));
     it.bus.desk(desk).subscriber.consume_events(usize::MAX);
     crate::rights::allow(&mut it.bus, desk, ">", &[0]);
     (0..5).for_each(|_| _ = it.advance(1));
-    let (now, last) = (it.bus.now(), it.source.trains[train].last());
+    let (now, last) = (it.bus.now(), it.source.trains[train].positions.last().unwrap().number);
     let mut events = it.bus.desk(desk).subscriber.events(now);
     assert!(events.any(|it| matches!(it, lineside_proto::Event::Message(it) if it.seq.0 == last)));
 }
@@ -234,7 +237,7 @@ fn messages_come_again_once_a_member_with_a_far_higher_number_is_refused() {
     let train = it.advance(2);
     let (now, desk, publisher) = (it.bus.now(), it.readers[0].node, &mut it.bus.feed(stray).publisher);
     let topic = publisher.declare(now, MESSAGES).unwrap();
-    publisher.publish(now, topic, &100_000_u64.to_le_bytes()).unwrap();
+    publisher.publish_numbered(now, now, topic, 100_000, b"").unwrap();
     it.readers[0].away_until = u64::MAX;
     it.run(1000);
     crate::rights::allow(&mut it.bus, desk, ">", &[0]);
@@ -286,17 +289,6 @@ fn a_plain_publisher_that_is_briefly_unheard_beside_a_member_keeps_its_topic() {
 }
 
 #[test]
-fn a_new_watcher_does_not_show_a_topic_that_one_member_has_retired_and_another_keeps() {
-    tell(2, |it| {
-        it.advance(3);
-        it.end(STATE);
-        it.member(1).place += 1;
-        it.run(1500);
-        it.open_desks();
-    });
-}
-
-#[test]
 fn a_whole_train_in_a_lone_members_backlog_comes_though_its_name_was_used_before() {
     for wait in [1000, 15_000] {
         tell(1, |it| {
@@ -321,16 +313,15 @@ fn a_run_that_begins_like_the_last_comes_whole_though_a_spare_had_died() {
     it.run(500);
     it.kill(1);
     it.run(5000);
-    it.close(0);
+    it.begin_next_run(true);
     it.run(1000);
-    it.source.start_afresh(it.bus.ms);
     let (member, desk) = (it.start(0, 0).node, it.readers[0].node);
-    it.readers[0].away_until = u64::MAX;
+    (it.readers[0].away_until, it.members[0]) = (u64::MAX, None);
     for number in 1..=5_u64 {
         let (now, publisher) = (it.bus.now(), &mut it.bus.feed(member).publisher);
         let text = if number <= 2 { format!("{first}.{number}") } else { "other".into() };
         let topic = publisher.declare(now, MESSAGES).unwrap();
-        publisher.publish(now, topic, &[&number.to_le_bytes(), text.as_bytes()].concat()).unwrap();
+        publisher.publish_numbered(now, now, topic, number, text.as_bytes()).unwrap();
         it.run(150);
     }
     let now = it.bus.now();

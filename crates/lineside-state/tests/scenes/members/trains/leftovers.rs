@@ -1,29 +1,39 @@
 //! Trains that one member has done with, and a desk has yet to.
 
-use lineside_seeds::KnownBug;
+use super::cases::{SEEDS, STATE};
+use super::railway::Railway;
 
-use super::cases::{SEEDS, STATE, tell_with_seed};
-
+/// Member 1 lies that the retirement's number was unused. Nothing shows which member is right.
 #[test]
-fn a_watcher_that_starts_long_after_does_not_show_a_topic_that_one_member_has_retired_and_another_keeps() {
-    let bug = KnownBug::new("A late watcher shows a topic as live that one member has retired and another still has");
-    bug.breaks("an old picture is live", 4).in_seeds(SEEDS, |seed| {
-        tell_with_seed(seed, 2, |it| {
-            it.advance(3);
-            it.end(STATE);
-            it.member(1).place += 1;
-            it.run(8000);
-            it.open_desks();
-        });
-    });
+fn a_topic_that_one_member_has_retired_and_another_keeps_raises_an_alarm_and_is_not_live() {
+    for (seed, wait) in SEEDS.flat_map(|seed| [(seed, 1500), (seed, 8000)]) {
+        let mut it = Railway::with_members(seed, 2);
+        it.viewers.drain(..).for_each(|viewer| it.bus.kill(viewer.node));
+        it.advance(3);
+        it.member(1).leaves_out = Some(it.source.log.len());
+        it.end(STATE);
+        it.run(wait);
+        it.open_desks();
+        it.expect_disagreement();
+        it.run(1000);
+        for _ in 0..300 {
+            it.run(10);
+            assert!(it.viewers.iter().all(|viewer| it.bus.get(viewer.node, STATE, "k0").is_none_or(|it| !it.1)));
+        }
+        for viewer in &it.viewers {
+            let has_alarm = viewer.troubles.iter().any(|it| it.starts_with(&format!("{STATE} differs")));
+            assert!(has_alarm && !viewer.is_sound(&it.bus), "seed {seed} after {wait} ms: {:?}", viewer.troubles);
+        }
+        it.restart(1);
+        it.run(4000);
+        it.assert_all_is_well();
+    }
 }
 
 #[test]
 fn a_backlog_that_retires_a_name_and_uses_it_again_brings_the_retirement() {
-    let cases = [(true, 2, 700), (true, 0, 5000), (false, 2, 700), (false, 0, 700), (false, 2, 5000)];
-    let bug = KnownBug::new("A backlog that retires a name and uses it again brings no `Retired`");
-    bug.breaks("no retirement came", 1).in_cases(cases, |(is_hung, more, wait)| {
-        let mut it = super::railway::Railway::with_members(1, 1);
+    for (is_hung, more, wait) in [(true, 2, 700), (true, 0, 5000), (false, 2, 700), (false, 0, 700), (false, 2, 5000)] {
+        let mut it = Railway::with_members(1, 1);
         it.advance(5);
         if is_hung {
             it.member(0).is_hung = true
@@ -48,5 +58,5 @@ fn a_backlog_that_retires_a_name_and_uses_it_again_brings_the_retirement() {
         it.run(4000);
         it.assert_all_is_well();
         assert!(has_retired, "no retirement came");
-    });
+    }
 }

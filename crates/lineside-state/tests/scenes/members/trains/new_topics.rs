@@ -1,9 +1,8 @@
 //! What a complete watch says while a feed's new topic arrives.
 
-use lineside_seeds::KnownBug;
 use lineside_state::{Pace, Update};
 
-use super::cases::{SEEDS, STATE, tell_with_seed};
+use super::cases::{STATE, tell};
 use super::railway::Railway;
 
 /// Runs for a millisecond, and says whether the desk was told that the new topic is in step.
@@ -20,9 +19,7 @@ fn comes_into_step(railway: &mut Railway, desk: usize) -> bool {
 /// The first member lags, so the desk learns of the topic from a second, which has it only as a snapshot.
 #[test]
 fn a_watch_of_members_is_not_complete_while_a_new_topic_is_known_and_not_in_step() {
-    let bug = KnownBug::new("A watch is complete while a new topic is known but has no state yet");
-    bug.breaks("complete without the new topic", 4).in_seeds(SEEDS, |seed| {
-        tell_with_seed(seed, 1, |it| {
+    tell(1, |it| {
             let desk = it.bus.start_desk(Pace::Every);
             it.bus.desk(desk).leave_unread();
             let watch = it.bus.watch(desk, "s.>", &[]);
@@ -39,6 +36,5 @@ fn a_watch_of_members_is_not_complete_while_a_new_topic_is_known_and_not_in_step
                 wrong_ms += u32::from(is_complete && it.bus.desk(desk).subscriber.freshness(now, STATE).is_some());
             }
             assert!(wrong_ms == 0, "complete without the new topic for {wrong_ms} ms");
-        });
     });
 }

@@ -3,7 +3,7 @@
 use lineside_state::Pace;
 
 use super::reader::Reader;
-use super::source::{Member, Source};
+use super::source::{Member, Source, Start};
 use super::viewer::Viewer;
 use crate::bus::Bus;
 
@@ -13,10 +13,8 @@ pub struct Railway {
     pub members: [Option<Member>; 3],
     pub readers: Vec<Reader>,
     pub viewers: Vec<Viewer>,
-    /// By member, whether its last process was killed.
-    has_died: [bool; 3],
-    /// A reader is judged only by what can have reached it. `journal/proving-lives.md` says where that differs.
-    pub asks_only_the_possible: bool,
+    /// Only members without state can miss part of their source.
+    pub has_state: bool,
 }
 
 impl Railway {
@@ -24,29 +22,53 @@ impl Railway {
     pub fn new(seed: u64) -> Self {
         let mut bus = Bus::new(seed);
         bus.start_feed("bystander");
-        let (source, members, readers, viewers, has_died) = Default::default();
-        Self { bus, source, members, readers, viewers, has_died, asks_only_the_possible: false }
+        let (members, readers, viewers) = Default::default();
+        Self { bus, source: Source::new(), members, readers, viewers, has_state: true }
     }
 
     /// With so many members, and desks that have met them.
     pub fn with_members(seed: u64, count: usize) -> Self {
-        let mut railway = Self::new(seed);
-        for index in 0..count {
-            railway.start(index, 0);
-            let phase = railway.bus.dice.u64(..50);
-            railway.run(phase);
-        }
-        railway.run(300);
-        railway.open_desks();
-        railway.run(1000);
-        railway
+        Self::new(seed).populated(count)
     }
 
-    /// A subscriber, a watcher and a live map.
+    /// The same for a source that has only messages.
+    pub fn without_state(seed: u64, count: usize) -> Self {
+        Self { has_state: false, ..Self::new(seed) }.populated(count)
+    }
+
+    fn populated(mut self, count: usize) -> Self {
+        for index in 0..count {
+            self.start(index, 0);
+            let phase = self.bus.dice.u64(..50);
+            self.run(phase);
+        }
+        self.run(300);
+        self.open_desks();
+        self.run(1000);
+        self
+    }
+
+    /// A subscriber, and for state a watcher and a live map.
     pub fn open_desks(&mut self) {
-        self.readers.push(Reader::start(&mut self.bus));
-        self.viewers.push(Viewer::start(&mut self.bus, Pace::Every, &["feed"]));
-        self.viewers.push(Viewer::start(&mut self.bus, Pace::Latest, &[]));
+        self.readers.push(Reader::start(&mut self.bus, &self.source));
+        if self.has_state {
+            self.viewers.push(Viewer::start(&mut self.bus, Pace::Every, &["feed"]));
+            self.viewers.push(Viewer::start(&mut self.bus, Pace::Latest, &[]));
+        }
+    }
+
+    /// The first reader subscribes to all messages, in place of its last such subscription.
+    pub fn subscribe(&mut self, rewind_ms: u64) {
+        self.readers[0].subscribe(&mut self.bus, &self.source, rewind_ms, None);
+    }
+
+    pub fn unsubscribe(&mut self) {
+        self.readers[0].unsubscribe(&mut self.bus, &self.source);
+    }
+
+    pub fn expect_disagreement(&mut self) {
+        self.readers.iter_mut().for_each(|it| it.expects_disagreement = true);
+        self.viewers.iter_mut().for_each(|it| it.expects_disagreement = true);
     }
 
     pub fn desks(&self) -> Vec<usize> {
@@ -59,9 +81,21 @@ impl Railway {
     }
 
     pub fn start_loading(&mut self, index: usize, back: usize, is_complete: bool) -> &mut Member {
-        let place = self.source.log.len().saturating_sub(back).max(self.source.first);
-        self.has_died[index] = false;
-        self.members[index].insert(Member::start(&mut self.bus, &self.source, index, place, is_complete))
+        let place = self.source.log.len().saturating_sub(back).max(self.source.first());
+        self.start_so(index, Start { place, has_state: self.has_state, is_loading: !is_complete, ..Start::default() })
+    }
+
+    pub fn start_so(&mut self, index: usize, start: Start) -> &mut Member {
+        self.members[index].insert(Member::start(&mut self.bus, &self.source, index, start))
+    }
+
+    /// The source begins its numbers again. Its members finish their run and close, or else die.
+    pub fn begin_next_run(&mut self, closes: bool) {
+        self.source.start_afresh(self.bus.ms);
+        for index in 0..self.members.len() {
+            self.members[index].iter_mut().filter(|_| closes).for_each(|it| it.run(&mut self.bus, &self.source));
+            if closes { self.close(index) } else { self.kill(index) }
+        }
     }
 
     pub fn member(&mut self, index: usize) -> &mut Member {
@@ -71,7 +105,6 @@ impl Railway {
     pub fn kill(&mut self, index: usize) {
         if let Some(member) = self.members[index].take() {
             self.bus.kill(member.node);
-            self.has_died[index] = true;
         }
     }
 
@@ -81,15 +114,6 @@ impl Railway {
             let now = self.bus.now();
             self.bus.feed(member.node).publisher.note_closing(now);
             self.bus.close(member.node);
-        }
-        if self.members.iter().all(Option::is_none) && !self.has_died.contains(&true) {
-            self.readers.iter_mut().for_each(Reader::note_that_all_have_closed);
-            self.viewers.iter_mut().for_each(|it| it.may_go_back = true);
-        } else if self.asks_only_the_possible {
-            let unclosed = (0..3).filter(|&it| self.has_died[it] || self.members[it].is_some());
-            let unclosed = Vec::from_iter(unclosed.map(|it| format!("feed/{it}")));
-            let unaware = self.readers.iter_mut().filter(|it| !unclosed.iter().any(|name| it.members.contains(name)));
-            unaware.for_each(Reader::note_that_all_have_closed);
         }
     }
 
@@ -112,6 +136,7 @@ impl Railway {
 
     /// Makes so many numbers of the running train of this name, or of a new one.
     pub fn make(&mut self, name: &str, count: u64) -> usize {
+        assert!(self.has_state || !name.starts_with('s'));
         let train = self.source.running(name).unwrap_or_else(|| self.source.begin(self.bus.ms, name));
         (0..count).for_each(|_| self.source.make(self.bus.ms, train));
         train
@@ -123,11 +148,8 @@ impl Railway {
 
     pub fn run(&mut self, millis: u64) {
         for _ in 0..millis {
-            self.members.iter_mut().flatten().for_each(|it| it.run(&mut self.bus, &mut self.source));
+            self.members.iter_mut().flatten().for_each(|it| it.run(&mut self.bus, &self.source));
             self.bus.run(1);
-            if self.asks_only_the_possible {
-                self.readers.iter_mut().for_each(|it| it.allow_for_the_unheard(&self.bus, &self.source, &self.members));
-            }
             self.readers.iter_mut().for_each(|it| it.run(&mut self.bus, &self.source));
             self.viewers.iter_mut().for_each(|it| it.run(&mut self.bus, &self.source));
         }
@@ -141,7 +163,7 @@ impl Railway {
 
     /// Every desk has been told all that it is owed, and shows the source's state as live.
     pub fn assert_all_is_well(&mut self) {
-        self.readers.iter_mut().for_each(|it| it.assert_has_all(&self.source));
+        self.readers.iter_mut().for_each(|it| it.assert_has_all(&self.source, self.bus.ms));
         self.viewers.iter().for_each(|it| it.assert_has_all(&self.bus, &self.source));
     }
 }

@@ -1,299 +1,372 @@
-//! A subscriber to the trains' messages, whose every event is held against the source.
+//! A subscriber, whose events are put to the oracle as an application sees them.
+//!
+//! An application is not told where a subscription starts, nor which names have cursors of their own. So it is owed
+//! everything from the latest start that would be right, and a notice for `>` stands only for the names of which it
+//! has had no message since their last break. Once it is told that it is current, it is owed all of its rewinds too.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lineside_proto::{Cause, Event, Loss, Message, SubscriptionId, TopicId};
-use lineside_state::Pace;
+use lineside_merge::{Cause as Why, MemberId, Position};
+use lineside_oracle::{About, Body, Entitlement, Item, Judge, Name, Request, Scale, Verdict, View, require};
+use lineside_proto::{Cause, Event, Loss, SubscriptionId};
+use lineside_state::{Change, Pace};
 
-use super::source::{Member, Source, Train, WITHIN_MS, origin_of};
+use super::source::{MOST_LAG_MS, SCALE, Source, body_of, name_of, origin_of};
+use super::spoilt::Spoiler;
 use crate::bus::{Bus, SHOWS_ALL};
 
-/// `behind_after`, the 25 ms that the promise allows, and the time between looks.
-pub const MOST_LAG_MS: u64 = 285;
+/// The scenes say what faults leave a desk entitled to, by its `troubles`.
+pub const UNENTITLED: Entitlement = Entitlement { loses_nothing: false, current_from: u64::MAX };
 
-/// No member is cut off for longer.
-const LONGEST_CUT_MS: u64 = 12_000;
-
-struct Notice {
-    ms: u64,
-    first: u64,
-    last: Option<u64>,
-    /// It is for a subscription that ended, and so says nothing of what is published from this time on.
-    dropped_at: Option<u64>,
-}
-
-#[derive(Default)]
-struct Name {
-    /// The train and number of its last message.
-    last_message: Option<(usize, u64)>,
-    /// The last number that was delivered or named, since numbers could last begin again.
-    cursor: u64,
-    /// A train of it ended between two subscriptions, and events of that may still have been waiting.
-    has_ended_unseen: bool,
-    notices: Vec<Notice>,
-    is_behind: bool,
-}
-
-#[derive(Default)]
 pub struct Reader {
     pub node: usize,
     /// Its application takes no events until then.
     pub away_until: u64,
-    subscription: Option<SubscriptionId>,
-    subscribed_at: u64,
-    unsubscribed_at: u64,
-    /// What the source made and a member published in one of these times is owed.
-    owed: Vec<Range<u64>>,
-    names: BTreeMap<String, Name>,
+    /// And only so many in a millisecond.
+    pub pace: usize,
+    pub spoiler: Spoiler,
+    judge: Judge,
+    /// The subscription to all messages.
+    main: Option<SubscriptionId>,
+    /// The topics that are behind, among them `>`.
+    behind: BTreeSet<String>,
+    /// By name, where an open notice began, if nothing has been told since. It stands if the run then closes.
+    tails: Vec<Option<Position>>,
+    /// A notice in the queue has said that whole runs may have been missed, from this one on.
+    missed_from: Option<u64>,
+    /// The notices of the call to `unsubscribe` that is being read.
+    parting: Vec<(Option<Name>, Position)>,
+    /// Trains and their numbers.
     pub delivered: BTreeSet<(usize, u64)>,
-    trains: BTreeMap<TopicId, usize>,
-    pub retired: BTreeSet<usize>,
-    /// Every member has closed since its last message, so that a new epoch may repeat the last.
-    has_closed: bool,
+    /// Each notice's topic, the position before its first, and its last.
+    pub notices: Vec<(String, Position, Option<u64>, Cause)>,
     pub epochs: usize,
-    /// When it first heard of the feed.
-    met_at: Option<u64>,
-    /// From each `Closed` of the feed to its next epoch. A member that has been unheard for a window is then taken for dead.
-    closed: Vec<Range<u64>>,
-    /// By train, the number up to which all that is owed has been told.
-    settled: BTreeMap<usize, u64>,
-    /// The members that it has been told of.
-    pub members: BTreeSet<String>,
-    /// The times in which it could hear no member, if it is allowed for those.
-    outages: Vec<Range<u64>>,
-    /// If so, whether the feed has closed. A notice may then name a number that an earlier run had too.
-    is_in_a_later_run: bool,
-    /// The epoch that has closed may yet be told as new. Only the one after that may repeat it.
-    is_close_untold: bool,
     /// Each loss and `Behind`.
     pub troubles: Vec<String>,
+    /// Its members tell lies, so they may be said to disagree.
+    pub expects_disagreement: bool,
+}
+
+/// Panics with the rule's name first, by which a search sorts its failures.
+#[track_caller]
+pub fn enforce(verdict: Verdict, node: usize, ms: u64) {
+    if let Err(breach) = verdict {
+        panic!("{:?}: desk {node} at {ms}: {}", breach.rule, breach.detail);
+    }
+}
+
+pub fn scale_of(bus: &Bus) -> Scale {
+    Scale { window: bus.settings.window.as_millis() as u64, ..SCALE }
+}
+
+/// The oracle's patterns are prefixes.
+pub fn pattern_of(prefix: &str) -> String {
+    if prefix.is_empty() || prefix.ends_with('.') { format!("{prefix}>") } else { prefix.into() }
 }
 
 impl Reader {
-    pub fn start(bus: &mut Bus) -> Self {
+    pub fn start(bus: &mut Bus, source: &Source) -> Self {
         let node = bus.start_desk(Pace::Every);
         bus.desk(node).leave_unread();
-        let mut reader = Self { node, ..Self::default() };
-        reader.subscribe(bus, 0, None);
+        let mut reader = Self {
+            node,
+            away_until: 0,
+            pace: usize::MAX,
+            spoiler: Spoiler::default(),
+            judge: Judge::new(scale_of(bus), UNENTITLED),
+            main: None,
+            behind: BTreeSet::new(),
+            tails: vec![None; SCALE.names.len()],
+            missed_from: None,
+            parting: Vec::new(),
+            delivered: BTreeSet::new(),
+            notices: Vec::new(),
+            epochs: 0,
+            troubles: Vec::new(),
+            expects_disagreement: false,
+        };
+        reader.subscribe(bus, source, 0, None);
         reader
     }
 
-    pub fn subscribe(&mut self, bus: &mut Bus, rewind_ms: u64, max_age_ms: Option<u64>) {
-        let (now, subscriber) = (bus.now(), &mut bus.desk(self.node).subscriber);
-        let id = match max_age_ms {
-            Some(age) => subscriber.subscribe_within(now, "m.>", Duration::from_millis(age)),
-            None => subscriber.subscribe(now, "m.>", Duration::from_millis(rewind_ms)),
-        };
-        if self.subscription.is_none() {
-            // Trains may have ended meanwhile.
-            self.names.values_mut().for_each(|it| it.cursor = 0);
-        }
-        let earlier = self.subscription.replace(id.unwrap()).inspect(|&it| _ = subscriber.unsubscribe(now, it));
-        let owed_from = (bus.ms + 1).saturating_sub(rewind_ms);
-        if earlier.is_some() {
-            // Its notice stands only for what the new one is not owed.
-            self.unsubscribed_at = self.unsubscribed_at.max(owed_from);
-        }
-        self.owed.push(owed_from..u64::MAX);
-        self.settled.clear();
-        self.subscribed_at = bus.ms;
+    /// Subscribes to all messages, and then ends any earlier such subscription.
+    pub fn subscribe(&mut self, bus: &mut Bus, source: &Source, rewind_ms: u64, max_age_ms: Option<u64>) {
+        let id = self.add_subscription(bus, source, "m.", (rewind_ms, max_age_ms));
+        self.main.replace(id).into_iter().for_each(|earlier| self.end_subscription(bus, source, earlier));
     }
 
-    pub fn unsubscribe(&mut self, bus: &mut Bus) {
-        let (now, ms) = (bus.now(), bus.ms);
-        self.subscription.take().into_iter().for_each(|id| _ = bus.desk(self.node).subscriber.unsubscribe(now, id));
-        self.unsubscribed_at = ms;
-        // A member that hangs within its pledge hides as much again.
-        self.owed.iter_mut().for_each(|it| it.end = it.end.min(ms.saturating_sub(250 + WITHIN_MS)));
-        self.names.iter_mut().for_each(|(name, it)| it.is_behind &= name == Loss::UNNAMED);
+    pub fn unsubscribe(&mut self, bus: &mut Bus, source: &Source) {
+        self.main.take().into_iter().for_each(|id| self.end_subscription(bus, source, id));
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.subscription.is_some()
+        self.main.is_some()
+    }
+
+    /// Those besides the one to all messages.
+    pub fn other_subscriptions(&self) -> Vec<SubscriptionId> {
+        let all = self.judge.accounts.subscriptions.iter().map(|it| SubscriptionId(it.request.id.0));
+        all.filter(|&it| Some(it) != self.main).collect()
+    }
+
+    pub fn add_subscription(
+        &mut self,
+        bus: &mut Bus,
+        source: &Source,
+        prefix: &'static str,
+        (rewind_ms, max_age): (u64, Option<u64>),
+    ) -> SubscriptionId {
+        let (now, ms, subscriber) = (bus.now(), bus.ms, &mut bus.desk(self.node).subscriber);
+        let id = match max_age {
+            Some(age) => subscriber.subscribe_within(now, &pattern_of(prefix), Duration::from_millis(age)),
+            None => subscriber.subscribe(now, &pattern_of(prefix), Duration::from_millis(rewind_ms)),
+        };
+        let (id, since) = (id.unwrap(), ms.saturating_sub(rewind_ms));
+        let request = Request { id: lineside_merge::SubscriptionId(id.0), pattern: prefix, made_at: ms, since, max_age };
+        SHOWS_ALL.then(|| println!("{ms} desk {} {request:?}", self.node));
+        enforce(self.judge.read(&source.truth, Item::Subscribed(request)), self.node, ms);
+        id
+    }
+
+    /// The application then reads all that waits, which tells it the call's place among its events.
+    pub fn end_subscription(&mut self, bus: &mut Bus, source: &Source, id: SubscriptionId) {
+        let (now, ms) = (bus.now(), bus.ms);
+        SHOWS_ALL.then(|| println!("{ms} desk {} ends {id:?}", self.node));
+        assert!(bus.desk(self.node).subscriber.unsubscribe(now, id));
+        let accounts = &mut self.judge.accounts;
+        let ended = accounts.subscriptions.iter().find(|it| it.request.id.0 == id.0).unwrap().request;
+        let names = Vec::from_iter(SCALE.matching(ended.pattern).map(|it| (it, accounts.wanting(it).count() == 1)));
+        for &(name, _) in names.iter().filter(|it| it.1) {
+            let account = &mut accounts.names[name];
+            (account.stops_unread, account.withdrawn) = (1, source.truth.top());
+            self.behind.remove(SCALE.names[name]);
+        }
+        self.read(bus, source, usize::MAX);
+        enforce(self.part(source, ms, ended, &names), self.node, ms);
     }
 
     pub fn is_behind(&self, name: &str) -> bool {
-        self.names.get(name).is_some_and(|it| it.is_behind)
+        self.behind.contains(name)
+    }
+
+    /// Whether it has had a notice for a topic that begins just before this position of it, and whether that is open.
+    pub fn notice_from(&self, source: &Source, topic: &str, position: Position) -> Option<bool> {
+        let begins_there = |after: Position| {
+            after.run == position.run
+                && (topic == Loss::UNNAMED && after < position
+                    || topic != Loss::UNNAMED && source.truth.between(name_of(topic), after, position).eq([position]))
+        };
+        self.notices.iter().find(|it| it.0 == topic && begins_there(it.1)).map(|it| it.2.is_none())
     }
 
     pub fn run(&mut self, bus: &mut Bus, source: &Source) {
-        let (now, ms) = (bus.now(), bus.ms);
-        if ms < self.away_until || bus.nodes[self.node].is_paused {
-            return;
-        }
-        let subscriber = &mut bus.desk(self.node).subscriber;
-        subscriber.check_freshness(now);
-        let count = subscriber.events(now).map(|event| self.take(ms, event, source)).count();
-        subscriber.consume_events(count);
-        if ms.is_multiple_of(50)
-            && ms > self.subscribed_at + MOST_LAG_MS
-            && self.is_subscribed()
-            && !self.is_behind(Loss::UNNAMED)
-        {
-            let from = self.owed.last().map_or(0, |it| it.start);
-            for (id, number, at) in self.untold(source, from) {
-                let is_excused = ms <= at + MOST_LAG_MS + WITHIN_MS || self.is_behind(&source.trains[id].name);
-                assert!(
-                    is_excused || self.met_at.is_none_or(|it| at < it),
-                    "current without a message: {id}.{number} at {ms}, desk {}",
-                    self.node
-                );
+        if bus.ms >= self.away_until && !bus.nodes[self.node].is_paused {
+            let has_read_all = self.read(bus, source, self.pace);
+            if bus.ms.is_multiple_of(10) {
+                enforce(self.look(source, bus.ms, has_read_all), self.node, bus.ms);
             }
-        }
-    }
-
-    /// No `Retired` is owed from between two subscriptions. A notice for `>` lasts as long as its outage.
-    pub fn allow_for_the_unheard(&mut self, bus: &Bus, source: &Source, members: &[Option<Member>]) {
-        if !self.is_subscribed() {
-            let ended = source.trains.iter().filter(|it| it.ended_at == Some(bus.ms - 1));
-            ended.for_each(|it| self.names.entry(it.name.clone()).or_default().has_ended_unseen = true);
-        }
-        self.is_in_a_later_run |= self.has_closed;
-        let is_away = |node: usize| bus.nodes[node].is_cut || bus.nodes[node].is_paused;
-        if is_away(self.node) || members.iter().flatten().all(|it| is_away(it.node)) {
-            let start = self.outages.pop_if(|it| it.end == bus.ms).map_or(bus.ms, |it| it.start);
-            self.outages.push(start..bus.ms + 1);
         }
     }
 
     /// Once all is well again.
-    pub fn assert_has_all(&mut self, source: &Source) {
-        assert_eq!(self.untold(source, 0), [], "neither delivered nor named, desk {}", self.node);
-        let behind = Vec::from_iter(self.names.iter().filter(|it| it.1.is_behind).map(|it| it.0));
-        assert!(behind.is_empty(), "behind for good: {behind:?}");
+    pub fn assert_has_all(&mut self, source: &Source, ms: u64) {
+        assert!(self.behind.is_empty(), "NeedlessBehind: desk {} has {:?} behind for good", self.node, self.behind);
+        let verdict = (0..SCALE.names.len()).try_for_each(|name| self.require_all(source, name, source.truth.top()));
+        enforce(verdict, self.node, ms);
     }
 
-    fn take(&mut self, ms: u64, event: Event<'_>, source: &Source) {
-        if *SHOWS_ALL {
-            match event {
-                Event::Message(it) => println!("{ms} desk {} {} {:?}", self.node, it.topic, origin_of(it.payload)),
-                _ => println!("{ms} desk {} {event:?}", self.node),
+    /// Says whether that was all.
+    fn read(&mut self, bus: &mut Bus, source: &Source, most: usize) -> bool {
+        let (now, ms, subscriber) = (bus.now(), bus.ms, &mut bus.desk(self.node).subscriber);
+        subscriber.check_freshness(now);
+        let (events, mut left) = (subscriber.events(now), most);
+        let waiting = events.len();
+        let mut count = 0;
+        for event in events {
+            if !event.overtakes() && std::mem::replace(&mut left, left.saturating_sub(1)) == 0 {
+                break;
             }
+            SHOWS_ALL.then(|| match event {
+                Event::Message(it) => println!("{ms} desk {} {} {}.{}", self.node, it.topic, it.source.epoch.0, it.seq),
+                _ => println!("{ms} desk {} {event:?}", self.node),
+            });
+            for event in self.spoiler.event(event) {
+                enforce(self.take(source, ms, event), self.node, ms);
+            }
+            count += 1;
         }
+        subscriber.consume_events(count);
+        self.missed_from.take_if(|_| count == waiting);
+        count == waiting
+    }
+
+    fn take(&mut self, source: &Source, ms: u64, event: Event<'_>) -> Verdict {
         match event {
-            Event::Message(it) => self.take_message(ms, &it, source),
-            // It gives nothing up, so all that was owed must still be told.
-            Event::Loss(it) if it.cause == Cause::Overdue => {
-                self.troubles.push(format!("{} overdue at {ms}", it.stream))
+            Event::Message(it) if it.source.publisher == "feed" => {
+                let origin = origin_of(Change::of(&it).map_or(it.payload, |it| it.value.unwrap()));
+                let is_warned = self.is_behind(it.topic) || self.is_behind(Loss::UNNAMED);
+                require!(is_warned || it.age.as_millis() as u64 <= MOST_LAG_MS, OldButCurrent, it);
+                self.delivered.insert(origin);
+                self.deliver(source, it.topic, Position::new(it.source.epoch.0, it.seq.0), Some(body_of(origin)))?;
+            }
+            Event::Retired(it) if it.source.publisher == "feed" => {
+                self.deliver(source, it.topic, Position::new(it.source.epoch.0, it.seq.0), None)?;
+            }
+            Event::Message(lineside_proto::Message { source: from, .. }) => {
+                require!(!from.publisher.starts_with("feed/"), MadeUp, event);
             }
             Event::Loss(it) => {
-                let (name, first, last) =
-                    (self.names.entry(it.stream.into()).or_default(), it.first.0, it.last.map(|it| it.0));
-                if let Some(last) = last.filter(|_| it.cause != Cause::Overtaken) {
-                    assert!(name.cursor < first && first <= last, "a notice is out of its place: {it:?} at {ms}");
-                    name.cursor = last;
-                } else if let Some(((train, _), last)) = name.last_message.zip(last)
-                    && source.trains.iter().filter(|train| train.name == it.stream).count() == 1
-                    && !self.is_in_a_later_run
-                {
-                    assert!(
-                        self.delivered.range((train, first)..=(train, last)).count() == 0,
-                        "named though delivered: {it:?}"
-                    );
-                }
-                let dropped_at = (it.cause == Cause::Unsubscribed).then_some(self.unsubscribed_at);
-                name.notices.push(Notice { ms, first, last, dropped_at });
-                self.troubles.push(format!("{} {first}..{last:?} {:?} at {ms}", it.stream, it.cause));
-            }
-            Event::Retired(it) => {
-                self.names.entry(it.topic.into()).or_default().cursor = 0;
-                if let Some(&train) = self.trains.get(&it.topic_id) {
-                    assert!(source.trains[train].ended_at.is_some(), "a running train is retired: {train} at {ms}");
-                    assert!(self.retired.insert(train), "retired twice: {train} at {ms}");
+                self.troubles.push(format!("{} {}..{:?} {:?} at {ms}", it.stream, it.first, it.last, it.cause));
+                if it.source.publisher == "feed" {
+                    self.take_loss(source, it)?;
                 }
             }
-            Event::NewEpoch(it) if it.publisher == "feed" => {
+            Event::Blackout(_) => self.miss_runs(source, 0),
+            Event::NewEpoch(it) if it.publisher == "feed" && it.epoch.0 < 1 << 32 => {
                 self.epochs += 1;
-                self.met_at.get_or_insert(ms);
-                self.closed.iter_mut().for_each(|it| it.end = it.end.min(ms));
-                self.names.values_mut().for_each(|it| it.cursor = 0);
-                if std::mem::take(&mut self.has_closed) {
-                    self.names.values_mut().for_each(|it| it.last_message = None);
-                    self.retired.clear();
+                self.settle_missed_runs(source, Position::start_of(it.epoch.0));
+                self.judge.read(&source.truth, Item::NewRun(it.epoch.0))?;
+                self.judge.accounts.names.iter_mut().for_each(|it| it.is_open = false);
+            }
+            Event::Closed(it) if it.publisher == "feed" && it.epoch.0 < 1 << 32 => {
+                for (name, tail) in self.tails.iter_mut().enumerate() {
+                    let after = tail.take().unwrap_or(Position::end_of(it.epoch.0));
+                    self.judge.accounts.settle(&source.truth, name, after, Position::end_of(it.epoch.0));
                 }
-            }
-            Event::Closed(it) if it.publisher == "feed" => {
-                self.closed.push(ms - 100..u64::MAX);
-                self.has_closed |= self.is_in_a_later_run && std::mem::take(&mut self.is_close_untold);
-            }
-            Event::NewEpoch(it) if it.publisher.starts_with("feed/") => {
-                self.members.insert(it.publisher.into());
+                self.judge.read(&source.truth, Item::Closed(it.epoch.0))?;
             }
             Event::Behind(it) => {
-                let was_behind = std::mem::replace(&mut self.names.entry(it.topic.into()).or_default().is_behind, true);
-                assert!(!was_behind, "behind twice: {} at {ms}", it.topic);
+                assert!(self.behind.insert(it.topic.into()), "behind twice: {} at {ms}", it.topic);
                 self.troubles.push(format!("{} behind at {ms}", it.topic));
             }
-            Event::Current(it) => self.names.entry(it.topic.into()).or_default().is_behind = false,
-            Event::Disagreement(it) => self.troubles.push(format!("{} {} differs at {ms}", it.topic, it.seq)),
+            Event::Current(it) => _ = self.behind.remove(it.topic),
+            Event::Disagreement(it) => {
+                self.troubles.push(format!("{} {} differs at {ms}", it.topic, it.seq));
+                require!(self.expects_disagreement, FalseDisagreement, it);
+            }
             _ => {}
         }
+        Ok(())
     }
 
-    pub fn note_that_all_have_closed(&mut self) {
-        (self.has_closed, self.is_close_untold) = (true, true);
+    fn deliver(&mut self, source: &Source, topic: &str, position: Position, body: Body) -> Verdict {
+        let name = name_of(topic);
+        self.judge.accounts.owe_from(&source.truth, name, Position::new(position.run, position.number.saturating_sub(1)));
+        self.judge.read(&source.truth, Item::Delivered { name, position, body, member: MemberId(0) })?;
+        (self.judge.accounts.names[name].is_open, self.tails[name]) = (body.is_some(), None);
+        Ok(())
     }
 
-    fn take_message(&mut self, ms: u64, message: &Message<'_>, source: &Source) {
-        let (train, number) = origin_of(message.payload);
-        let is_warned = !self.is_subscribed() || self.is_behind(message.topic) || self.is_behind(Loss::UNNAMED);
-        let name = self.names.entry(message.topic.into()).or_default();
-        assert_eq!(
-            (message.source.publisher, message.topic, message.seq.0),
-            ("feed", &source.trains[train].name[..], number)
-        );
-        assert!(name.last_message < Some((train, number)), "twice or out of order: {train}.{number} at {ms}");
-        let is_of_this_subscription = source.trains[train].ended_at.is_none_or(|at| at > self.subscribed_at);
-        let is_first_since = is_of_this_subscription && std::mem::take(&mut name.has_ended_unseen);
-        assert!(name.cursor < number || is_first_since, "numbers begin again unsaid: {train}.{number} at {ms}");
-        assert!(!self.retired.contains(&train), "a message follows its train's end: {train}.{number} at {ms}");
-        assert!(
-            is_warned || message.age.as_millis() as u64 <= MOST_LAG_MS,
-            "an old message is current: {train}.{number} at {ms}"
-        );
-        (name.last_message, name.cursor) = (Some((train, number)), number);
-        self.delivered.insert((train, number));
-        self.trains.insert(message.topic_id, train);
-    }
-
-    /// For each train, its first number that was published from this time on, is owed and has not been told, and the time of that.
-    fn untold(&mut self, source: &Source, from: u64) -> Vec<(usize, u64, u64)> {
-        let mut untold = Vec::new();
-        for (id, train) in source.trains.iter().enumerate().filter(|it| !it.1.keeps_state()) {
-            let settled = self.settled.get(&id).copied().filter(|_| from > 0).unwrap_or(0);
-            let mut owed = train.published_at.range(settled + 1..).filter(|(n, at)| {
-                **at >= from && self.owed.iter().any(|it| it.contains(at) && it.contains(&train.made_at[**n as usize]))
-            });
-            match owed.find(|&(&number, &at)| {
-                !self.delivered.contains(&(id, number)) && !self.is_named((id, train), number, at)
-            }) {
-                Some((&number, &at)) => untold.push((id, number, at)),
-                None => _ = self.settled.insert(id, train.published_at.last_key_value().map_or(0, |it| *it.0)),
+    fn take_loss(&mut self, source: &Source, loss: Loss<'_>) -> Verdict {
+        let (run, truth, accounts) = (loss.source.epoch.0, &source.truth, &mut self.judge.accounts);
+        let (name, after) = ((loss.stream != Loss::UNNAMED).then(|| name_of(loss.stream)), Position::new(run, loss.first.0 - 1));
+        let through = Position::new(run, loss.last.map_or(Position::END, |it| it.0));
+        self.notices.push((loss.stream.into(), after, loss.last.map(|it| it.0), loss.cause));
+        let has_own_pattern = name.is_some_and(|it| accounts.wanting(it).any(|sub| sub.request.pattern == SCALE.names[it]));
+        let about = name.map_or(About::Unknown(None), About::Topic);
+        match (loss.cause, loss.last) {
+            (Cause::Unsubscribed, _) => self.parting.push((name, after)),
+            (Cause::Overtaken, _) => {
+                let about = if has_own_pattern { About::Unknown(name) } else { about };
+                self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;
+            }
+            // It names what the desk's own list kept from it, wherever that was.
+            (Cause::Refused, Some(_)) => accounts.names_of(about).into_iter().for_each(|it| accounts.settle(truth, it, after, through)),
+            (cause, Some(_)) => {
+                if let Some(name) = name {
+                    accounts.owe_from(truth, name, after);
+                    (accounts.names[name].is_open, self.tails[name]) = (false, None);
+                }
+                let cause = if cause == Cause::TooOld { Why::TooOld } else { Why::Expired };
+                self.judge.read(truth, Item::Loss { about, after, through, cause })?;
+            }
+            (cause, None) => {
+                let is_of_runs = name.is_none() && after.number == 0 && cause == Cause::PublisherGone;
+                let about = if is_of_runs && run != accounts.run { About::Feed } else { about };
+                for name in accounts.names_of(about).into_iter().filter(|_| cause != Cause::Overdue && run == accounts.run) {
+                    self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after)));
+                }
+                self.judge.read(truth, Item::OpenLoss { about, after, cause: Why::Stalled })?;
+                if is_of_runs {
+                    self.miss_runs(source, run);
+                }
             }
         }
-        untold
+        Ok(())
     }
 
-    /// A member that has been given up may go on publishing unheard, so an open notice can come before what it stands for.
-    fn is_named(&self, (id, train): (usize, &Train), number: u64, published_at: u64) -> bool {
-        let is_in_force = |it: &&Notice| it.dropped_at.is_none_or(|at| published_at < at);
-        let notices = |name: &str| self.names.get(name).into_iter().flat_map(|it| &it.notices).filter(is_in_force);
-        let made_at = train.made_at[number as usize];
-        let names_it = |it: &Notice| match it.last {
-            Some(last) => it.ms >= made_at && (it.first..=last).contains(&number),
-            None if it.ms >= made_at => it.first <= number || self.delivered.range((id, 0)..(id, number)).count() == 0,
-            None => it.first <= number && self.delivered.range((id, it.first)..(id, number)).count() == 0,
-        };
-        let lasts = |notice: &Notice| {
-            notice.ms + LONGEST_CUT_MS >= published_at
-                || self.outages.iter().any(|it| it.contains(&notice.ms) && it.contains(&published_at))
-        };
-        let is_unknown = || self.delivered.range((id, 0)..(id, number)).count() == 0;
-        self.closed.iter().any(|it| it.contains(&published_at))
-            || self.outages.first().is_some_and(|it| it.start <= self.owed[0].start && it.contains(&published_at))
-            || notices(&train.name).any(names_it)
-            || (notices(Loss::UNNAMED).any(lasts) && is_unknown())
+    /// Such a notice overtakes the queue, so it may be for runs that lie between the events which wait.
+    fn miss_runs(&mut self, source: &Source, first: u64) {
+        self.missed_from = Some(self.missed_from.map_or(first, |it| it.min(first)));
+        let (run, is_closed) = (self.judge.accounts.run, self.judge.accounts.is_closed);
+        self.settle_missed_runs(source, if is_closed { Position::end_of(run) } else { Position::start_of(run) });
+    }
+
+    /// A run that was announced has been held to its account at its `Closed`, so this excuses only rewinds into it.
+    fn settle_missed_runs(&mut self, source: &Source, through: Position) {
+        for name in 0..SCALE.names.len() {
+            let after = self.missed_from.map_or(through, Position::start_of);
+            self.judge.accounts.settle(&source.truth, name, after, through);
+        }
+    }
+
+    /// Judges the end of a subscription. `names` are those that it matched, each with whether it has stopped.
+    fn part(&mut self, source: &Source, ms: u64, ended: Request, names: &[(Name, bool)]) -> Verdict {
+        let (truth, parting) = (&source.truth, std::mem::take(&mut self.parting));
+        let mut going_on = Vec::new();
+        for &(name, has_stopped) in names {
+            let account = &mut self.judge.accounts.names[name];
+            if !has_stopped {
+                going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from));
+                continue;
+            }
+            (account.is_open, self.tails[name]) = (false, None);
+            let own = Vec::from_iter(parting.iter().filter(|it| it.0 == Some(name)).map(|it| it.1));
+            let of_any = parting.iter().filter(|it| it.0.is_none() && own.is_empty()).map(|it| it.1).min();
+            for after in own.into_iter().chain(of_any) {
+                // One that begins at a run's start is also for any run before, which it has no numbers for.
+                let after = if after.number == 0 { Position::ORIGIN } else { after };
+                self.judge.read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
+            }
+        }
+        let stale_at = ms.saturating_sub(SCALE.stale_after);
+        let stale_through = if self.epochs > 0 { truth.top_at(stale_at) } else { Position::ORIGIN };
+        self.judge.read(truth, Item::Unsubscribed { id: ended.id, stale_through })?;
+        for (name, is_open, owed_from) in going_on {
+            let latest = self.judge.accounts.latest_start(truth, name);
+            let account = &mut self.judge.accounts.names[name];
+            (account.is_open, account.owed_from) = (is_open, owed_from.and(owed_from.max(latest)));
+        }
+        Ok(())
+    }
+
+    fn look(&mut self, source: &Source, ms: u64, has_read_all: bool) -> Verdict {
+        // Until it has been told of a run, it has been told nothing of the feed.
+        if self.epochs == 0 {
+            return Ok(());
+        }
+        for (name, topic) in SCALE.names.iter().enumerate().filter(|it| source.truth.has_events(it.0)) {
+            let Some(newest) = self.judge.accounts.wanting(name).map(|it| it.request.made_at).max() else { continue };
+            let is_behind = self.is_behind(topic) || self.is_behind(Loss::UNNAMED);
+            let is_current = !is_behind && !self.judge.accounts.is_closed && ms > newest + MOST_LAG_MS;
+            let view = View { is_current, is_lag_small: is_current, is_blind: true, ..View::default() };
+            self.judge.look(&source.truth, ms, name, view, has_read_all)?;
+            if is_current && has_read_all {
+                self.require_all(source, name, source.truth.top_at(ms.saturating_sub(SCALE.stale_after)))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that any of its subscriptions asked for has been delivered or named, up to this position.
+    fn require_all(&self, source: &Source, name: Name, through: Position) -> Verdict {
+        let (accounts, truth) = (&self.judge.accounts, &source.truth);
+        let lacked = accounts.lacks(truth, name, through);
+        require!(lacked.is_none(), SilentGap, SCALE.names[name], lacked);
+        let earliest = accounts.wanting(name).map(|it| truth.top_at(it.request.since)).min();
+        let lacked = earliest.and_then(|after| accounts.first_unsettled(truth, name, after, through));
+        require!(lacked.is_none(), SilentRewind, SCALE.names[name], lacked);
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use lineside_proto::Event;
 
-use super::cases::{MESSAGES, tell};
+use super::cases::{MESSAGES, tell, tell_without_state};
 use super::railway::Railway;
 
 #[test]
@@ -11,9 +11,8 @@ fn a_replay_that_lacks_the_last_number_is_not_delivered_and_leaves_the_topic_cur
         let train = it.make(MESSAGES, 5);
         it.run(500);
         it.kill(0);
-        it.source.log.pop();
         it.run(1000);
-        it.start(0, usize::MAX);
+        it.start(0, usize::MAX).leaves_out = Some(5);
         it.run(4000);
         assert!(!it.readers[0].is_behind(MESSAGES));
         it.make(MESSAGES, 2);
@@ -38,7 +37,7 @@ fn a_run_that_begins_after_a_rolling_restart_comes_whole_in_a_new_epoch() {
 
 #[test]
 fn a_member_does_not_stand_in_for_the_time_in_which_it_had_no_source() {
-    tell(2, |it| {
+    tell_without_state(2, |it| {
         it.make(MESSAGES, 5);
         it.run(500);
         let (now, node) = (it.bus.now(), it.member(1).node);

@@ -1,22 +1,19 @@
-//! A watcher of the trains' state, whose every update and lookup is held against the source.
+//! A watcher of the trains' state, whose updates and lookups are put to the oracle.
 
 use std::collections::BTreeMap;
 
-use lineside_proto::Epoch;
+use lineside_merge::{MemberId, Position};
+use lineside_oracle::{Item, Judge, Keys, Verdict, require};
 use lineside_state::{Lapse, Origin, Pace, Update, WatchId};
 
-use super::reader::MOST_LAG_MS;
-use super::source::{Picture, Source, WITHIN_MS, origin_of, picture};
+use super::reader::{UNENTITLED, enforce, scale_of};
+use super::source::{Picture, SCALE, Source, body_of, keys_of, name_of, origin_of};
+use super::spoilt::Spoiler;
 use crate::bus::{Bus, SHOWS_ALL};
-
-/// A member may trail its source by this much, and then hang within its pledge.
-pub const MOST_SKEW_MS: u64 = 120;
-const OLDEST_LIVE_MS: u64 = MOST_LAG_MS + WITHIN_MS + MOST_SKEW_MS;
 
 #[derive(Debug, Default)]
 pub struct Pane {
     pub keys: Picture,
-    number: u64,
     is_in_step: bool,
     is_stale: bool,
 }
@@ -24,41 +21,45 @@ pub struct Pane {
 pub struct Viewer {
     pub node: usize,
     pace: Pace,
+    expected: &'static [&'static str],
     pub watch: WatchId,
     /// Until then its application reads only one update in each so many milliseconds.
     pub slow: (u64, u64),
+    pub spoiler: Spoiler,
     pub panes: BTreeMap<String, Pane>,
-    /// By name, the epoch, train and number of the last picture.
-    latest: BTreeMap<String, (Epoch, usize, u64)>,
-    /// The source has begun its numbers again, or every member has closed.
-    pub may_go_back: bool,
+    judge: Judge,
     /// Each `Stale`, `Unsynced` and loss.
     pub troubles: Vec<String>,
     pub alarms: Vec<String>,
+    /// Its members tell lies, so they may be said to differ.
+    pub expects_disagreement: bool,
 }
 
 impl Pane {
     pub fn is_live(&self) -> bool {
         self.is_in_step && !self.is_stale
     }
-}
 
-/// The train and number of a picture that has keys.
-fn place_of(keys: &Picture) -> Option<(usize, u64)> {
-    keys.values().map(|it| origin_of(it.as_bytes())).max()
-}
-
-fn assert_recent(keys: &Picture, ms: u64, source: &Source) {
-    let left_at = place_of(keys).and_then(|(train, number)| source.trains[train].left_at(number));
-    assert!(left_at.is_none_or(|at| ms <= at + OLDEST_LIVE_MS), "an old picture is live: {keys:?} at {ms}");
+    fn keys(&self) -> Keys {
+        keys_of(self.keys.values().map(String::as_bytes))
+    }
 }
 
 impl Viewer {
-    pub fn start(bus: &mut Bus, pace: Pace, expected: &[&str]) -> Self {
+    pub fn start(bus: &mut Bus, pace: Pace, expected: &'static [&'static str]) -> Self {
         let node = bus.start_desk(pace);
         bus.desk(node).leave_unread();
-        let (slow, panes, latest, may_go_back, troubles, alarms) = Default::default();
-        Self { node, pace, watch: bus.watch(node, "s.>", expected), slow, panes, latest, may_go_back, troubles, alarms }
+        let (watch, judge) = (bus.watch(node, "s.>", expected), Judge::new(scale_of(bus), UNENTITLED));
+        let (slow, spoiler, panes, troubles, alarms, expects_disagreement) = Default::default();
+        Self { node, pace, expected, watch, slow, spoiler, panes, judge, troubles, alarms, expects_disagreement }
+    }
+
+    /// Begins another watch, before or after it ends this one.
+    pub fn watch_again(&mut self, bus: &mut Bus, overlaps: bool) {
+        let early = overlaps.then(|| bus.watch(self.node, "s.>", self.expected));
+        bus.unwatch(self.node, self.watch);
+        self.watch = early.unwrap_or_else(|| bus.watch(self.node, "s.>", self.expected));
+        (self.panes, self.judge) = (BTreeMap::new(), Judge::new(scale_of(bus), UNENTITLED));
     }
 
     /// Whether its watch is complete and fresh.
@@ -74,7 +75,8 @@ impl Viewer {
         }
         let desk = bus.desk(self.node);
         desk.watches.take_events(now, &mut desk.subscriber, usize::MAX);
-        if self.pace == Pace::Latest {
+        // A screen is painted every 5 ms.
+        if self.pace == Pace::Latest && ms.is_multiple_of(5) {
             desk.watches.gather(now, &desk.subscriber);
         }
         let mut left = if is_slow { 1 } else { usize::MAX };
@@ -83,87 +85,93 @@ impl Viewer {
             let is_notice = |it: &Update<'_>| matches!(it, Update::Stale { .. } | Update::Fresh { .. });
             let Some(update) = desk.watches.updates().next().filter(|it| left > 0 || is_notice(it)) else { break };
             left -= usize::from(!is_notice(&update));
-            self.take(ms, update, source);
+            SHOWS_ALL.then(|| println!("{ms} desk {} {update:?}", self.node));
+            if !self.spoiler.hides(&update) {
+                enforce(self.take(ms, update, source), self.node, ms);
+            }
             desk.watches.consume_updates(1);
         }
         if ms.is_multiple_of(10) {
-            self.panes.values().filter(|it| it.is_live()).for_each(|it| assert_recent(&it.keys, ms, source));
-            self.judge_lookups(bus, source);
+            enforce(self.look(bus, source), self.node, ms);
         }
     }
 
-    /// Once all is well again.
+    /// Once all is well again. A train that has no keys yet need not be shown.
     pub fn assert_has_all(&self, bus: &Bus, source: &Source) {
-        let running = source.trains.iter().enumerate().filter(|(_, it)| it.keeps_state() && it.ended_at.is_none());
-        let truth = BTreeMap::from_iter(running.map(|(id, it)| (&it.name, (picture(id, it.last()), true))));
-        let shown = BTreeMap::from_iter(self.panes.iter().map(|(name, it)| (name, (it.keys.clone(), it.is_live()))));
-        // A stale picture breaks the lesser rule, so long as every live one is right.
-        let is_right_if_live = shown.iter().all(|(name, it)| !it.1 || truth.get(name) == Some(it));
-        assert!(!is_right_if_live || shown.values().all(|it| it.1), "behind for good: {shown:?}");
-        assert_eq!(shown, truth, "the last picture is wrong");
-        assert!(self.is_sound(bus), "unsound for good: {:?}", bus.status(self.node, self.watch));
+        let node = self.node;
+        assert!(self.panes.values().all(Pane::is_live), "NeverInStep: desk {node} has {:?} for good", self.panes);
+        for name in SCALE.matching("s") {
+            let (topic, truth) = (SCALE.names[name], source.truth.picture(name, source.truth.top()));
+            let shown = self.panes.get(topic).map(Pane::keys);
+            assert_eq!(shown.unwrap_or_default(), truth, "WrongPicture: desk {node} ends without the last of {topic}");
+            assert!(shown.is_none() || source.running(topic).is_some(), "Memory: desk {node} still shows {topic}");
+        }
+        assert!(self.is_sound(bus), "NeedlessBehind: desk {node} has {:?} for good", bus.status(node, self.watch));
     }
 
-    fn judge_lookups(&self, bus: &Bus, source: &Source) {
-        let (desk, mut live) = (bus.nodes[self.node].desk.as_ref().unwrap(), BTreeMap::<&str, Picture>::new());
-        for entry in desk.watches.entries(bus.now(), &desk.subscriber, ">").filter(|it| it.is_live) {
-            live.entry(entry.topic).or_default().insert(entry.key.into(), String::from_utf8_lossy(entry.value).into());
+    /// What is called live, and what a sound watch lacks, is what the source has lately had.
+    fn look(&self, bus: &Bus, source: &Source) -> Verdict {
+        let (desk, truth) = (bus.nodes[self.node].desk.as_ref().unwrap(), &source.truth);
+        let lately = truth.top_at(bus.ms.saturating_sub(SCALE.stale_after));
+        for (topic, pane) in self.panes.iter().filter(|it| it.1.is_live()) {
+            require!(truth.had_since(name_of(topic), pane.keys(), lately), OldButCurrent, topic, pane);
         }
-        live.values().filter(|it| it.len() == 3).for_each(|keys| assert_recent(keys, bus.ms, source));
-        let mut running = source.trains.iter().filter(|it| it.keeps_state() && it.ended_at.is_none());
-        let missing = running.find(|it| {
-            it.left_at(0).is_some_and(|at| at + OLDEST_LIVE_MS < bus.ms) && !live.contains_key(&it.name[..])
-        });
-        // A watch that names nobody speaks only for the publishers that have a stream in it.
-        assert!(
-            missing.is_none() || bus.status(self.node, self.watch).publishers.is_empty() || !self.is_sound(bus),
-            "sound without a train: {} at {}",
-            missing.unwrap().name,
-            bus.ms
-        );
+        let entries = Vec::from_iter(desk.watches.entries(bus.now(), &desk.subscriber, ">"));
+        let mut speaks_for_feed = None;
+        for name in SCALE.matching("s").filter(|&it| truth.has_events(it)) {
+            let own = entries.iter().filter(|it| it.topic == SCALE.names[name]);
+            if !truth.had_since(name, keys_of(own.clone().map(|it| it.value)), lately) {
+                require!(own.clone().all(|it| !it.is_live), OldButCurrent, Vec::from_iter(own));
+                // A watch that names nobody speaks only for the publishers that have a stream in it.
+                let is_sound = *speaks_for_feed
+                    .get_or_insert_with(|| self.is_sound(bus) && !bus.status(self.node, self.watch).publishers.is_empty());
+                require!(!is_sound, WrongPicture, "a sound watch", SCALE.names[name], Vec::from_iter(own));
+            }
+        }
+        Ok(())
     }
 
-    fn take(&mut self, ms: u64, update: Update<'_>, source: &Source) {
-        if *SHOWS_ALL {
-            println!("{ms} desk {} {update:?}", self.node);
-        }
+    fn take(&mut self, ms: u64, update: Update<'_>, source: &Source) -> Verdict {
+        let truth = &source.truth;
         match update {
             Update::Put { origin, key, value, seq } => {
                 let is_whole = self.pace == Pace::Every && self.pane(origin).is_in_step;
-                let pane = self.pane(origin);
-                assert_eq!(
-                    seq.map(|it| it.0),
-                    is_whole.then_some(pane.number + 1),
-                    "a change is skipped unsaid at {ms}"
-                );
-                pane.keys.insert(key.into(), String::from_utf8_lossy(value).into());
-                seq.into_iter().for_each(|seq| self.arrive(ms, origin, seq.0));
+                require!(seq.is_some() == is_whole, SilentGap, update);
+                self.pane(origin).keys.insert(key.into(), String::from_utf8_lossy(value).into());
+                if let Some(seq) = seq {
+                    let (name, position) = (name_of(origin.topic), Position::new(origin.epoch.0, seq.0));
+                    self.judge.accounts.run = self.judge.accounts.names[name].told.run;
+                    let body = Some(body_of(origin_of(value)));
+                    self.judge.read(truth, Item::Delivered { name, position, body, member: MemberId(0) })?;
+                }
             }
-            Update::Delete { origin, key, .. } => _ = self.pane(origin).keys.remove(key),
+            Update::Delete { origin, key, seq } => {
+                require!(seq.is_none(), MadeUp, update);
+                self.pane(origin).keys.remove(key);
+            }
             Update::InStep { origin, seq } => {
                 let was_in_step = std::mem::replace(&mut self.pane(origin).is_in_step, true);
-                assert!(!was_in_step || self.pace == Pace::Latest, "a change is skipped unsaid at {ms}");
-                self.arrive(ms, origin, seq.0);
+                require!(!was_in_step || self.pace == Pace::Latest, SilentGap, update);
+                let (keys, name) = (self.pane(origin).keys(), name_of(origin.topic));
+                // A plain publisher that has taken the feed's name has numbers of its own.
+                if origin.epoch.0 <= truth.top().run {
+                    self.judge.take_picture(truth, name, Position::new(origin.epoch.0, seq.0), keys)?;
+                }
             }
             Update::OutOfDate { origin, cause } => {
-                self.pane(origin).is_in_step = false;
+                let (name, pace, pane) = (name_of(origin.topic), self.pace, self.pane(origin));
+                pane.is_in_step = false;
                 if cause != Lapse::Retired {
                     self.troubles.push(format!("{} {cause:?} at {ms}", origin.topic));
-                } else if let Some((train, number)) =
-                    place_of(&self.pane(origin).keys).filter(|_| self.pace == Pace::Every)
-                {
-                    assert_eq!(
-                        number,
-                        source.trains[train].last(),
-                        "retired without its last changes: {train} at {ms}"
-                    );
+                } else if pace == Pace::Every && !pane.keys.is_empty() {
+                    let next = truth.between(name, self.judge.accounts.names[name].told, truth.top()).next();
+                    require!(next.is_some_and(|it| truth.body(name, it) == Some(None)), SilentGap, update, next);
                 }
             }
             Update::Removed { origin } => {
-                let pane = self.panes.remove(origin.topic).unwrap();
-                if let Some(&(_, train, _)) = self.latest.get(origin.topic).filter(|_| pane.number > 0) {
-                    assert!(source.trains[train].ended_at.is_some(), "a running train is removed: {train} at {ms}");
-                }
+                let name = name_of(origin.topic);
+                self.panes.remove(origin.topic).unwrap();
+                require!(truth.had_since(name, Keys::default(), self.judge.accounts.names[name].told), WrongPicture, update);
             }
             Update::Stale { origin } => {
                 assert!(!std::mem::replace(&mut self.pane(origin).is_stale, true), "stale twice at {ms}");
@@ -175,28 +183,18 @@ impl Viewer {
             Update::Synced { .. } => {
                 self.troubles.retain(|it| (ms - 5..=ms).all(|at| *it != format!("unsynced at {at}")));
             }
-            Update::MemberDiffers { topic, .. } => self.troubles.push(format!("{topic} differs at {ms}")),
+            Update::MemberDiffers { topic, .. } => {
+                self.troubles.push(format!("{topic} differs at {ms}"));
+                require!(self.expects_disagreement, FalseDisagreement, update);
+            }
             Update::MemberLost { member, .. } => self.alarms.push(format!("{member} lost")),
             Update::MemberBack { member, .. } => self.alarms.push(format!("{member} back")),
             _ => {}
         }
+        Ok(())
     }
 
     fn pane(&mut self, origin: Origin<'_>) -> &mut Pane {
         self.panes.entry(origin.topic.into()).or_default()
-    }
-
-    /// A pane is said to be the source's picture at this number.
-    fn arrive(&mut self, ms: u64, origin: Origin<'_>, number: u64) {
-        let pane = self.pane(origin);
-        pane.number = number;
-        let Some((train, _)) = place_of(&pane.keys) else { return };
-        assert_eq!(pane.keys, picture(train, number), "a picture that never was, at {ms}");
-        if let Some((epoch, was, at)) = self.latest.insert(origin.topic.into(), (origin.epoch, train, number)) {
-            assert!(
-                (was, at) <= (train, number) || (self.may_go_back && epoch != origin.epoch),
-                "a picture goes back: {train}.{number} at {ms}"
-            );
-        }
     }
 }
