@@ -87,7 +87,7 @@ impl Victim {
                 ),
                 Body::Locate(locate) => {
                     let starts = locate.streams.map(|since| Start { stream: since.stream, seq: 1 });
-                    let located = Located { nonce: locate.nonce, uptime, streams: List::default() };
+                    let located = Located::new(locate.nonce, uptime);
                     encode(epoch, Body::Located(located), starts)
                 }
                 _ => continue,
@@ -111,6 +111,7 @@ impl Victim {
                 stream_name: Some(&names[n + 1]),
             };
             let page = Catalog {
+                forgotten_number: Default::default(),
                 first_topic,
                 forgotten: Default::default(),
                 more: false,

@@ -5,7 +5,9 @@ use std::time::Duration;
 use lineside_merge::Located;
 
 use super::{Field, Malformed, Reader, Wide, Writer, layout};
-use crate::member::MAX_NUMBER;
+
+/// The highest number or run, which a signed integer can hold too.
+pub const MAX_NUMBER: u64 = i64::MAX as u64;
 
 /// Begins each message of a member, but for those of snapshots. The application's message or change follows it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

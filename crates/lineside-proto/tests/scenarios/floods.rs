@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use lineside_proto::wire::{Body, LingerStep, List, Locate, Packet, Since, Tag, Verdict};
+use lineside_proto::wire::{Body, LingerStep, Locate, Packet, Since, Tag, Verdict};
 use lineside_proto::{Position, Purpose, StreamId};
 
 use crate::harness::siege::{Siege, TICK, stranger};
@@ -113,7 +113,7 @@ fn a_forged_request_brings_its_victim_nothing_but_a_few_welcomes() {
     let ((victim, _), (_, attackers_token)) = (siege.mad[0], siege.mad[1]);
     siege.flood(|siege, turn| {
         let token = if turn % 2 == 0 { attackers_token } else { Tag(turn as u64) };
-        let locate = Locate { token, nonce: Tag(1), topics: 1, streams: List::default() };
+        let locate = Locate::new(token, Tag(1), 1);
         let request = match turn / 2 % 5 {
             0 => siege.fetch_everything(token, u32::MAX),
             1 => siege.lookup(token),
@@ -135,8 +135,7 @@ fn a_forged_request_brings_its_victim_nothing_but_a_few_welcomes() {
 #[test]
 fn locates_without_a_token_bring_few_and_short_answers_and_the_names_once_a_second() {
     let mut siege = Siege::new(1);
-    let (victim, locate) =
-        (siege.mad[0].0, Locate { token: Tag(0), nonce: Tag(1), topics: 1, streams: List::default() });
+    let (victim, locate) = (siege.mad[0].0, Locate::new(Tag(0), Tag(1), 1));
     let request = siege.encode(Body::Locate(locate), [Since { stream: StreamId(0), uptime: ms(0), rewind: ms(0) }]);
     siege.flood(|_, turn| (if turn % 2 == 0 { victim.address() } else { stranger(turn) }, request.clone()));
     let counters = siege.bus.publisher(siege.feed).0.counters();
@@ -151,7 +150,7 @@ fn locates_without_a_token_bring_few_and_short_answers_and_the_names_once_a_seco
 fn a_locate_that_asks_of_more_streams_than_any_desk_would_is_not_answered() {
     for (streams, is_answered) in [(128, true), (129, false)] {
         let mut siege = Siege::new(1);
-        let locate = Locate { token: Tag(0), nonce: Tag(1), topics: 1, streams: List::default() };
+        let locate = Locate::new(Tag(0), Tag(1), 1);
         let since = (0..streams).map(|_| Since { stream: StreamId(0), uptime: ms(0), rewind: ms(0) });
         let (victim, request) = (siege.mad[0].0, siege.encode(Body::Locate(locate), since));
         siege.flood(|_, _| (victim.address(), request.clone()));

@@ -592,7 +592,7 @@ fn a_topic_whose_source_has_gone_stays_behind_after_a_close_until_there_is_a_suc
     let mut bus = Bus::closing_briefly();
     let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
     let (publisher, now) = bus.publisher(feed);
-    publisher.pledge(ms(5000), false).unwrap();
+    publisher.pledge(ms(5000)).unwrap();
     publisher.note_alive(now);
     bus.publish(feed, "a", 1);
     bus.run(ms(1000));
