@@ -10,7 +10,7 @@ use super::presence::Standing;
 use super::remote_epoch::RemoteEpoch;
 use super::streams::{Ended, Feed, Merger, Vitals};
 use crate::time::ms;
-use crate::{Instant, Loss, SubscriptionId, topic};
+use crate::{Cause, Instant, Loss, SubscriptionId, topic};
 
 /// Feeds with no member left in the table of epochs. Each is kept so that a member which comes later repeats nothing.
 const MAX_ABANDONED: usize = 256;
@@ -130,10 +130,20 @@ impl Subscriber {
         let Some(members) = self.desk.merger.feed(slot).map(|it| it.members.clone()) else { return };
         let present = Vec::from_iter(members.iter().copied().filter(|&it| self.epoch(it).is_present()));
         let window = members.iter().map(|&it| self.epoch(it).liveness.window()).max();
-        if let Some((window, (feed, _))) = window.zip(self.desk.merger.feed_mut(slot)) {
-            feed.set_limits(window, self.desk.hold.limit_bytes() / 4);
-        }
         self.compare_rights(now, slot, &members, &present);
+        let is_whole = |slot| self.desk.merger.member(slot).is_some_and(|it| it.rights == Rights::WholeFeed);
+        let passes_refused = present.iter().any(|&it| is_whole(it) && self.epoch(it).admission.offends);
+        let heard = || members.iter().map(|&it| self.epoch(it)).filter(|it| it.is_live() && !it.liveness.has_closed());
+        let stall_cause = match (heard().any(|it| !it.is_barred()), heard().next()) {
+            (true, _) => Cause::Overdue,
+            (false, Some(_)) => Cause::Refused,
+            (false, None) => Cause::PublisherGone,
+        };
+        if let Some((feed, _)) = self.desk.merger.feed_mut(slot) {
+            feed.set_limits(window.unwrap_or(feed.voice.names.window), self.desk.hold.limit_bytes() / 4);
+            (feed.voice.stall_cause, feed.has_passed_refused) =
+                (stall_cause, feed.has_passed_refused || passes_refused);
+        }
         for &member in &present {
             let (epoch, clock) = (self.epoch(member).epoch, self.epoch(member).survey.clock);
             self.desk.reader(now, member).iter_mut().for_each(|reader| reader.join(epoch, clock));

@@ -135,6 +135,10 @@ impl Story {
             Event::Multicast(source) => (source, None, &Told::Multicast),
             _ => return self.screen.take(event),
         };
+        // A feed with members has its run as its epoch, and no story of its own.
+        if source.epoch == Epoch(1) {
+            return;
+        }
         let node = ledger.lives[&source.epoch];
         let (told, stream) = (told(node), stream.map(str::to_owned));
         let is_in_place = match told {

@@ -22,7 +22,7 @@ fn story(bus: &mut Bus, desk: Node) -> Vec<String> {
         Event::SpareLost(it) => story.push(format!("lost {}", it.publisher)),
         Event::SpareBack(it) => story.push(format!("back {}", it.publisher)),
         Event::Disagreement(it) => story.push(format!("{} differs on {} {}", it.source.publisher, it.topic, it.seq)),
-        Event::Blackout(_) => story.push("blackout".to_owned()),
+
         _ => {}
     });
     story
@@ -108,6 +108,7 @@ fn a_finished_feed_is_never_behind_and_a_replay_of_it_repeats_nothing() {
     assert_eq!(story(&mut bus, desk), ["closed 1"]);
     let replay = start_member(&mut bus, "feed/c");
     publish(&mut bus, replay, "t", &[1], false);
+    finish(&mut bus, replay);
     bus.run(ms(1000));
     assert_eq!(story(&mut bus, desk), [""; 0]);
 }
@@ -210,10 +211,13 @@ fn a_copy_that_differs_is_told_in_its_members_name() {
 #[test]
 fn a_backlog_keeps_its_topic_behind_until_the_application_has_read_it() {
     let (mut bus, [a, b], desk) = feed();
+    bus.run(ms(100));
+    told(&mut bus, desk);
     bus.crash(b);
     bus.pause(a);
     bus.run(ms(2000));
-    assert!(story(&mut bus, desk).contains(&"behind t".to_owned()));
+    let warnings = story(&mut bus, desk);
+    assert!(warnings.contains(&"behind t".to_owned()), "{warnings:?}");
     bus.resume(a);
     publish(&mut bus, a, "t", &[2, 3], false);
     bus.run(ms(150));

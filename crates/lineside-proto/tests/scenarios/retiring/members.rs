@@ -264,7 +264,7 @@ fn retire_while_refused(allowed: &str) -> [Vec<String>; 2] {
     }
     let before = told(&mut bus, desk);
     bus.run(ms(40_000));
-    assert_eq!(told(&mut bus, desk), [""; 0]);
+    assert_eq!(told(&mut bus, desk), ["> 2.. Refused"][..usize::from(allowed == "other")]);
     set_grants(&mut bus, desk, [(">", Grant { names: Some(vec!["feed/a".into(), "feed/b".into()]), addresses: None })]);
     bus.run(ms(500));
     let after = told(&mut bus, desk);
@@ -278,7 +278,7 @@ fn retire_while_refused(allowed: &str) -> [Vec<String>; 2] {
 fn topics_that_ended_while_every_member_was_refused_are_told_of_once_when_they_are_let_in() {
     let [before, after] = retire_while_refused("other");
     assert_eq!(before, ["t 2.. Refused"]);
-    assert_eq!(after, ["> 1.. Refused"]);
+    assert_eq!(after, ["t 2..5 Expired", "> 2..5 Expired"]);
 }
 
 #[test]

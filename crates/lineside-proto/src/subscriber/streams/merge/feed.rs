@@ -47,6 +47,8 @@ pub struct Feed {
     pub subscriptions_seen: u64,
     /// The desk's count of verdicts and of subscriptions, when its members' rights were last compared.
     pub rights_seen: (u64, u64),
+    /// The silence of a member has counted while the desk's list refused it a wanted topic, as it did the whole feed.
+    pub has_passed_refused: bool,
     /// Topics that a member has been refused since the last review.
     pub(super) refused: Vec<TopicKey>,
     behind_after: Duration,
@@ -58,6 +60,8 @@ pub struct Feed {
     /// The count of the last ended subscription that has had its notices.
     settled_ends: u64,
     review_due_at: Instant,
+    /// Whether any member vouched for the present at the last review. A change does not wait for the next.
+    is_vouched: bool,
     /// How many disagreements have been told since a time.
     alarms: (u32, Instant),
 }
@@ -84,6 +88,7 @@ impl Feed {
             is_succeeded: false,
             subscriptions_seen: 0,
             rights_seen: (0, 0),
+            has_passed_refused: false,
             refused: Vec::new(),
             behind_after,
             room_bytes: 0,
@@ -91,6 +96,7 @@ impl Feed {
             left_at: Duration::ZERO,
             settled_ends: 0,
             review_due_at: Instant::default(),
+            is_vouched: false,
             alarms: (0, Instant::default()),
         }
     }
@@ -136,7 +142,7 @@ impl Feed {
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
-        now >= self.review_due_at
+        now >= self.review_due_at || self.is_vouched != self.merge.due(desk_time(now)).is_some()
     }
 
     pub fn review_by(&mut self, at: Instant) {
@@ -279,10 +285,10 @@ impl Feed {
     /// The desk's list has let a member publish a topic. If no other could, names what has been passed over.
     pub(super) fn admit(&mut self, member: MemberId, key: TopicKey, out: &mut Output<'_>) {
         let (Some(cursor), run) = (self.merge.position(key), self.voice.run()) else { return };
-        if self.merge.members_with(key).any(|it| it != member) {
+        let refused_after = self.voice.topic_mut(key).and_then(|it| it.refused_after.take());
+        if !self.has_passed_refused || self.merge.members_with(key).any(|it| it != member) {
             return;
         }
-        let refused_after = self.voice.topic_mut(key).and_then(|it| it.refused_after.take());
         let after = refused_after.filter(|it| it.run == run).map_or(0, |it| it.number);
         let (merge, mut teller) = self.teller(out);
         if cursor > Position::new(run, after) {
@@ -366,7 +372,7 @@ impl Feed {
             note_due(&topic.lag);
         }
         let rest = (REST_PER_TOPIC * voice.keys.len().saturating_sub(FEW_TOPICS) as u32).min(LONGEST_REST);
-        self.review_due_at = out.now + rest.min(first_due - now);
+        (self.review_due_at, self.is_vouched) = (out.now + rest.min(first_due - now), merge.due(now).is_some());
     }
 
     /// The lag of each wanted topic, and of `>`.

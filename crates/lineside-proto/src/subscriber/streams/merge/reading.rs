@@ -137,7 +137,9 @@ impl Reader<'_> {
 
     /// The desk's list has let in a topic too late, since the member has forgotten it.
     pub fn tell_of_refused_and_forgotten(&mut self) {
-        self.feed.teller(&mut self.out).1.tell_of_unnamed(Cause::Refused);
+        if self.feed.has_passed_refused {
+            self.feed.teller(&mut self.out).1.tell_of_unnamed(Cause::Refused);
+        }
     }
 
     /// Declares the names that the merge has not been given. Returns the streams that can begin without asking the

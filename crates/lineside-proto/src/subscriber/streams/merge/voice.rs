@@ -53,6 +53,8 @@ pub struct Voice {
     /// These wait for a review, which knows the members.
     pub(super) disputes: Vec<(MemberId, Option<TopicKey>, u64)>,
     pub(super) has_lost: bool,
+    /// Why a topic would be a window behind, by how the members stand.
+    pub stall_cause: Cause,
     /// The members in the merge, by which a watcher knows their snapshots.
     pub(super) epochs: Vec<(MemberId, Epoch)>,
     /// The last notice for `>`, which serves for every subscription that the same review finds to need it.
@@ -106,6 +108,7 @@ impl Voice {
             former_authors: Vec::new(),
             disputes: Vec::new(),
             has_lost: false,
+            stall_cause: Cause::Overdue,
             epochs: Vec::new(),
             last_unnamed: None,
             began_at: Duration::MAX,
@@ -291,8 +294,10 @@ impl Teller<'_, '_> {
             lineside_merge::Cause::NoMember => Cause::NoMember,
             lineside_merge::Cause::TooOld => Cause::TooOld,
             lineside_merge::Cause::Overtaken => Cause::Overtaken,
-            lineside_merge::Cause::Stalled if self.voice.epochs.is_empty() => Cause::PublisherGone,
-            lineside_merge::Cause::Stalled => Cause::Overdue,
+            lineside_merge::Cause::Stalled => match subject {
+                Subject::Topic(key) if self.voice.topic(key).refused_after.is_some() => return,
+                _ => self.voice.stall_cause,
+            },
             lineside_merge::Cause::Unsubscribed => match self.parting_cause {
                 Some(cause) => cause,
                 None => return,
