@@ -1,15 +1,13 @@
 //! The changes of state that a recorder's subscriber has, and its watcher does not give.
 //!
 //! A watcher gets what came before it was in step only as a sum, and nothing of a life that it does not follow.
-//! A change is known by its number and content, since numbers can begin again. It is written as often as any one
-//! publisher has sent it, so the copies from a feed's members make one line.
+//! A change is known by its number and content, since numbers can begin again. It is written as often as it was sent.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, Hash, RandomState};
 
 use anyhow::Result;
-use lineside::{Change, Epoch, Message, Seq, Source, TopicKind};
-use lineside_proto::member::feed_of;
+use lineside::{Epoch, Message, TopicKind};
 
 use crate::state_output::StateLine;
 
@@ -20,10 +18,8 @@ const LEAST_REMEMBERED: usize = 400_000;
 pub struct PassedOver {
     /// By the digest of the publisher and the topic.
     in_step: HashMap<u64, Followed>,
-    /// The epoch that each feed's lines bear.
-    feeds: HashMap<String, Epoch>,
     arrived: Vec<Arrival>,
-    /// How often each change has been written, and how often each publisher has sent it.
+    /// How often each change has been written, and how often it has been sent.
     counts: Counts,
     hasher: RandomState,
 }
@@ -38,27 +34,18 @@ struct Followed {
 struct Arrival {
     line: StateLine,
     seq: u64,
-    /// The digest of its sender's name.
-    sender: u64,
-    /// `None` from a member, whose changes count in any epoch of its feed.
-    epoch: Option<Epoch>,
+    epoch: Epoch,
 }
 
 impl PassedOver {
-    pub fn note_change(&mut self, mut message: Message<'_>) {
-        let (sender, mut epoch) = (self.hasher.hash_one(message.source.publisher), Some(message.source.epoch));
-        if let Some((feed, number)) = feed_of(message.source.publisher).zip(Change::number_in(message.payload)) {
-            let of_feed = *self.feeds.entry(feed.to_owned()).or_insert(message.source.epoch);
-            (message.source, message.seq, epoch) = (Source { publisher: feed, epoch: of_feed }, Seq(number), None);
-        }
+    pub fn note_change(&mut self, message: Message<'_>) {
         let line = StateLine::early(&message).filter(|_| message.kind == TopicKind::State);
-        self.arrived.extend(line.map(|line| Arrival { line, seq: message.seq.0, sender, epoch }));
+        self.arrived.extend(line.map(|line| Arrival { line, seq: message.seq.0, epoch: message.source.epoch }));
     }
 
     pub fn note_update(&mut self, line: &StateLine) -> Result<()> {
         let Some(stream) = line.stream() else { return Ok(()) };
         let (place, epoch) = (self.place_of(line), stream.epoch()?);
-        self.feeds.get_mut(&stream.publisher).into_iter().for_each(|it| *it = epoch);
         let ended = match *line {
             StateLine::Put { seq: Some(seq), .. } | StateLine::Delete { seq: Some(seq), .. } => {
                 *self.counts.of(self.digest_of(line)) += 1;
@@ -90,7 +77,7 @@ impl PassedOver {
         let mut lines = Vec::new();
         for arrival in std::mem::take(&mut self.arrived) {
             let followed = self.in_step.get_mut(&self.place_of(&arrival.line));
-            match followed.filter(|it| arrival.seq > it.reached && arrival.epoch.is_none_or(|epoch| epoch == it.epoch))
+            match followed.filter(|it| arrival.seq > it.reached && arrival.epoch == it.epoch)
             {
                 Some(followed) => followed.ahead.entry(arrival.seq).or_default().push(arrival),
                 None => lines.extend(self.is_unwritten(&arrival).then_some(arrival.line)),
@@ -101,7 +88,7 @@ impl PassedOver {
 
     fn is_unwritten(&mut self, arrival: &Arrival) -> bool {
         let change = self.digest_of(&arrival.line);
-        let sent = self.counts.of(self.hasher.hash_one((arrival.sender, change)));
+        let sent = self.counts.of(self.hasher.hash_one(("sent", change)));
         *sent += 1;
         let (sent, written) = (*sent, self.counts.of(change));
         std::mem::replace(written, sent.max(*written)) < sent
@@ -147,14 +134,16 @@ impl Counts {
 
 #[cfg(test)]
 mod tests {
+    use lineside::{Change, Seq, Source};
+
     use super::*;
 
-    /// The numbers and values that are written once a member has sent these.
-    fn written(passed_over: &mut PassedOver, member: &str, changes: &[(u64, &str)]) -> Vec<String> {
+    /// The numbers and values that are written once the subscriber has had these in a run of a feed.
+    fn written(passed_over: &mut PassedOver, run: u64, changes: &[(u64, &str)]) -> Vec<String> {
         for &(number, value) in changes {
-            let mut payload = Change::numbering(number).to_vec();
+            let mut payload = Vec::new();
             Change { key: "N17", value: Some(value.as_bytes()) }.write(&mut payload);
-            let mut message = Message::new(Source { publisher: member, epoch: Epoch(1) }, "a", "a", Seq(1), &payload);
+            let mut message = Message::new(Source { publisher: "box", epoch: Epoch(run) }, "a", "a", Seq(number), &payload);
             message.kind = TopicKind::State;
             passed_over.note_change(message);
         }
@@ -170,12 +159,12 @@ mod tests {
     #[test]
     fn each_change_of_a_feed_that_the_watcher_does_not_give_is_written_once() {
         let it = &mut PassedOver::default();
-        assert_eq!(written(it, "box/a", &[(1, "clear"), (2, "danger")]), ["box 1 clear", "box 2 danger"]);
+        assert_eq!(written(it, 9, &[(1, "clear"), (2, "danger")]), ["box 1 clear", "box 2 danger"]);
         update(it, r#""event":"in_step","seq":3"#);
-        assert_eq!(written(it, "box/b", &[(1, "clear"), (2, "danger"), (3, "x"), (4, "y"), (5, "z")]), ["box 3 x"]);
+        assert_eq!(written(it, 9, &[(3, "x"), (4, "y"), (5, "z")]), ["box 3 x"]);
         update(it, r#""event":"put","seq":4,"key":"N17","value":"y""#);
         update(it, r#""event":"out_of_date","cause":"loss""#);
-        assert_eq!(written(it, "box/a", &[(3, "x"), (4, "y")]), ["box 5 z"]);
+        assert_eq!(written(it, 9, &[]), ["box 5 z"]);
     }
 
     #[test]
@@ -192,9 +181,8 @@ mod tests {
     #[test]
     fn a_feed_that_begins_again_with_the_same_changes_has_them_written_again() {
         let it = &mut PassedOver::default();
-        for _ in 0..2 {
-            assert_eq!(written(it, "box/a", &[(1, "clear")]), ["box 1 clear"]);
-            assert!(written(it, "box/b", &[(1, "clear")]).is_empty());
+        for run in 1..=2 {
+            assert_eq!(written(it, run, &[(1, "clear")]), ["box 1 clear"]);
         }
     }
 }

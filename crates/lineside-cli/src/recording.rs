@@ -2,9 +2,11 @@
 //!
 //! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
 //! `watch --json` does, with `at_us`, the microseconds from the start to its delivery. The last is the event `end`,
-//! which says whether the recorder was `behind`. A file without one was cut short.
+//! which says whether the recorder was `behind`. A file without one was cut short. The event `member` says that an epoch
+//! which an earlier line has named is a member of a feed.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
@@ -88,6 +90,11 @@ pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::
     out.write_all(b"\n")
 }
 
+pub fn write_member(out: &mut impl Write, at: Duration, Source { publisher, epoch }: Source<'_>) -> io::Result<()> {
+    let publisher = serde_json::to_string(publisher)?;
+    writeln!(out, r#"{{"at_us":{},"event":"member","publisher":{publisher},"epoch":"{epoch}"}}"#, at.as_micros())
+}
+
 pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_off: bool) -> io::Result<()> {
     let cut = if was_cut_off { r#","cut_off":true"# } else { "" };
     writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
@@ -115,6 +122,8 @@ impl End {
 /// A recording, open at its next event.
 pub struct Recording {
     pub header: Header,
+    /// The members of feeds among the lines that have been read, each with its first epoch.
+    pub members: BTreeMap<String, Epoch>,
     lines: Lines<BufReader<Box<dyn Read>>>,
 }
 
@@ -133,14 +142,14 @@ impl Recording {
         while let Some(line) = lines.next()? {
             if !lineside_seal::is_blank(line.bytes) {
                 let header = serde_json::from_slice::<Header>(line.bytes).ok();
-                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, lines }));
+                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, members: BTreeMap::new(), lines }));
             }
         }
         Ok(None)
     }
 
-    /// Hands over each line, for as long as `visit` returns true.
-    pub fn each(mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
+    /// Hands over each event and update, for as long as `visit` returns true.
+    pub fn each(&mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
         let mut payload = Vec::new();
         while let Some(text) = self.lines.next()? {
             let damaged = || format!("line {} of the recording is damaged", text.number);
@@ -167,7 +176,9 @@ impl Recording {
                 }
                 return Ok(end);
             }
-            if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
+            if line.event == "member" {
+                self.members.entry(line.publisher.to_string()).or_insert(line.epoch().with_context(damaged)?);
+            } else if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
                 return Ok(End::Whole(cue.at));
             }
         }
@@ -215,6 +226,10 @@ impl Line<'_> {
         })
     }
 
+    fn epoch(&self) -> Result<Epoch> {
+        Ok(Epoch(u64::from_str_radix(self.epoch, 16)?))
+    }
+
     fn event<'a>(&'a self, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
         let age = Duration::from_micros(self.age_us);
         Ok(match (self.event, self.cause) {
@@ -229,7 +244,7 @@ impl Line<'_> {
     }
 
     fn event_of_publisher<'a>(&'a self, age: Duration, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
-        let source = Source { publisher: &self.publisher, epoch: Epoch(u64::from_str_radix(self.epoch, 16)?) };
+        let source = Source { publisher: &self.publisher, epoch: self.epoch()? };
         let (stream, seq) = (&*self.stream, Seq(self.seq.unwrap_or(0)));
         ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
         let path = lineside::Path { source, interface: &self.interface };

@@ -1,23 +1,27 @@
 //! Which of the events of a recorder's subscriber, and the updates of its watcher, become lines.
 
 use std::collections::HashSet;
+use std::io;
+use std::time::Duration;
 
 use anyhow::Result;
 use lineside::Cause::PublisherGone;
-use lineside::{Change, Epoch, Event, Loss, Seq, Source, TopicKind};
+use lineside::{Epoch, Event, Loss, Seq, Source, TopicKind};
+use lineside_proto::member::feed_of;
 
 use crate::passed_over::PassedOver;
-use crate::recording::Recorded;
+use crate::recording::{self, Recorded};
 use crate::state_output::{Cause, StateLine, Stream};
 
 #[derive(Default)]
 pub struct Transcript {
     passed_over: PassedOver,
-    members: HashSet<Epoch>,
+    /// The epochs that have just been named, and whose names could be those of members.
+    newcomers: Vec<(String, Epoch)>,
     unwritten: Vec<StateLine>,
     has_state: bool,
     /// The lives that the subscriber has met, and so gives any notice for.
-    met: HashSet<Epoch>,
+    met: HashSet<(String, Epoch)>,
     /// The watcher's count of losses, and how many of them may be the cause of an update that is yet to come.
     state_losses: (u64, u64),
     /// The streams of lives that crashed, and that only the watcher has met, each with the first change that it lacks.
@@ -28,13 +32,12 @@ impl Transcript {
     /// Says whether to write it as it is. Changes of state are [taken](Self::take) later, unless they were rewound to.
     pub fn note_event(&mut self, event: Event<'_>, is_rewound: bool) -> bool {
         match event {
-            // A member's changes are only copies of its feed's, and the watcher says when the feed lacks any.
-            Event::Loss(it) => return it.stream == Loss::UNNAMED || !self.members.contains(&it.source.epoch),
-            Event::NewEpoch(it) | Event::NameConflict(it) => _ = self.met.insert(it.epoch),
-            Event::SpareLost(it) => _ = self.members.insert(it.epoch),
+            Event::NewEpoch(it) | Event::NameConflict(it) => {
+                let life = (it.publisher.to_owned(), it.epoch);
+                self.newcomers.extend(feed_of(it.publisher).map(|_| life.clone()));
+                self.met.insert(life);
+            }
             Event::Message(it) if it.kind != TopicKind::Plain => {
-                let is_numbered = it.kind == TopicKind::State && Change::number_in(it.payload).is_some();
-                self.members.extend(is_numbered.then_some(it.source.epoch));
                 if !is_rewound {
                     self.passed_over.note_change(it);
                 }
@@ -43,6 +46,15 @@ impl Transcript {
             _ => {}
         }
         true
+    }
+
+    /// The lines that say which of the epochs just named are members of feeds. No event says so, and a replay must know.
+    pub fn take_members(&mut self, at: Duration, is_member: impl Fn(Epoch) -> bool) -> io::Result<Vec<u8>> {
+        let mut lines = Vec::new();
+        for (publisher, epoch) in self.newcomers.drain(..).filter(|it| is_member(it.1)) {
+            recording::write_member(&mut lines, at, Source { publisher: &publisher, epoch })?;
+        }
+        Ok(lines)
     }
 
     /// A watcher's updates are the same for a close and a crash, but it counts the latter. Call this before noting them.
@@ -55,7 +67,7 @@ impl Transcript {
         self.has_state |= line.stream().is_some();
         if let StateLine::OutOfDate { stream, cause: Cause::EpochEnded } = &line
             && self.state_losses.1 > 0
-            && !self.met.contains(&stream.epoch()?)
+            && !self.met.contains(&(stream.publisher.clone(), stream.epoch()?))
         {
             self.crashed.push((stream.clone(), Seq(self.passed_over.reached(&line) + 1)));
         }

@@ -21,7 +21,7 @@ const MEETING_TIME: Duration = Duration::from_secs(1);
 
 /// No change that was recorded after `until` is played.
 pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Script> {
-    let (feeds, recording, mut casting) =
+    let (feeds, mut recording, mut casting) =
         (RecordedFeeds::find(open()?)?, open()?, Casting { until, ..Casting::default() });
     casting.completeness.patterns = recording.header.patterns.clone();
     let mut unknown = UnknownTopics::default();

@@ -9,7 +9,8 @@ use lineside_proto::member::feed_of;
 use crate::recording::{Recorded, Recording};
 use crate::state_output::StateLine;
 
-/// A feed's state has the epoch of a member. Its messages have that, plus the number of epochs that the feed has had.
+/// Up to release 72cf84a4, recordings do not say which publishers are members. There a feed's state has the epoch of a
+/// member, and its messages have that, plus the number of epochs that the feed has had.
 const MOST_EPOCHS: u64 = 1 << 20;
 
 /// By name, the one epoch that a feed is played in.
@@ -17,7 +18,7 @@ const MOST_EPOCHS: u64 = 1 << 20;
 pub struct RecordedFeeds(HashMap<String, Epoch>);
 
 impl RecordedFeeds {
-    pub fn find(recording: Recording) -> Result<Self> {
+    pub fn find(mut recording: Recording) -> Result<Self> {
         let (mut feeds, mut members) = (HashMap::new(), HashMap::<_, BTreeSet<_>>::new());
         let mut epochs = HashMap::<String, BTreeSet<_>>::new();
         recording.each(|_, recorded| {
@@ -39,6 +40,7 @@ impl RecordedFeeds {
             let epoch = epochs.get(&name).and_then(|it| it.iter().find(is_derived));
             feeds.extend(epoch.map(|&it| (name, it)));
         }
+        feeds.extend(recording.members.iter().filter_map(|(name, &epoch)| Some((feed_of(name)?.to_owned(), epoch))));
         Ok(Self(feeds))
     }
 

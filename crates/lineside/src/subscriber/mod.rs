@@ -224,7 +224,13 @@ impl Subscriber {
         self.look(|_, protocol| protocol.cuts()).unwrap_or_default()
     }
 
-    /// For the same: the address at which it is on the bus.
+    /// For a recorder: whether an epoch that it follows is a member of a feed.
+    #[doc(hidden)]
+    pub fn is_member(&self, epoch: proto::Epoch) -> bool {
+        self.look(|_, protocol| protocol.is_member(epoch)).unwrap_or_default()
+    }
+
+    /// For a command: the address at which it is on the bus.
     #[doc(hidden)]
     pub fn host(&self) -> Option<std::net::Ipv4Addr> {
         self.standby.shared.lock().ok().map(|engine| engine.host())

@@ -59,7 +59,8 @@ struct Source {
     /// Those that are running.
     parts: Vec<PartId>,
     topics: Vec<String>,
-    numbers: BTreeMap<String, u64>,
+    /// The last that a feed has used in this run.
+    number: u64,
     /// A feed does not use a name twice.
     retirements: BTreeMap<String, u64>,
 }
@@ -67,6 +68,8 @@ struct Source {
 impl History {
     fn start(&mut self, source: &mut Source) {
         self.network.wait(Duration::from_millis(100));
+        // Its state begins empty, so it is not the run that it was.
+        (self.network.run, source.number) = (self.network.run + u64::from(source.name == FEED), 0);
         let members: &[_] = if source.name == FEED { &["/a", "/b"] } else { &[""] };
         for member in members {
             self.parts += 1;
@@ -89,7 +92,7 @@ impl History {
         match self.dice.u8(..100) {
             0..28 => {
                 let topic = self.topic(source, false);
-                let (number, payload) = self.next(source, &topic);
+                let (number, payload) = self.next(source);
                 self.perform(source, &Step::Publish { topic, payload }, number);
             }
             28..56 => self.change(source),
@@ -101,7 +104,8 @@ impl History {
             72..82 if !source.topics.is_empty() => {
                 let topic = source.topics.swap_remove(self.dice.usize(..source.topics.len()));
                 *source.retirements.entry(topic.rsplit_once('.').unwrap().0.to_owned()).or_default() += 1;
-                self.perform(source, &Step::Retire { topic }, 0);
+                source.number += 1;
+                self.perform(source, &Step::Retire { topic }, source.number);
             }
             82..90 => self.end(source),
             90..93 => self.network.nodes.get_mut(&source.parts[0]).unwrap().cut_until = until,
@@ -121,8 +125,9 @@ impl History {
     fn end(&mut self, source: &mut Source) {
         let ending = if self.dice.bool() { Ending::Close } else { Ending::Crash };
         let spared = if self.dice.u8(..3) == 0 { source.parts.len() - 1 } else { 0 };
+        let finishes = (source.name == FEED && spared == 0).then_some(source.number);
         for part in source.parts.drain(spared..) {
-            self.network.perform(part, &Step::End(ending)).unwrap();
+            self.network.perform_as(part, &Step::End(ending), finishes).unwrap();
         }
         if source.parts.is_empty() {
             source.topics.clear();
@@ -131,7 +136,7 @@ impl History {
 
     fn change(&mut self, source: &mut Source) {
         let (topic, key) = (self.topic(source, true), format!("k{}", self.dice.u8(..3)));
-        let (number, value) = self.next(source, &topic);
+        let (number, value) = self.next(source);
         let value = (self.dice.u8(..5) > 0).then_some(value);
         self.perform(source, &Step::Change { topic, key, value }, number);
     }
@@ -150,10 +155,9 @@ impl History {
         topic
     }
 
-    fn next(&mut self, source: &mut Source, topic: &str) -> (u64, Vec<u8>) {
-        let number = source.numbers.entry(topic.to_owned()).or_default();
-        (*number, self.serial) = (*number + 1, self.serial + 1);
-        (*number, format!("v{}", self.serial).into())
+    fn next(&mut self, source: &mut Source) -> (u64, Vec<u8>) {
+        (source.number, self.serial) = (source.number + 1, self.serial + 1);
+        (source.number, format!("v{}", self.serial).into())
     }
 
     fn perform(&mut self, source: &Source, step: &Step, number: u64) {

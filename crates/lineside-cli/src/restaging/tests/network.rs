@@ -33,6 +33,8 @@ pub struct Network {
     pub nodes: BTreeMap<usize, Node>,
     feeds: BTreeMap<PartId, Feed>,
     recorder: Option<Recorder>,
+    /// That of the next member to open.
+    pub run: u64,
 }
 
 #[derive(Default)]
@@ -66,7 +68,7 @@ struct Recorder {
 impl Network {
     pub fn new(seed: u64) -> Self {
         let (time, nodes, feeds, recorder) = Default::default();
-        Self { time, dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)), nodes, feeds, recorder }
+        Self { time, dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)), nodes, feeds, recorder, run: 0 }
     }
 
     pub fn start_recorder(&mut self) {
@@ -112,13 +114,16 @@ impl Network {
         watches.status(self.instant(), subscriber, watch).unwrap()
     }
 
-    /// With a number, it is a member of a feed that takes the step.
+    /// With a number, it is a member of a feed that takes the step. That is the last number of the source, if the step is no event.
     pub fn perform_as(&mut self, part: PartId, step: &Step, number: Option<u64>) -> Result<(), lineside_proto::Error> {
         let now = self.instant();
         if let Step::Open { name } | Step::OpenDeaf { name } = step {
             let mut publisher = Publisher::new(settings(), name, self.seed(), now)?;
             publisher.set_deaf(matches!(step, Step::OpenDeaf { .. }));
-            number.map_or(Ok(()), |_| publisher.pledge(Duration::from_millis(500), true))?;
+            if let Some(number) = number {
+                publisher.join_feed(self.run, Duration::from_millis(500))?;
+                publisher.resume_after(now, number)?;
+            }
             self.feeds.insert(part, Feed { publisher, keeper: Keeper::new(1 << 20, WINDOW), ids: HashMap::new() });
             self.nodes.insert(part, Node { groups: [Group::CONTROL].into(), ..Node::default() });
         }
@@ -131,19 +136,28 @@ impl Network {
                 _ = ids.insert(topic.clone(), publisher.declare_stream(now, stream, &[topic])?[0])
             }
             Step::Publish { topic, payload } => {
-                let numbering = Vec::from_iter(number.into_iter().flat_map(u64::to_le_bytes));
-                publisher.publish(now, ids[topic], &[&numbering[..], payload].concat())?;
+                _ = match number {
+                    Some(number) => publisher.publish_numbered(now, now, ids[topic], number, payload)?,
+                    None => publisher.publish(now, ids[topic], payload)?,
+                };
             }
             Step::Change { topic, key, value } => {
-                let mut payload = Vec::from_iter(number.into_iter().flat_map(Change::numbering));
+                let mut payload = Vec::new();
                 Change { key, value: value.as_deref() }.write(&mut payload);
-                keeper.change((now, now), publisher, ids[topic], &payload)?;
+                match number {
+                    Some(number) => keeper.change_numbered((now, now), publisher, ids[topic], number, &payload)?,
+                    None => _ = keeper.change((now, now), publisher, ids[topic], &payload)?,
+                }
             }
-            Step::Retire { topic } => keeper.retire(now, publisher, ids.remove(topic).unwrap())?,
+            Step::Retire { topic } => match (ids.remove(topic).unwrap(), number) {
+                (id, Some(number)) => keeper.retire_numbered(now, publisher, id, number)?,
+                (id, None) => keeper.retire(now, publisher, id)?,
+            },
             Step::Lose { topic, count } => _ = publisher.skip(now, ids[topic], *count as u32)?.expect("all is sent"),
             Step::Complete => publisher.mark_complete(),
             Step::Stall | Step::Resume => publisher.stall(now, matches!(step, Step::Stall)),
             Step::End(Ending::Close) => {
+                number.map_or(Ok(()), |_| publisher.finish(now))?;
                 publisher.close();
                 publisher.stall(now, false);
             }
@@ -237,6 +251,7 @@ impl Recorder {
                 }
             }
             self.subscriber.consume_events(count);
+            self.file.extend(self.transcript.take_members(at, |epoch| self.subscriber.is_member(epoch)).unwrap());
         }
         if let Some(node) = nodes.get_mut(&WATCHER).filter(|it| it.paused_until <= time) {
             let (subscriber, watches) = &mut self.watcher;
