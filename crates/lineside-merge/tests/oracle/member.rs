@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use lineside_merge::{Kind, Ledger, Located, MemberId, Pledge, SubscriptionId, TopicKey};
+use lineside_oracle::{Body, Entry, Keys, Name, Source, Tick, apply};
 
-use crate::source::{Body, Entry, Keys, LEASE, NAMES, Name, Source, Tick, WINDOW, apply, kind_of, time};
+use crate::source::{LEASE, NAMES, WINDOW, kind_of, time};
 
 /// A retired topic leaves the catalog after this long.
 const FORGET_AFTER: Tick = 40;
@@ -188,7 +189,7 @@ impl Member {
     pub fn finish_snapshots(&mut self) -> Vec<(usize, Packet)> {
         let through = self.through();
         let finished = self.snapshots.drain(..).filter_map(|(desk, stream, since, first)| {
-            let keys = [first, self.keys[self.streams.get(&stream)?.name][1]];
+            let keys = [first, self.keys[self.streams.get(&stream)?.name][1], 0];
             Some((desk, Packet::Snapshot { stream, since, through, keys }))
         });
         finished.collect()
