@@ -23,6 +23,11 @@ const TRAILS_BY: Duration = ms(200);
 const FRESH_REVIEW: Duration = ms(10);
 
 impl Subscriber {
+    /// Whether an epoch that it knows of is a member of a feed.
+    pub fn is_member(&self, epoch: crate::Epoch) -> bool {
+        self.slots.get(&epoch).is_some_and(|&slot| self.desk.merger.member(slot).is_some())
+    }
+
     /// Follows up a packet of a member's that may have brought names or answers, without waiting for a survey.
     pub(super) fn attend_to_member(&mut self, now: Instant, slot: usize) {
         self.enrol(slot);
