@@ -77,8 +77,7 @@ impl PassedOver {
         let mut lines = Vec::new();
         for arrival in std::mem::take(&mut self.arrived) {
             let followed = self.in_step.get_mut(&self.place_of(&arrival.line));
-            match followed.filter(|it| arrival.seq > it.reached && arrival.epoch == it.epoch)
-            {
+            match followed.filter(|it| arrival.seq > it.reached && arrival.epoch == it.epoch) {
                 Some(followed) => followed.ahead.entry(arrival.seq).or_default().push(arrival),
                 None => lines.extend(self.is_unwritten(&arrival).then_some(arrival.line)),
             }
@@ -143,7 +142,8 @@ mod tests {
         for &(number, value) in changes {
             let mut payload = Vec::new();
             Change { key: "N17", value: Some(value.as_bytes()) }.write(&mut payload);
-            let mut message = Message::new(Source { publisher: "box", epoch: Epoch(run) }, "a", "a", Seq(number), &payload);
+            let mut message =
+                Message::new(Source { publisher: "box", epoch: Epoch(run) }, "a", "a", Seq(number), &payload);
             message.kind = TopicKind::State;
             passed_over.note_change(message);
         }

@@ -142,7 +142,11 @@ impl Recording {
         while let Some(line) = lines.next()? {
             if !lineside_seal::is_blank(line.bytes) {
                 let header = serde_json::from_slice::<Header>(line.bytes).ok();
-                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self { header, members: BTreeMap::new(), lines }));
+                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self {
+                    header,
+                    members: BTreeMap::new(),
+                    lines,
+                }));
             }
         }
         Ok(None)

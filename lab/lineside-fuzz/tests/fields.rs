@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use lineside_proto::observer::Observer;
-use lineside_proto::wire::{Body, Heartbeat, Packet, Pledge, Reader, Tag, Writer};
-use lineside_proto::{Destination, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
+use lineside_proto::wire::{Field, Packet, Reader, Wide, Writer};
+use lineside_proto::{Destination, Error, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
 use lineside_state::{Change, Keeper, Pace, WatchId, Watches};
 
-/// `n` is a number, `t` a tag, `b` bytes, `a` an address, `r` a record, `i` an item of a catalog and `.` the rest.
-/// `?(..)` is optional, `*(..)` a list to the end, `[(..)` a list inside bytes, and `s` a section of any number.
+/// `n` is a number, `w` a wide one, `t` a tag, `b` bytes, `a` an address, `r` a record, `i` an item of a catalog and `.` the rest.
+/// `?(..)` is optional, `*(..)` a list to the end, `[(..)` a list inside bytes, `#(..)` a list after its count, and `s` a section of any number.
 ///
 /// This gives the fixed part of each kind.
 fn layout(kind: u8) -> &'static str {
@@ -39,8 +39,8 @@ fn layout(kind: u8) -> &'static str {
         30 => "tnn*([(s)tbnnnn)",
         32 => "tnnnnnnn*(nnnnn)",
         33 => "nnn*(r)",
-        40 => "t*(nn)",
-        41 => "*(nnnnnnn)",
+        40 => "t*(nw)",
+        41 => "*(nnnnwwn)",
         48 => "tt",
         49 => "tnnnnnnnnnnnnnnn*(ann[(s)nnnnn?(n)nnnnnnnnnn)",
         _ => unreachable!("a new kind of packet needs a layout here"),
@@ -56,13 +56,18 @@ fn section_layout(kind: u8, number: u64) -> &'static str {
     match (kind & KIND, number) {
         (16 | 25 | 31, 3) => "n?(n)",
         (16 | 25 | 31, 4) => "nn",
-        (16 | 25 | 31, 5) => "n?(t)n?(nnn)",
+        (16 | 25 | 31, 5) => "n?(w#(ww)ww?(n)nn)",
         (16 | 25 | 31, 9) => "tn",
         (16 | 25 | 31, 10) => "tbann",
         (16 | 25 | 31, 11) => "tann?(bn)n",
         (16 | 25 | 31, 12) => "ntn?(bn)",
         (16 | 25 | 31, 14) => "a",
         (16 | 25 | 31, 1..=22) | (18, 1) | (20, 1 | 2) => "n",
+        (20, 3) => "w",
+        (21, 1) => "*(nn)",
+        (21, 2) => "*(nw)",
+        (22, 1) => "*(n?(wn))",
+        (22, 2) => "*(nwnw)",
         (16 | 25 | 31, 26 | 27) | (17 | 30 | 49, 1) => "b",
         (16 | 25 | 31, 23 | 28) | (17 | 49, 2 | 10) => "n",
         (17, 32) => "n*(nn)",
@@ -76,6 +81,7 @@ const ITEMS: [&str; 5] = ["bnn?(b)nn?(n)", "nnn", "nn", "nnn", "bnn?(b)"];
 #[derive(Clone, Debug)]
 enum Part {
     Number(u64),
+    Wide(u64),
     Fixed(Vec<u8>),
     Bytes(Vec<u8>),
     Rest(Vec<u8>),
@@ -90,7 +96,7 @@ fn take_apart(packet: u8, layout: &'static str, mut from: Option<&mut Reader<'_>
     while let Some(&sign) = layout.as_bytes().get(at) {
         at += 1;
         let mut inner = "";
-        if b"?*[".contains(&sign) {
+        if b"?*[#".contains(&sign) {
             let mut depth = 0;
             let is_end = |c| (depth += i32::from(c == '(') - i32::from(c == ')'), depth == 0).1;
             let len = layout[at..].chars().position(is_end).unwrap();
@@ -116,6 +122,7 @@ fn take_apart(packet: u8, layout: &'static str, mut from: Option<&mut Reader<'_>
         let Some(reader) = from.as_deref_mut() else {
             match sign {
                 b'n' => parts.push(Part::Number(if dice.u8(..4) == 0 { hostile(0, dice) } else { dice.u64(..2) })),
+                b'w' => parts.push(Part::Wide(if dice.bool() { hostile_wide(0, dice) } else { dice.u64(..3) })),
                 b't' => parts.push(Part::Fixed(vec![0; 8])),
                 b'a' => parts.push(Part::Fixed(vec![192, 0, 2, dice.u8(..)])),
                 b'b' => parts.push(Part::Bytes(format!("s.{}", dice.u8(..9)).into())),
@@ -131,6 +138,11 @@ fn take_apart(packet: u8, layout: &'static str, mut from: Option<&mut Reader<'_>
         };
         match sign {
             b'n' => parts.push(Part::Number(reader.get().unwrap())),
+            b'w' => parts.push(Part::Wide(reader.get::<Wide>().unwrap().0)),
+            b'#' => {
+                let items = (0..reader.get::<u64>().unwrap()).map(|_| take_apart(packet, inner, Some(reader), dice));
+                parts.push(Part::Items(sign, inner, items.collect()));
+            }
             b't' | b'a' => parts.push(Part::Fixed(reader.take(if sign == b't' { 8 } else { 4 }).unwrap().into())),
             b'b' => parts.push(Part::Bytes(reader.get::<&[u8]>().unwrap().into())),
             b'.' => parts.push(Part::Rest(std::mem::take(&mut reader.0).into())),
@@ -158,20 +170,23 @@ fn take_apart(packet: u8, layout: &'static str, mut from: Option<&mut Reader<'_>
     parts
 }
 
+fn put(out: &mut Vec<u8>, number: &impl Field<'static>) {
+    let mut bytes = [0; 10];
+    let mut writer = Writer::new(&mut bytes);
+    writer.put(number);
+    let len = writer.finish();
+    out.extend(&bytes[..len]);
+}
+
 fn put_together(parts: &[Part], out: &mut Vec<u8>) {
-    let number = |out: &mut Vec<u8>, value: u64| {
-        let mut bytes = [0; 10];
-        let mut writer = Writer::new(&mut bytes);
-        writer.put(&value);
-        let len = writer.finish();
-        out.extend(&bytes[..len]);
-    };
+    let number = |out: &mut Vec<u8>, value: u64| put(out, &value);
     for (index, part) in parts.iter().enumerate() {
         match part {
             Part::Number(value) => match parts.get(index + 2) {
                 Some(Part::Items(b'c', _, cut)) => number(out, value & !1 | u64::from(!cut.is_empty())),
                 _ => number(out, *value),
             },
+            Part::Wide(value) => put(out, &Wide(*value)),
             Part::Fixed(bytes) | Part::Rest(bytes) => out.extend(bytes),
             Part::Bytes(bytes) => (number(out, bytes.len() as u64), out.extend(bytes)).1,
             Part::Section(section, contents) => {
@@ -183,7 +198,7 @@ fn put_together(parts: &[Part], out: &mut Vec<u8>) {
                 let mut inside = Vec::new();
                 items.iter().for_each(|item| put_together(item, &mut inside));
                 match sign {
-                    b'?' => number(out, items.len() as u64),
+                    b'?' | b'#' => number(out, items.len() as u64),
                     b'[' => number(out, inside.len() as u64),
                     _ => {}
                 }
@@ -208,12 +223,18 @@ fn hostile(old: u64, dice: &mut Rng) -> u64 {
     }
 }
 
+fn hostile_wide(old: u64, dice: &mut Rng) -> u64 {
+    let edges = [u64::MAX, u64::MAX - 1, u64::MAX - old, i64::MAX as u64, 1 << 63];
+    edges.get(dice.usize(..12)).copied().unwrap_or_else(|| hostile(old, dice))
+}
+
 fn spoil(packet: u8, parts: &mut [Part], dice: &mut Rng) {
     let last = parts.len() - 1;
     // A packet's first part is its block of sections, and its last is often a list.
     let chosen = [last, 0, dice.usize(..=last)][dice.usize(..3)];
     match &mut parts[chosen] {
         Part::Number(value) => *value = hostile(*value, dice),
+        Part::Wide(value) => *value = hostile_wide(*value, dice),
         Part::Fixed(_) => {}
         Part::Section(_, contents) => spoil(packet, contents, dice),
         Part::Bytes(bytes) | Part::Rest(bytes) => match dice.u8(..4) {
@@ -223,7 +244,7 @@ fn spoil(packet: u8, parts: &mut [Part], dice: &mut Rng) {
             _ => bytes.iter_mut().skip(dice.usize(..12)).take(1).for_each(|byte| *byte = dice.u8(..)),
         },
         Part::Items(sign, inner, items) => {
-            let (is_list, at) = (b"*[".contains(sign), dice.usize(..items.len().max(1)));
+            let (is_list, at) = (b"*[#".contains(sign), dice.usize(..items.len().max(1)));
             match dice.u8(..10) {
                 _ if items.is_empty() => items.push(take_apart(packet, inner, None, dice)),
                 0 => _ = items.remove(at),
@@ -292,11 +313,19 @@ struct Bus {
     forgery: f64,
     loss: f64,
     forged: BTreeMap<u8, u64>,
-    retires: bool,
+    work: Work,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Work {
+    Plain,
+    Retiring,
+    /// The publishers are members of one feed, which agree on nothing.
+    Members,
 }
 
 impl Bus {
-    fn new(seed: u64, retires: bool) -> Self {
+    fn new(seed: u64, work: Work) -> Self {
         let mut dice = Rng::with_seed(seed);
         let settings = Settings {
             groups: [2, 8, 1024][dice.usize(..3)],
@@ -309,7 +338,7 @@ impl Bus {
         let forged_kinds = (0..dice.u8(..4)).fold(dice.u64(..), |kinds, _| kinds & dice.u64(..));
         let (forgery, loss) = ([0.001, 0.01, 0.1, 0.5][dice.usize(..4)], [0.0, 0.02, 0.2][dice.usize(..3)]);
         let (now, (nodes, tape, forged)) = (Instant::from_nanos(1 << dice.u8(20..52)), Default::default());
-        let mut bus = Self { settings, now, dice, nodes, tape, forged_kinds, forgery, loss, forged, retires };
+        let mut bus = Self { settings, now, dice, nodes, tape, forged_kinds, forgery, loss, forged, work };
         bus.nodes = (0..=FEEDS + DESKS).map(|index| bus.start(index)).collect();
         bus
     }
@@ -320,10 +349,12 @@ impl Bus {
         let role = if index < FEEDS {
             groups = [settings.publishers_group()].into();
             let keeper = Keeper::new(1 << 20, settings.window);
-            Role::Feed(
-                Publisher::new(settings, &format!("feed{}", self.dice.u8(..2)), seed, self.now).unwrap().into(),
-                keeper,
-            )
+            let name = format!("feed{}{}", if self.work == Work::Members { "0/" } else { "" }, self.dice.u8(..2));
+            let mut publisher = Publisher::new(settings, &name, seed, self.now).unwrap();
+            if self.work == Work::Members {
+                publisher.join_feed(self.dice.u64(1..=2), Duration::from_millis(200)).unwrap();
+            }
+            Role::Feed(publisher.into(), keeper)
         } else if index < FEEDS + DESKS {
             let mut desk = Subscriber::new(settings, seed, self.now).unwrap();
             desk.set_peers(&Vec::from_iter((0..FEEDS).filter(|_| index == WITHOUT_MULTICAST).map(address)));
@@ -405,6 +436,12 @@ impl Bus {
             }
         };
         match &mut node.role {
+            Role::Feed(publisher, keeper) if self.work == Work::Members => {
+                arrived.iter().for_each(|(from, bytes)| publisher.handle_datagram(now, address(*from), bytes));
+                (0..dice.u8(..6)).for_each(|_| _ = act_as_member(now, publisher, keeper, dice));
+                keeper.tend(now, publisher);
+                drain(&mut |buffer| publisher.poll_transmit(now, buffer));
+            }
             Role::Feed(publisher, keeper) => {
                 arrived.iter().for_each(|(from, bytes)| publisher.handle_datagram(now, address(*from), bytes));
                 for _ in 0..dice.u8(..6) {
@@ -420,7 +457,7 @@ impl Bus {
                         _ = keeper.change((now, now), publisher, id, &payload);
                     }
                 }
-                if self.retires && dice.u8(..10) == 0 {
+                if self.work == Work::Retiring && dice.u8(..10) == 0 {
                     let name = format!("{}.{}", ["a", "s"][dice.usize(..2)], dice.u8(..) >> dice.u8(..8));
                     let is_state = name.starts_with('s');
                     if let Ok(id) =
@@ -494,33 +531,51 @@ impl Bus {
     }
 }
 
+/// Some of its calls are refused.
+fn act_as_member(now: Instant, publisher: &mut Publisher, keeper: &mut Keeper, dice: &mut Rng) -> Result<(), Error> {
+    let number = publisher.through().unwrap_or(0).saturating_add(if dice.u8(..50) == 0 { dice.u64(1..99) } else { 1 });
+    let (name, key) = (dice.u8(..) >> dice.u8(3..8), format!("k{}", dice.u8(..30)));
+    let (value, mut change) = (vec![7; [10, 300, 5000][dice.usize(..3)]], Vec::new());
+    Change { key: &key, value: (dice.u8(..5) > 0).then_some(&value) }.write(&mut change);
+    // Only one without state may jump.
+    let keeps_state = publisher.epoch().0 % 4 > 0 && dice.bool();
+    let name = format!("{}.{name}", if keeps_state { "s" } else { "a" });
+    let topic = if keeps_state { keeper.declare(now, publisher, &name) } else { publisher.declare(now, &name) }?;
+    match dice.u16(..6000) {
+        0 => publisher.close(),
+        1 => publisher.finish(now)?,
+        2..10 => publisher.note_source_gone(now)?,
+        10..100 if keeps_state => publisher.mark_complete(),
+        100..200 => publisher.skip_to(now, number)?,
+        200..400 => keeper.retire_numbered(now, publisher, topic, number)?,
+        400..1500 => publisher.note_alive(now),
+        _ if keeps_state => keeper.change_numbered((now, now), publisher, topic, number, &change)?,
+        _ => _ = publisher.publish_numbered(now, now, topic, number, &value)?,
+    }
+    Ok(())
+}
+
 #[test]
 fn no_value_in_any_field_panics_or_spins() {
-    try_seeds(false, 1500);
+    try_seeds(Work::Plain, 1500);
 }
 
 #[test]
 fn no_value_panics_or_spins_while_topics_are_retired_and_forgotten() {
-    try_seeds(true, 3000);
+    try_seeds(Work::Retiring, 3000);
 }
 
 #[test]
-fn the_layout_fits_a_member_that_misses_a_fellow() {
-    let mut bus = Bus::new(0, false);
-    (0..200).for_each(|_| bus.step());
-    let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&bus.tape[&16][0].2) else { panic!() };
-    let pledge = Pledge { alive_until: beat.uptime, missed: Some(Tag(u64::MAX)), is_member: true, level: None };
-    let mut buffer = [0; 1472];
-    let len = Body::Heartbeat(Heartbeat { pledge: Some(pledge), ..beat }).start(epoch, &mut buffer).finish();
-    assert!(forge(&buffer[..len], &mut Rng::with_seed(0)).is_some());
+fn no_value_panics_or_spins_in_a_feed_with_members() {
+    try_seeds(Work::Members, 3000);
 }
 
-fn try_seeds(retires: bool, steps: usize) {
+fn try_seeds(work: Work, steps: usize) {
     let seeds = std::env::var("HOSTILE_SEEDS").unwrap_or_else(|_| "0..30".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let (mut failures, mut forged) = (Vec::new(), BTreeMap::<u8, u64>::new());
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let mut bus = Bus::new(seed, retires);
+        let mut bus = Bus::new(seed, work);
         if catch_unwind(AssertUnwindSafe(|| (0..steps).for_each(|_| bus.step()))).is_err() {
             eprintln!("seed {seed} failed");
             failures.push(seed);

@@ -68,7 +68,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     // It is read several times for `--onto`, and must be the same each time.
     let length_bytes = if arguments.onto.is_some() { metadata.len() } else { u64::MAX };
     let open = || Recording::open(&arguments.file, length_bytes);
-    let recording = open()?;
+    let mut recording = open()?;
     let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
     let mut output = match arguments.onto {
         Some(bus) => {
@@ -231,7 +231,7 @@ impl Printer {
 }
 
 /// The lines of the notices that were told before this time, and still held then.
-fn standing_notices(recording: Recording, at: Duration) -> Result<HashSet<u64>> {
+fn standing_notices(mut recording: Recording, at: Duration) -> Result<HashSet<u64>> {
     let (mut behind, mut silent, mut deaf) = (HashMap::new(), HashMap::new(), None);
     recording.each(|cue, recorded| {
         let Recorded::Event(event) = recorded else { return Ok(cue.at < at) };

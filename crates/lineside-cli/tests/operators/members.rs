@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start};
 
 fn member(host: &Namespace, command: &str, name: &str) -> Process {
-    start(host, &format!("{command} --member {name} --alive-within 10min"))
+    start(host, &format!("{command} --member {name} --run 1 --alive-within 10min"))
 }
 
 /// The lines up to the first that has this field.
@@ -41,7 +41,7 @@ fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() 
     a.crash().unwrap();
     feed(&mut b, "4 four\n");
     seen.extend(until(&mut lines, "event", "spare_lost"));
-    let mut a = open(0, "a");
+    let mut a = member(network.host(0), &format!("pub alarm --name feed --after 4 {bus}"), "a");
     feed(&mut a, "\n");
     seen.extend(until(&mut lines, "event", "spare_back"));
     // For all that the desk knows, `a` lived until its successor began. So `b` must vouch for that time before it goes.
@@ -49,7 +49,7 @@ fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() 
     seen.extend(until(&mut lines, "payload", "five"));
     feed(&mut b, "-\n");
     seen.extend(until(&mut lines, "event", "spare_lost"));
-    feed(&mut a, "3 three\n4 four\n5 five\n6 six\n");
+    feed(&mut a, "5 five\n6 six\n");
     seen.extend(until(&mut lines, "payload", "six"));
     assert_eq!(all(&seen, "message", "seq"), [1, 2, 3, 4, 5, 6]);
     assert_eq!(all(&seen, "message", "publisher"), ["feed"; 6]);
@@ -64,7 +64,7 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
     let mut recorder = start(&host, &format!("record {} > --rewind 60s --interface lo", file.display()));
     let recorded = |text: &str| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
     let open = |name| {
-        ["pub alarm --name news", "put td X=1 --number 1 --follow --name box"]
+        ["pub alarm --after 1 --name news", "put td X=1 --after 1 --follow --name box"]
             .map(|it| member(&host, &format!("{it} --interface lo"), name))
     };
     let send = |members: &mut [Process; 2], number: u64, value: &str| {
@@ -81,7 +81,7 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
     a.iter_mut().for_each(|it| it.crash().unwrap());
     recorded("member_lost");
     // Its successor ends the dead life, as a window's silence would.
-    let mut a = ["pub alarm --name news", "put td X=1 K=three --number 3 --follow --name box"]
+    let mut a = ["pub alarm --after 3 --name news", "put td X=1 K=three --after 3 --follow --name box"]
         .map(|it| member(&host, &format!("{it} --interface lo"), "a"));
     b.iter_mut().for_each(|it| feed(it, "4 K=four\n"));
     send(&mut a, 4, "four");
@@ -106,7 +106,8 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
 fn state_from_a_member_with_no_input_is_stale_until_an_empty_line() {
     let host = Namespace::new().unwrap();
     let mut screen = start(&host, "watch td --json --timeout 60s --interface lo");
-    let mut a = start(&host, "put td X=1 --number 1 --follow --name box --member a --alive-within 2s --interface lo");
+    let mut a =
+        start(&host, "put td X=1 --after 1 --follow --name box --member a --run 1 --alive-within 2s --interface lo");
     let mut lines = follow(&mut screen);
     until(&mut lines, "event", "stale");
     eventually("`get` says so", || (run(&host, "get td --timeout 1s --interface lo").0 != 0).then_some(()));
@@ -118,7 +119,7 @@ fn state_from_a_member_with_no_input_is_stale_until_an_empty_line() {
 fn a_member_whose_source_has_gone_is_stale_until_its_next_line() {
     let host = Namespace::new().unwrap();
     let mut screen = start(&host, "watch td --json --timeout 60s --interface lo");
-    let mut a = member(&host, "put td X=1 --number 1 --follow --name box --interface lo", "a");
+    let mut a = member(&host, "put td X=1 --after 1 --follow --name box --interface lo", "a");
     let mut lines = follow(&mut screen);
     until(&mut lines, "event", "synced");
     feed(&mut a, "-\n");
@@ -136,4 +137,20 @@ fn a_member_whose_rate_holds_its_input_back_is_not_current() {
     let seen = until(&mut follow(&mut desk), "payload", "20");
     let last = seen.iter().rfind(|it| it["topic"] == "alarm" && (it["event"] == "behind" || it["event"] == "current"));
     assert!(last.is_some_and(|it| it["event"] == "behind"), "{seen:#?}");
+}
+
+#[test]
+fn a_member_needs_a_run_and_its_lines_can_skip_numbers_and_end_that() {
+    let host = Namespace::new().unwrap();
+    assert_eq!(run(&host, "pub alarm one --name feed --member a --alive-within 10min --interface lo").0, 2);
+    let mut desk = start(&host, "sub alarm --json --rewind 60s --timeout 60s --interface lo");
+    let mut lines = follow(&mut desk);
+    let mut a = member(&host, "pub alarm --name feed --interface lo", "a");
+    feed(&mut a, "1 one\nskip 1023\n1024 two\nend\n");
+    let mut seen = until(&mut lines, "event", "closed");
+    let _b = start(&host, "pub alarm three --name feed --member b --run 2 --alive-within 10min --interface lo");
+    seen.extend(until(&mut lines, "payload", "three"));
+    assert_eq!(all(&seen, "message", "seq"), [1, 1024, 1]);
+    assert_eq!(all(&seen, "message", "epoch"), [1, 1, 2].map(|run| format!("{run:016x}")));
+    assert_eq!((all(&seen, "closed", "publisher")[0].as_str(), all(&seen, "loss", "cause")), (Some("feed"), vec![]));
 }
