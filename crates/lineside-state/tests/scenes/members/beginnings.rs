@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lineside_proto::{Cause, Event};
-use lineside_seeds::KnownBug;
 
 use super::changeovers::start_subscriber;
 use crate::bus::Bus;
@@ -16,6 +15,9 @@ struct Story {
     desk: usize,
     /// The members that have their source.
     level: Vec<usize>,
+    run: u64,
+    /// The last number that the source has given.
+    through: u64,
     messages: Vec<String>,
     losses: Vec<(u64, Option<u64>, Cause)>,
 }
@@ -24,7 +26,8 @@ impl Story {
     fn with_two_members() -> (Self, [usize; 2]) {
         let mut bus = Bus::with_defaults(1);
         let desk = start_subscriber(&mut bus);
-        let mut story = Self { bus, desk, level: Vec::new(), messages: Vec::new(), losses: Vec::new() };
+        let mut story =
+            Self { bus, desk, level: Vec::new(), run: 1, through: 0, messages: Vec::new(), losses: Vec::new() };
         let members = ["feed/a", "feed/b"].map(|name| story.start(name));
         story.run(1000);
         (story, members)
@@ -32,7 +35,9 @@ impl Story {
 
     fn start(&mut self, name: &str) -> usize {
         let member = self.bus.start_feed(name);
-        self.bus.feed(member).publisher.pledge(Duration::from_millis(500), true).unwrap();
+        let (now, publisher) = (self.bus.now(), &mut self.bus.feed(member).publisher);
+        publisher.join_feed(self.run, Duration::from_millis(500)).unwrap();
+        publisher.resume_after(now, self.through).unwrap();
         self.level.push(member);
         member
     }
@@ -55,9 +60,10 @@ impl Story {
             let (now, publisher) = (self.bus.now(), &mut self.bus.feed(member).publisher);
             let topic = publisher.declare(now, TRAIN).unwrap();
             for (number, text) in numbers.clone().zip(texts(run, numbers.clone())) {
-                publisher.publish(now, topic, &[&number.to_le_bytes(), text.as_bytes()].concat()).unwrap();
+                publisher.publish_numbered(now, now, topic, number, text.as_bytes()).unwrap();
             }
         }
+        self.through = *numbers.end();
         self.run(500);
     }
 
@@ -65,8 +71,9 @@ impl Story {
         for &member in members {
             let (now, publisher) = (self.bus.now(), &mut self.bus.feed(member).publisher);
             let topic = publisher.declare(now, TRAIN).unwrap();
-            publisher.retire(now, topic).unwrap();
+            publisher.retire_numbered(now, topic, self.through + 1).unwrap();
         }
+        self.through += 1;
         self.run(2000);
     }
 
@@ -92,7 +99,7 @@ impl Story {
             for event in subscriber.events(now) {
                 match event {
                     Event::Message(it) => self.messages.push(String::from_utf8_lossy(it.payload).into()),
-                    Event::Loss(it) if it.stream == TRAIN => {
+                    Event::Loss(it) if it.stream == TRAIN || (it.stream == ">" && it.source.epoch.0 < self.run) => {
                         self.losses.push((it.first.0, it.last.map(|it| it.0), it.cause))
                     }
                     _ => {}
@@ -145,10 +152,10 @@ fn a_desk_waits_for_a_reused_names_first_numbers_that_one_member_missed() {
     story.subscribe("train.>", 0);
     story.publish(&members, "old", 1..=2);
     story.retire(&members);
-    story.miss_in_a_cut(members, 1..=4);
+    story.miss_in_a_cut(members, 4..=7);
     story.bus.heal(members[1]);
     story.run(13_000);
-    assert_eq!((story.messages, story.losses), ([texts("old", 1..=2), texts("new", 1..=6)].concat(), vec![]));
+    assert_eq!((story.messages, story.losses), ([texts("old", 1..=2), texts("new", 4..=9)].concat(), vec![]));
 }
 
 #[test]
@@ -156,12 +163,12 @@ fn a_rewind_names_the_numbers_that_a_reused_name_has_passed() {
     let (mut story, members) = Story::with_two_members();
     story.publish(&members, "old", 1..=100);
     story.retire(&members);
-    story.publish(&members, "new", 1..=20);
+    story.publish(&members, "new", 102..=121);
     story.subscribe(TRAIN, 0);
-    story.publish(&members, "new", 21..=25);
+    story.publish(&members, "new", 122..=126);
     story.subscribe(TRAIN, 3000);
     story.run(13_000);
-    assert_eq!((story.messages, story.losses), (texts("new", 21..=25), vec![(1, Some(20), Cause::Overtaken)]));
+    assert_eq!((story.messages, story.losses), (texts("new", 122..=126), vec![(102, Some(121), Cause::Overtaken)]));
 }
 
 #[test]
@@ -170,10 +177,10 @@ fn a_rewind_tells_of_the_earlier_train_of_a_name() {
     story.publish(&members, "old", 1..=7);
     story.retire(&members);
     story.subscribe(TRAIN, 0);
-    story.publish(&members, "new", 1..=3);
+    story.publish(&members, "new", 9..=11);
     story.subscribe("train.>", 9000);
     story.assert_is_told("old", 1..=7);
-    assert_eq!((story.messages, story.losses.len()), (texts("new", 1..=3), 1));
+    assert_eq!((story.messages, story.losses.len()), (texts("new", 9..=11), 1));
 }
 
 #[test]
@@ -181,7 +188,12 @@ fn a_rewind_tells_of_a_run_that_has_closed() {
     let (mut story, members) = Story::with_two_members();
     story.subscribe("weather", 0);
     story.publish(&members, "old", 1..=5);
-    members.into_iter().for_each(|it| story.close(it));
+    for member in members {
+        let now = story.bus.now();
+        story.bus.feed(member).publisher.finish(now).unwrap();
+        story.close(member);
+    }
+    (story.run, story.through) = (2, 0);
     story.run(500);
     let successors = ["feed/a", "feed/b"].map(|name| story.start(name));
     story.run(500);
@@ -192,21 +204,18 @@ fn a_rewind_tells_of_a_run_that_has_closed() {
 
 #[test]
 fn a_rewind_after_a_rolling_restart_brings_no_open_notice() {
-    let bug = KnownBug::new("A rewind past a rolling restart brings an open loss notice, though nothing was lost");
-    bug.breaks("an open notice with no fault", 1).in_script(|| {
-        let (mut story, mut members) = Story::with_two_members();
-        story.subscribe("weather", 0);
-        story.publish(&members, "new", 1..=20);
-        for (index, name, first) in [(0, "feed/a", 21), (1, "feed/b", 31)] {
-            story.close(members[index]);
-            story.run(300);
-            members[index] = story.start(name);
-            story.run(1000);
-            story.publish(&members, "new", first..=first + 9);
-            story.run(500);
-        }
-        story.subscribe("train.>", 9000);
-        story.assert_is_told("new", 1..=40);
-        assert!(story.losses.iter().all(|it| it.1.is_some()), "an open notice with no fault: {:?}", story.losses);
-    });
+    let (mut story, mut members) = Story::with_two_members();
+    story.subscribe("weather", 0);
+    story.publish(&members, "new", 1..=20);
+    for (index, name, first) in [(0, "feed/a", 21), (1, "feed/b", 31)] {
+        story.close(members[index]);
+        story.run(300);
+        members[index] = story.start(name);
+        story.run(1000);
+        story.publish(&members, "new", first..=first + 9);
+        story.run(500);
+    }
+    story.subscribe("train.>", 9000);
+    story.assert_is_told("new", 1..=40);
+    assert!(story.losses.iter().all(|it| it.1.is_some()), "an open notice with no fault: {:?}", story.losses);
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lineside_proto::Event;
-use lineside_state::{Change, Pace, WatchId};
+use lineside_proto::{Event, Instant, Publisher, TopicId};
+use lineside_state::{Change, Keeper, Pace, WatchId};
 
 use crate::bus::Bus;
 
@@ -22,14 +22,19 @@ fn start_plain(bus: &mut Bus, value: &str) -> usize {
     plain
 }
 
-pub fn start_loading(bus: &mut Bus, name: &str) -> usize {
+pub fn start_loading(bus: &mut Bus, name: &str, run: u64) -> usize {
     let member = bus.start_feed(name);
-    bus.feed(member).publisher.pledge(Duration::from_secs(1000), true).unwrap();
+    bus.feed(member).publisher.join_feed(run, Duration::from_secs(1000)).unwrap();
     member
 }
 
+/// It has loaded its state as of this number of the first run.
 pub fn start_member(bus: &mut Bus, name: &str, number: u64, value: &str) -> usize {
-    let (member, now) = (start_loading(bus, name), bus.now());
+    start_in_run(bus, name, (1, number), value)
+}
+
+pub fn start_in_run(bus: &mut Bus, name: &str, (run, number): (u64, u64), value: &str) -> usize {
+    let (member, now) = (start_loading(bus, name, run), bus.now());
     ["s.x", "s.y"].into_iter().for_each(|topic| put(bus, member, topic, number, value));
     bus.complete(member);
     bus.feed(member).publisher.note_alive(now);
@@ -37,10 +42,10 @@ pub fn start_member(bus: &mut Bus, name: &str, number: u64, value: &str) -> usiz
 }
 
 pub fn put(bus: &mut Bus, member: usize, topic: &str, number: u64, value: &str) {
-    let (id, now, feed) = (bus.declare(member, topic), bus.now(), bus.feed(member));
-    let mut payload = Vec::from_iter(Change::numbering(number));
+    let (id, now, feed, mut payload) = (bus.declare(member, topic), bus.now(), bus.feed(member), Vec::new());
     Change { key: "k", value: Some(value.as_bytes()) }.write(&mut payload);
-    feed.keeper.change((now, now), &mut feed.publisher, id, &payload).unwrap();
+    let store = if feed.is_complete { Keeper::change_numbered } else { Keeper::load };
+    store(&mut feed.keeper, (now, now), &mut feed.publisher, id, number, &payload).unwrap();
 }
 
 #[track_caller]
@@ -88,7 +93,7 @@ fn an_older_plain_publisher_that_is_heard_first_after_a_long_cut_does_not_take_t
 fn a_member_that_reloads_after_a_crash_keeps_the_name_from_an_older_plain_publisher() {
     let (mut bus, desk, _, [_, member]) = move_to_a_member();
     bus.kill(member);
-    let member = start_loading(&mut bus, "feed/a");
+    let member = start_loading(&mut bus, "feed/a", 1);
     bus.declare(member, "s.x");
     bus.run(1500);
     assert_shown(&bus, desk, "s.x", "new", false);
@@ -102,7 +107,8 @@ fn a_member_takes_over_from_a_plain_publisher_only_once_it_is_complete_and_has_b
         let (mut bus, desk, watch) = start_desk();
         let plain = start_plain(&mut bus, "first");
         bus.run(1000);
-        let (member, now) = (start_loading(&mut bus, "feed/a"), bus.now());
+        let (member, now) = (start_loading(&mut bus, "feed/a", 1), bus.now());
+        bus.feed(member).publisher.resume_after(now, u64::from(!is_complete)).unwrap();
         is_complete.then(|| bus.complete(member));
         is_alive.then(|| bus.feed(member).publisher.note_alive(now));
         bus.run(500);
@@ -137,7 +143,7 @@ fn state_passes_at_once_between_members_and_a_plain_publisher_after_a_crash() {
     for turn in 0..4 {
         let value = turn.to_string();
         let nodes = match turn % 2 {
-            0 => ["feed/a", "feed/b"].map(|name| start_member(&mut bus, name, 1, &value)).to_vec(),
+            0 => ["feed/a", "feed/b"].map(|name| start_in_run(&mut bus, name, (turn / 2 + 1, 1), &value)).to_vec(),
             _ => vec![start_plain(&mut bus, &value)],
         };
         bus.run(1000);
@@ -161,12 +167,12 @@ fn hand_over_messages(names: [&[&str]; 2], second_host: u8) -> (Vec<String>, boo
         nodes.into_iter().for_each(|it| bus.kill(it));
         bus.run(10);
         nodes = Vec::from_iter(names.iter().map(|&name| {
-            let node = if name == "feed" { bus.start_feed(name) } else { start_loading(&mut bus, name) };
+            let node = if name == "feed" { bus.start_feed(name) } else { start_loading(&mut bus, name, 1) };
             bus.nodes[node].host = if number == 1 { 0 } else { second_host };
             let (now, publisher) = (bus.now(), &mut bus.feed(node).publisher);
             let topic = publisher.declare(now, "m").unwrap();
+            publish(publisher, now, topic, 1);
             publisher.note_alive(now);
-            publisher.publish(now, topic, &number.to_le_bytes()).unwrap();
             node
         }));
         for _ in 0..100 {
@@ -202,6 +208,15 @@ pub fn start_subscriber(bus: &mut Bus) -> usize {
     desk
 }
 
+fn publish(publisher: &mut Publisher, now: Instant, topic: TopicId, number: u64) {
+    let sent = if publisher.is_member() {
+        publisher.publish_numbered(now, now, topic, number, b"")
+    } else {
+        publisher.publish(now, topic, b"")
+    };
+    sent.unwrap();
+}
+
 /// Publishes these numbers on `m`, 100 ms apart, and stays level for a second more.
 pub fn publish_slowly(bus: &mut Bus, node: usize, numbers: &[u64]) {
     let now = bus.now();
@@ -210,7 +225,7 @@ pub fn publish_slowly(bus: &mut Bus, node: usize, numbers: &[u64]) {
         let (now, publisher) = (bus.now(), &mut bus.feed(node).publisher);
         publisher.note_alive(now);
         if let Some(number) = number {
-            publisher.publish(now, topic, &number.to_le_bytes()).unwrap();
+            publish(publisher, now, topic, *number);
         }
         bus.run(100);
     }
@@ -224,7 +239,7 @@ fn a_member_that_goes_on_after_a_plain_publisher_succeeded_its_feed_has_a_new_ep
         bus.desk(desk).subscriber.subscribe(now, "m", Duration::ZERO).unwrap();
         let (mut epochs, mut messages) = (Vec::new(), 0);
         for (name, numbers) in [("feed/a", [1, 2]), ("feed", [3, 4]), ("feed/a", [5, 6])] {
-            let node = if name == "feed" { bus.start_feed(name) } else { start_loading(&mut bus, name) };
+            let node = if name == "feed" { bus.start_feed(name) } else { start_loading(&mut bus, name, 1) };
             for numbers in [&numbers[..], &[], &[], &[]] {
                 publish_slowly(&mut bus, node, numbers);
                 let now = bus.now();

@@ -134,13 +134,14 @@ fn whatever_fails_no_number_is_repeated_or_skipped_silently_and_no_picture_goes_
 fn a_number_that_one_member_lacks_comes_from_the_other_and_one_that_both_lack_gets_a_notice() {
     let mut world = World::new(1, 2);
     (world.may_differ, world.members[1].lag_ms) = (true, 30);
-    world.members[0].next += 2;
+    world.skip(0, 2);
     world.run(500);
     assert!(!world.take_notices().iter().any(|it| it.starts_with("lost") || it.starts_with("behind")));
     world.members[1].lag_ms = 0;
     world.run(10);
-    world.members.iter_mut().for_each(|member| member.next += 3);
-    world.run(30);
+    (0..2).for_each(|index| world.skip(index, 3));
+    // A member that has not been heard yet gets 200 ms.
+    world.run(330);
     assert!(world.take_notices().contains(&"lost 3 of alarm.north NoMember".into()));
     world.run(100);
     assert_ends_current(&mut world);
@@ -204,12 +205,12 @@ fn a_feed_whose_members_have_all_died_gets_an_open_notice() {
 }
 
 #[test]
-fn numbers_may_begin_again_once_every_member_has_closed() {
+fn numbers_may_begin_again_once_the_run_is_finished() {
     let mut world = World::new(1, 2);
-    (0..2).for_each(|index| world.close(index));
+    world.finish();
     world.run(500);
     assert!(world.take_notices().contains(&"closed".into()));
-    world.made_at.clear();
+    (world.made_at, world.every_ms) = (Vec::new(), 4);
     world.screens.iter_mut().for_each(|screen| screen.number = 0);
     (0..2).for_each(|index| world.start(index, 0));
     world.run(200);
@@ -218,7 +219,7 @@ fn numbers_may_begin_again_once_every_member_has_closed() {
 }
 
 #[test]
-fn lower_numbers_after_every_member_has_died_leave_state_stale_until_the_feed_is_forgotten() {
+fn lower_numbers_in_the_same_run_raise_an_alarm_and_leave_state_stale_until_the_feed_is_forgotten() {
     let mut world = World::new(1, 2);
     (0..2).for_each(|index| world.kill(index));
     world.run(1000);
@@ -226,11 +227,14 @@ fn lower_numbers_after_every_member_has_died_leave_state_stale_until_the_feed_is
     world.start(0, 5);
     world.members[0].wrong_about = 1;
     world.run(3000);
-    assert!(!world.is_live(0) && world.take_notices().contains(&"new epoch".into()));
+    assert!(!world.is_live(0) && world.take_notices().contains(&"disagreement feed/0 5".into()));
     for screen in &mut world.screens {
         screen.number = 0;
         world.bus.desk(screen.node).watches.forget("feed");
     }
+    let now = world.bus.now();
+    world.bus.desk(world.desk).subscriber.forget_merged_feed(now, "feed");
+    world.run(500);
     assert_ends_current(&mut world);
 }
 
@@ -247,7 +251,8 @@ fn a_rewind_gets_what_only_the_older_member_has() {
         world.run(500);
         assert_ends_current(&mut world);
         let events = world.bus.desk(node).subscriber.events(now);
-        let numbers = events.filter_map(|it| if let Event::Message(it) = it { Some(it.seq.0) } else { None });
+        let numbers =
+            events.filter_map(|it| if let Event::Message(it) = it { Some(it.seq.0.div_ceil(2)) } else { None });
         assert_eq!(Vec::from_iter(numbers), Vec::from_iter(1..=world.made_at.len() as u64), "seed {seed}");
     }
 }
@@ -297,8 +302,11 @@ fn a_member_that_wakes_is_no_spare_while_it_publishes_old_numbers() {
 
 fn start_together(seed: u64) {
     let mut world = World::new(seed, 2);
-    (0..2).for_each(|index| world.close(index));
+    world.finish();
     world.run(5000);
+    (world.made_at, world.every_ms) = (Vec::new(), 4);
+    world.screens.iter_mut().for_each(|screen| screen.number = 0);
+    world.run(1000);
     world.take_notices();
     world.bus.jitter_ms = world.bus.dice.u64(..3);
     world.messages = 0;
@@ -312,7 +320,11 @@ fn start_together(seed: u64) {
     world.run(1000);
     assert_ends_current(&mut world);
     assert_eq!(world.messages, world.made_at.len() as u64 + 1 - first);
-    assert_eq!(world.take_notices(), ["new epoch"]);
+    // No member has read the numbers of the new run before the first.
+    let mut notices = world.take_notices();
+    notices.retain(|it| it.starts_with("lost") || it == "new epoch");
+    let lost = [">", MESSAGES].map(|topic| format!("lost {} of {topic} NoMember", first - 1));
+    assert_eq!(notices, [&lost[0], &lost[1], "new epoch"]);
 }
 
 #[test]
@@ -321,16 +333,14 @@ fn members_that_start_together_at_different_numbers_lose_none() {
 }
 
 #[test]
-fn a_feed_whose_last_member_closes_is_not_behind_for_one_that_died_long_before() {
+fn a_feed_whose_last_member_finishes_the_run_is_not_behind_for_one_that_died_long_before() {
     let mut world = World::new(1, 2);
     world.kill(0);
     world.run(4000);
     world.take_notices();
-    world.close(1);
+    world.finish();
     world.run(1000);
-    // It may only have been cut off.
-    let lost = ["lost any of > PublisherGone", "lost any of alarm.north PublisherGone"];
-    assert_eq!(world.take_notices(), ["closed", lost[0], lost[1], "stale", "unsynced"]);
+    assert_eq!(world.take_notices(), ["closed", "stale", "unsynced"]);
 }
 
 fn start_a_desk_as_a_member_restarts(seed: u64) {
@@ -485,7 +495,7 @@ fn a_refused_members_picture_gives_way_to_one_with_lower_numbers() {
     world.bus.watch(desk, STATE, &[]);
     allow_only(&mut world, &[0]);
     world.bus.nodes[stray].host = 7;
-    world.bus.feed(stray).publisher.pledge(Duration::from_secs(60), true).unwrap();
+    world.bus.feed(stray).publisher.join_feed(1, Duration::from_secs(60)).unwrap();
     world.bus.declare(stray, STATE);
     world.change(stray, 1 << 40, ("wrong".into(), Some("x".into())));
     world.bus.complete(stray);
@@ -508,7 +518,7 @@ fn with_max_age_a_gap_does_not_wait_for_a_silent_member() {
     subscriber.unsubscribe(now, SubscriptionId(1));
     world.kill(1);
     world.may_differ = true;
-    world.members[0].next += 5;
+    world.skip(0, 5);
     world.run(200);
     assert!(world.settled >= Some(world.made_at.len() as u64 - 2));
     assert!(world.take_notices().contains(&format!("lost 5 of {MESSAGES} TooOld")));

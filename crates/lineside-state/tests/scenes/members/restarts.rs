@@ -2,15 +2,13 @@
 
 use lineside_seeds::KnownBug;
 
-use super::changeovers::{assert_shown, put, start_desk, start_member};
+use super::changeovers::{assert_shown, put, start_desk, start_in_run, start_member};
 use crate::rights::allow;
 
 #[test]
 fn numbers_may_begin_again_after_a_close_that_the_desk_was_cut_off_for() {
     let cases = [(10, 700, "new"), (600, 100, "new"), (2200, 100, "new"), (2200, 100, "old"), (2200, 6000, "new")];
-    let bug =
-        KnownBug::new("A desk that missed a feed's close keeps the old state when the feed's numbers begin again");
-    bug.breaks("the old picture stays", 5).in_cases(cases, |(pause_ms, cut_ms, value)| {
+    for (pause_ms, cut_ms, value) in cases {
         let (mut bus, desk, watch) = start_desk();
         let names = ["feed/a", "feed/b"];
         let elders = names.map(|name| start_member(&mut bus, name, 100, "old"));
@@ -18,7 +16,7 @@ fn numbers_may_begin_again_after_a_close_that_the_desk_was_cut_off_for() {
         bus.nodes[desk].is_cut = true;
         elders.into_iter().for_each(|it| bus.close(it));
         bus.run(pause_ms);
-        let members = names.map(|name| start_member(&mut bus, name, 1, value));
+        let members = names.map(|name| start_in_run(&mut bus, name, (2, 1), value));
         bus.run(cut_ms);
         assert!(elders.iter().all(|&it| bus.nodes[it].feed.is_none()), "they no longer linger");
         bus.heal(desk);
@@ -32,7 +30,7 @@ fn numbers_may_begin_again_after_a_close_that_the_desk_was_cut_off_for() {
         bus.run(50);
         assert_eq!(bus.get(desk, "s.x", "k"), Some(("next".into(), true)), "the old picture stays after a change");
         assert!(bus.status(desk, watch).is_complete);
-    });
+    }
 }
 
 #[test]

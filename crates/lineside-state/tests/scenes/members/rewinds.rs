@@ -10,7 +10,7 @@ use crate::bus::Bus;
 #[test]
 fn a_rewind_names_all_that_it_is_owed_though_the_source_skipped_a_number() {
     let mut bus = Bus::with_defaults(1);
-    let (desk, member) = (start_subscriber(&mut bus), start_loading(&mut bus, "feed/a"));
+    let (desk, member) = (start_subscriber(&mut bus), start_loading(&mut bus, "feed/a", 1));
     publish_slowly(&mut bus, member, &[1, 2]);
     let start = bus.now() - Duration::from_millis(50);
     publish_slowly(&mut bus, member, &[3, 4, 6, 7]);

@@ -1,9 +1,10 @@
 //! A feed whose members all close cleanly and start again, while a desk is cut off or paused.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lineside_proto::{Epoch, Event};
-use lineside_seeds::KnownBug;
+use lineside_seeds::for_each_seed;
 use lineside_state::Pace;
 
 use super::changeovers::start_loading;
@@ -56,7 +57,7 @@ impl Story {
         for &member in &self.members {
             let (now, publisher) = (self.bus.now(), &mut self.bus.feed(member).publisher);
             let topic = publisher.declare(now, topic).unwrap();
-            publisher.publish(now, topic, &[&number.to_le_bytes(), text.as_bytes()].concat()).unwrap();
+            publisher.publish_numbered(now, now, topic, *number, text.as_bytes()).unwrap();
         }
     }
 }
@@ -78,7 +79,9 @@ fn assert_each_run_is_an_epoch(seed: u64, runs: &[Vec<Message>]) {
     go_on(&mut it, 0, 1000);
     for (index, messages) in runs.iter().enumerate() {
         for name in ["feed/a", "feed/b"] {
-            it.members.push(start_loading(&mut it.bus, name));
+            let (member, now) = (start_loading(&mut it.bus, name, index as u64 + 1), it.bus.now());
+            it.bus.feed(member).publisher.resume_after(now, 0).unwrap();
+            it.members.push(member);
             let phase = it.bus.dice.u64(..50);
             it.run(phase);
         }
@@ -86,7 +89,11 @@ fn assert_each_run_is_an_epoch(seed: u64, runs: &[Vec<Message>]) {
         messages.iter().for_each(|message| it.publish(message));
         go_on(&mut it, 1, 300);
         if index + 1 < runs.len() {
-            it.members.drain(..).for_each(|member| it.bus.close(member));
+            for member in it.members.drain(..) {
+                let now = it.bus.now();
+                it.bus.feed(member).publisher.finish(now).unwrap();
+                it.bus.close(member);
+            }
         }
         go_on(&mut it, 2, 600);
     }
@@ -104,31 +111,22 @@ fn assert_each_run_is_an_epoch(seed: u64, runs: &[Vec<Message>]) {
     assert!(it.epochs.iter().map(|it| &it.1).eq(runs), "messages are in the wrong epoch: the epochs have {counts:?}");
 }
 
-fn messages(topic: &str, count: u64, text: &str) -> Vec<Message> {
-    (1..=count).map(|number| (topic.into(), number, format!("{text} {number}"))).collect()
+fn messages(topic: &str, numbers: RangeInclusive<u64>, text: &str) -> Vec<Message> {
+    numbers.map(|number| (topic.into(), number, format!("{text} {number}"))).collect()
 }
 
 #[test]
 fn runs_that_are_alike_all_come_to_a_desk_that_was_away() {
-    let bug = KnownBug::new("A desk that was away takes runs with the same messages for one run");
-    bug.breaks("messages are missing", 77).breaks("a loss notice came within the window", 10).in_seeds(
-        seeds(0..120),
-        |seed| {
-            assert_each_run_is_an_epoch(seed, &vec![messages("t.x", 12, "timetable"); 3]);
-        },
-    );
+    for_each_seed(seeds(0..120), |seed| {
+        assert_each_run_is_an_epoch(seed, &vec![messages("t.x", 1..=12, "timetable"); 3])
+    });
 }
 
 #[test]
 fn a_later_runs_own_topic_comes_in_its_own_epoch() {
-    let cases = seeds(0..120).flat_map(|seed| [(seed, 2), (seed, 3)]);
-    let bug = KnownBug::new("A topic that only a later run has is delivered in an earlier run's epoch");
-    bug.breaks("messages are in the wrong epoch", 75)
-        .breaks("a loss notice came within the window", 12)
-        .breaks("messages are missing", 5)
-        .in_seeds(cases, |(seed, count)| {
-            let runs =
-                ["1", "2", "3"].map(|it| [messages(&format!("t.{it}"), 5, it), messages("t.x", 10, it)].concat());
-            assert_each_run_is_an_epoch(seed, &runs[..count]);
-        });
+    for_each_seed(seeds(0..120).flat_map(|seed| [(seed, 2), (seed, 3)]), |(seed, count)| {
+        let runs =
+            ["1", "2", "3"].map(|it| [messages(&format!("t.{it}"), 1..=5, it), messages("t.x", 6..=15, it)].concat());
+        assert_each_run_is_an_epoch(seed, &runs[..count]);
+    });
 }

@@ -1,12 +1,13 @@
 //! A source, the members that publish it, and three desks: for messages, for every change, and for the latest values.
 //!
-//! Number `n` of the source is one message and one change. Everything that a desk is told is held against that.
+//! The source's *number* `n` is one message and one change, at positions `2n - 1` and `2n` of its log. Everything that a
+//! desk is told is held against that.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lineside_proto::{Event, member};
-use lineside_state::{Change, Pace, Update, WatchId};
+use lineside_state::{Change, Keeper, Pace, Update, WatchId};
 
 use crate::bus::Bus;
 
@@ -54,6 +55,7 @@ pub struct World {
     /// When the source made each number, from 1.
     pub made_at: Vec<u64>,
     pub every_ms: u64,
+    pub run: u64,
     pub desk: usize,
     pub screens: [Screen; 2],
     pub watch: WatchId,
@@ -84,6 +86,7 @@ impl World {
             members,
             made_at,
             every_ms: u64::MAX,
+            run: 1,
             desk,
             screens,
             watch,
@@ -107,10 +110,33 @@ impl World {
 
     /// It loads the state of so many numbers ago, and goes on from there.
     pub fn start(&mut self, index: usize, replay: u64) {
+        self.start_after(index, self.due(index).saturating_sub(replay));
+    }
+
+    /// It misses so many numbers. A member with state cannot jump, so it closes and loads again.
+    pub fn skip(&mut self, index: usize, numbers: u64) {
+        self.close(index);
+        self.start_after(index, self.members[index].next + numbers - 1);
+    }
+
+    /// Every member finishes the run and closes. Those that start later are in the next.
+    pub fn finish(&mut self) {
+        self.every_ms = u64::MAX;
+        self.run(20);
+        for index in 0..self.members.len() {
+            let now = self.bus.now();
+            self.members[index].node.into_iter().for_each(|node| self.bus.feed(node).publisher.finish(now).unwrap());
+            self.close(index);
+        }
+        self.run += 1;
+    }
+
+    fn start_after(&mut self, index: usize, loaded: u64) {
         let node = self.bus.start_feed(&member::name("feed", &index.to_string()).unwrap());
-        let (now, loaded) = (self.bus.now(), self.due(index).saturating_sub(replay));
+        let (now, run) = (self.bus.now(), self.run);
         let publisher = &mut self.bus.feed(node).publisher;
-        publisher.pledge(Duration::from_millis(WITHIN_MS), true).unwrap();
+        publisher.join_feed(run, Duration::from_millis(WITHIN_MS)).unwrap();
+        publisher.resume_after(now, 2 * loaded).unwrap();
         publisher.declare(now, MESSAGES).unwrap();
         self.bus.declare(node, STATE);
         picture(loaded).into_iter().for_each(|(key, value)| self.change(node, loaded, (key, Some(value))));
@@ -174,10 +200,10 @@ impl World {
         let now = self.bus.now();
         for number in (next..=self.due(index)).take(20) {
             let wrong = (number == wrong_about).then(|| "wrong".to_owned());
-            let payload = [&number.to_le_bytes(), wrong.clone().unwrap_or(number.to_string()).as_bytes()].concat();
+            let payload = wrong.clone().unwrap_or(number.to_string());
             let publisher = &mut self.bus.feed(node).publisher;
             let topic = publisher.declare(now, MESSAGES).unwrap();
-            publisher.publish(now, topic, &payload).unwrap();
+            publisher.publish_numbered(now, now, topic, 2 * number - 1, payload.as_bytes()).unwrap();
             let (key, value) = change(number);
             self.change(node, number, (key, wrong.or(value)));
             self.members[index].next = number + 1;
@@ -189,9 +215,10 @@ impl World {
     }
 
     pub fn change(&mut self, node: usize, number: u64, (key, value): (String, Option<String>)) {
-        let (now, mut payload, feed) = (self.bus.now(), Change::numbering(number).to_vec(), self.bus.feed(node));
+        let (now, mut payload, feed) = (self.bus.now(), Vec::new(), self.bus.feed(node));
         Change { key: &key, value: value.as_deref().map(str::as_bytes) }.write(&mut payload);
-        feed.keeper.change((now, now), &mut feed.publisher, feed.topics[STATE], &payload).unwrap();
+        let store = if feed.is_complete { Keeper::change_numbered } else { Keeper::load };
+        store(&mut feed.keeper, (now, now), &mut feed.publisher, feed.topics[STATE], 2 * number, &payload).unwrap();
     }
 
     fn read_messages(&mut self) {
@@ -203,17 +230,19 @@ impl World {
             };
             self.notices.push(match event {
                 Event::Message(it) => {
+                    let number = it.seq.0.div_ceil(2);
                     assert!(
                         it.source.publisher == "feed"
-                            && (self.may_differ || it.payload == it.seq.0.to_string().as_bytes())
+                            && (self.may_differ || it.payload == number.to_string().as_bytes())
                     );
-                    settle(it.seq.0, it.seq.0);
+                    settle(number, number);
                     self.messages += 1;
                     continue;
                 }
                 Event::Loss(it) => {
-                    it.last.into_iter().for_each(|last| settle(it.first.0, last.0));
-                    let count = it.last.map_or("any".into(), |last| (last.0 + 1 - it.first.0).to_string());
+                    let (first, last) = (it.first.0 / 2 + 1, it.last.map(|last| last.0.div_ceil(2)));
+                    last.filter(|_| it.stream == MESSAGES).into_iter().for_each(|last| settle(first, last));
+                    let count = last.map_or("any".into(), |last| (last + 1 - first).to_string());
                     format!("lost {count} of {} {:?}", it.stream, it.cause)
                 }
                 Event::NewEpoch(it) if it.publisher == "feed" => {
@@ -223,7 +252,7 @@ impl World {
                 Event::Closed(it) if it.publisher == "feed" => "closed".into(),
                 Event::SpareLost(it) => format!("spare lost {}", it.publisher),
                 Event::SpareBack(it) => format!("spare back {}", it.publisher),
-                Event::Disagreement(it) => format!("disagreement {} {}", it.source.publisher, it.seq.0),
+                Event::Disagreement(it) => format!("disagreement {} {}", it.source.publisher, it.seq.0.div_ceil(2)),
                 Event::Behind(it) => format!("behind {}", it.topic),
                 _ => continue,
             });
@@ -251,15 +280,15 @@ impl World {
                 Update::Unsynced { .. } => self.notices.push("unsynced".into()),
                 Update::MemberLost { member, .. } => self.notices.push(format!("spare of watch lost {member}")),
                 Update::MemberDiffers { member, seq, .. } => {
-                    self.notices.push(format!("keys differ {member} {}", seq.0))
+                    self.notices.push(format!("keys differ {member} {}", seq.0 / 2))
                 }
                 _ => {}
             }
             let (origin, number) = match update {
-                Update::InStep { origin, seq } => (origin, seq.0),
+                Update::InStep { origin, seq } => (origin, seq.0 / 2),
                 Update::Put { origin, seq: Some(seq), .. } | Update::Delete { origin, seq: Some(seq), .. } => {
-                    assert!(was_in_step && (self.may_differ || seq.0 == before + 1), "{update:?} after {before}");
-                    (origin, seq.0)
+                    assert!(was_in_step && (self.may_differ || seq.0 == 2 * (before + 1)), "{update:?} after {before}");
+                    (origin, seq.0 / 2)
                 }
                 _ => continue,
             };
