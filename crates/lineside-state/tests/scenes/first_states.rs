@@ -23,7 +23,8 @@ fn is_a_sum(first_number: Option<u64>, loaded: &[&str], later: &[&str]) -> bool 
     let desk = bus.start_desk(Pace::Every);
     bus.watch(desk, "signal", &[]);
     bus.run(1000);
-    let source = Source { publisher: "box", epoch: first_number.map_or(bus.feed(node).publisher.epoch(), |_| Epoch(1)) };
+    let source =
+        Source { publisher: "box", epoch: first_number.map_or(bus.feed(node).publisher.epoch(), |_| Epoch(1)) };
     bus.desk(desk).watches.began_with_a_sum(source, "signal").unwrap()
 }
 

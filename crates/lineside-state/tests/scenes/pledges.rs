@@ -12,7 +12,7 @@ const WITHIN_MS: u64 = 300;
 
 fn start_feed(bus: &mut Bus, name: &str, count: u64) -> usize {
     let feed = bus.start_feed(name);
-    bus.feed(feed).publisher.pledge(Duration::from_millis(WITHIN_MS), false).unwrap();
+    bus.feed(feed).publisher.pledge(Duration::from_millis(WITHIN_MS)).unwrap();
     bus.put(feed, TOPIC, "N17", &count.to_string());
     bus.complete(feed);
     feed

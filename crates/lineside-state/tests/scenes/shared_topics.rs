@@ -1,6 +1,6 @@
 //! Several publishers of one topic: whose values a watch takes, and which of them a lookup gives.
 
-use lineside_state::{Change, Pace};
+use lineside_state::Pace;
 
 use crate::bus::Bus;
 

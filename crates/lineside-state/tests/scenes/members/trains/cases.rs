@@ -294,7 +294,9 @@ fn a_rewind_names_no_number_that_a_slower_member_has_brought() {
             it.run(10);
             match step {
                 50..56 => it.open_desks(),
-                120 => it.readers[1..].iter_mut().for_each(|reader| reader.subscribe(&mut it.bus, &it.source, 1500, None)),
+                120 => {
+                    it.readers[1..].iter_mut().for_each(|reader| reader.subscribe(&mut it.bus, &it.source, 1500, None))
+                }
                 _ => {}
             }
         }

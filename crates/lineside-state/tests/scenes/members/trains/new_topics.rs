@@ -20,21 +20,21 @@ fn comes_into_step(railway: &mut Railway, desk: usize) -> bool {
 #[test]
 fn a_watch_of_members_is_not_complete_while_a_new_topic_is_known_and_not_in_step() {
     tell(1, |it| {
-            let desk = it.bus.start_desk(Pace::Every);
-            it.bus.desk(desk).leave_unread();
-            let watch = it.bus.watch(desk, "s.>", &[]);
-            (it.member(0).lag_ms, it.bus.jitter_ms) = (120, 10);
-            it.make("s.first", 1);
-            (0..1500).for_each(|_| assert!(!comes_into_step(it, desk)));
-            assert!(it.bus.status(desk, watch).is_complete);
-            it.make(STATE, 3);
-            it.start(1, 0);
-            let (began_at, mut wrong_ms) = (it.bus.ms, 0);
-            while !comes_into_step(it, desk) {
-                assert!(it.bus.ms < began_at + 1000, "it never came into step");
-                let (now, is_complete) = (it.bus.now(), it.bus.status(desk, watch).is_complete);
-                wrong_ms += u32::from(is_complete && it.bus.desk(desk).subscriber.freshness(now, STATE).is_some());
-            }
-            assert!(wrong_ms == 0, "complete without the new topic for {wrong_ms} ms");
+        let desk = it.bus.start_desk(Pace::Every);
+        it.bus.desk(desk).leave_unread();
+        let watch = it.bus.watch(desk, "s.>", &[]);
+        (it.member(0).lag_ms, it.bus.jitter_ms) = (120, 10);
+        it.make("s.first", 1);
+        (0..1500).for_each(|_| assert!(!comes_into_step(it, desk)));
+        assert!(it.bus.status(desk, watch).is_complete);
+        it.make(STATE, 3);
+        it.start(1, 0);
+        let (began_at, mut wrong_ms) = (it.bus.ms, 0);
+        while !comes_into_step(it, desk) {
+            assert!(it.bus.ms < began_at + 1000, "it never came into step");
+            let (now, is_complete) = (it.bus.now(), it.bus.status(desk, watch).is_complete);
+            wrong_ms += u32::from(is_complete && it.bus.desk(desk).subscriber.freshness(now, STATE).is_some());
+        }
+        assert!(wrong_ms == 0, "complete without the new topic for {wrong_ms} ms");
     });
 }

@@ -123,7 +123,8 @@ impl Reader {
             None => subscriber.subscribe(now, &pattern_of(prefix), Duration::from_millis(rewind_ms)),
         };
         let (id, since) = (id.unwrap(), ms.saturating_sub(rewind_ms));
-        let request = Request { id: lineside_merge::SubscriptionId(id.0), pattern: prefix, made_at: ms, since, max_age };
+        let request =
+            Request { id: lineside_merge::SubscriptionId(id.0), pattern: prefix, made_at: ms, since, max_age };
         SHOWS_ALL.then(|| println!("{ms} desk {} {request:?}", self.node));
         enforce(self.judge.read(&source.truth, Item::Subscribed(request)), self.node, ms);
         id
@@ -184,9 +185,10 @@ impl Reader {
         let waiting = events.len();
         let mut count = 0;
         for event in events {
-            if !event.overtakes() && std::mem::replace(&mut left, left.saturating_sub(1)) == 0 {
+            if !event.overtakes() && left == 0 {
                 break;
             }
+            left -= usize::from(!event.overtakes());
             SHOWS_ALL.then(|| match event {
                 Event::Message(it) => println!("{ms} desk {} {} {}.{}", self.node, it.topic, it.source.epoch.0, it.seq),
                 _ => println!("{ms} desk {} {event:?}", self.node),
@@ -252,7 +254,11 @@ impl Reader {
 
     fn deliver(&mut self, source: &Source, topic: &str, position: Position, body: Body) -> Verdict {
         let name = name_of(topic);
-        self.judge.accounts.owe_from(&source.truth, name, Position::new(position.run, position.number.saturating_sub(1)));
+        self.judge.accounts.owe_from(
+            &source.truth,
+            name,
+            Position::new(position.run, position.number.saturating_sub(1)),
+        );
         self.judge.read(&source.truth, Item::Delivered { name, position, body, member: MemberId(0) })?;
         (self.judge.accounts.names[name].is_open, self.tails[name]) = (body.is_some(), None);
         Ok(())
@@ -260,10 +266,12 @@ impl Reader {
 
     fn take_loss(&mut self, source: &Source, loss: Loss<'_>) -> Verdict {
         let (run, truth, accounts) = (loss.source.epoch.0, &source.truth, &mut self.judge.accounts);
-        let (name, after) = ((loss.stream != Loss::UNNAMED).then(|| name_of(loss.stream)), Position::new(run, loss.first.0 - 1));
+        let (name, after) =
+            ((loss.stream != Loss::UNNAMED).then(|| name_of(loss.stream)), Position::new(run, loss.first.0 - 1));
         let through = Position::new(run, loss.last.map_or(Position::END, |it| it.0));
         self.notices.push((loss.stream.into(), after, loss.last.map(|it| it.0), loss.cause));
-        let has_own_pattern = name.is_some_and(|it| accounts.wanting(it).any(|sub| sub.request.pattern == SCALE.names[it]));
+        let has_own_pattern =
+            name.is_some_and(|it| accounts.wanting(it).any(|sub| sub.request.pattern == SCALE.names[it]));
         let about = name.map_or(About::Unknown(None), About::Topic);
         match (loss.cause, loss.last) {
             (Cause::Unsubscribed, _) => self.parting.push((name, after)),
@@ -272,7 +280,9 @@ impl Reader {
                 self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;
             }
             // It names what the desk's own list kept from it, wherever that was.
-            (Cause::Refused, Some(_)) => accounts.names_of(about).into_iter().for_each(|it| accounts.settle(truth, it, after, through)),
+            (Cause::Refused, Some(_)) => {
+                accounts.names_of(about).into_iter().for_each(|it| accounts.settle(truth, it, after, through))
+            }
             (cause, Some(_)) => {
                 if let Some(name) = name {
                     accounts.owe_from(truth, name, after);
@@ -284,7 +294,9 @@ impl Reader {
             (cause, None) => {
                 let is_of_runs = name.is_none() && after.number == 0 && cause == Cause::PublisherGone;
                 let about = if is_of_runs && run != accounts.run { About::Feed } else { about };
-                for name in accounts.names_of(about).into_iter().filter(|_| cause != Cause::Overdue && run == accounts.run) {
+                for name in
+                    accounts.names_of(about).into_iter().filter(|_| cause != Cause::Overdue && run == accounts.run)
+                {
                     self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after)));
                 }
                 self.judge.read(truth, Item::OpenLoss { about, after, cause: Why::Stalled })?;
@@ -327,7 +339,8 @@ impl Reader {
             for after in own.into_iter().chain(of_any) {
                 // One that begins at a run's start is also for any run before, which it has no numbers for.
                 let after = if after.number == 0 { Position::ORIGIN } else { after };
-                self.judge.read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
+                self.judge
+                    .read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
             }
         }
         let stale_at = ms.saturating_sub(SCALE.stale_after);

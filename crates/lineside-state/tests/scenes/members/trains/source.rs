@@ -21,8 +21,8 @@ pub const MOST_LAG_MS: u64 = 285;
 pub const SCALE: Scale = Scale {
     names: &[
         "m.1A01", "m.first", "m.new", "m.open", "m.other", "m.short", "m.t0", "m.t1", "m.t2", "m.t3", "m.t4", "m.t5",
-        "m.t6", "m.t7", "m.t8", "m.t9", "s.1A01", "s.busy", "s.first", "s.next", "s.t0", "s.t1", "s.t2", "s.t3", "s.t4",
-        "s.t5", "s.t6", "s.t7", "s.t8", "s.t9",
+        "m.t6", "m.t7", "m.t8", "m.t9", "s.1A01", "s.busy", "s.first", "s.next", "s.t0", "s.t1", "s.t2", "s.t3",
+        "s.t4", "s.t5", "s.t6", "s.t7", "s.t8", "s.t9",
     ],
     window: 2000,
     behind_after: 250,
@@ -161,7 +161,8 @@ impl Source {
 
     fn add(&mut self, ms: u64, id: usize, step: Step) {
         self.log.push((ms, id, step));
-        let (position, train) = (Position::new(self.truth.top().run, self.truth.top().number + 1), &mut self.trains[id]);
+        let (position, train) =
+            (Position::new(self.truth.top().run, self.truth.top().number + 1), &mut self.trains[id]);
         let body: Option<Body> = match step {
             Step::Begin => None,
             Step::Number(number) => Some(Some(body_of((id, number)))),
@@ -275,7 +276,9 @@ impl Member {
             Step::Number(n) if train.keeps_state() => {
                 bus.change_numbered(self.node, &train.name, number, &format!("k{}", n % 3), Some(text(n).as_bytes()))
             }
-            Step::Number(n) => _ = feed.publisher.publish_numbered(now, now, topic, number, text(n).as_bytes()).unwrap(),
+            Step::Number(n) => {
+                _ = feed.publisher.publish_numbered(now, now, topic, number, text(n).as_bytes()).unwrap()
+            }
             Step::End => feed.keeper.retire_numbered(now, &mut feed.publisher, topic, number).unwrap(),
         }
     }

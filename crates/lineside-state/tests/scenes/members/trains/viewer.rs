@@ -123,8 +123,9 @@ impl Viewer {
             if !truth.had_since(name, keys_of(own.clone().map(|it| it.value)), lately) {
                 require!(own.clone().all(|it| !it.is_live), OldButCurrent, Vec::from_iter(own));
                 // A watch that names nobody speaks only for the publishers that have a stream in it.
-                let is_sound = *speaks_for_feed
-                    .get_or_insert_with(|| self.is_sound(bus) && !bus.status(self.node, self.watch).publishers.is_empty());
+                let is_sound = *speaks_for_feed.get_or_insert_with(|| {
+                    self.is_sound(bus) && !bus.status(self.node, self.watch).publishers.is_empty()
+                });
                 require!(!is_sound, WrongPicture, "a sound watch", SCALE.names[name], Vec::from_iter(own));
             }
         }
@@ -171,7 +172,11 @@ impl Viewer {
             Update::Removed { origin } => {
                 let name = name_of(origin.topic);
                 self.panes.remove(origin.topic).unwrap();
-                require!(truth.had_since(name, Keys::default(), self.judge.accounts.names[name].told), WrongPicture, update);
+                require!(
+                    truth.had_since(name, Keys::default(), self.judge.accounts.names[name].told),
+                    WrongPicture,
+                    update
+                );
             }
             Update::Stale { origin } => {
                 assert!(!std::mem::replace(&mut self.pane(origin).is_stale, true), "stale twice at {ms}");

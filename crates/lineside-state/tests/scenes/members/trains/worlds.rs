@@ -28,7 +28,8 @@ struct World {
 impl World {
     fn new(seed: u64, has_state: bool) -> Self {
         let count = 2 + usize::from(seed.is_multiple_of(3));
-        let mut railway = if has_state { Railway::with_members(seed, count) } else { Railway::without_state(seed, count) };
+        let mut railway =
+            if has_state { Railway::with_members(seed, count) } else { Railway::without_state(seed, count) };
         let dice = &mut railway.bus.dice;
         let (names, skew_ms) = (dice.choice([2, 5, 10]).unwrap(), dice.choice([0, 10, MOST_SKEW_MS]).unwrap());
         railway.members.iter_mut().flatten().for_each(|it| it.lag_ms = dice.u64(..=skew_ms));
@@ -45,7 +46,8 @@ impl World {
             let Railway { bus, source, has_state, .. } = &mut self.railway;
             let first = source.log.len();
             if bus.dice.u8(..25) == 0 && bus.ms >= self.quiet_until {
-                let name = format!("{}.t{}", if *has_state && bus.dice.bool() { 's' } else { 'm' }, bus.dice.u8(..self.names));
+                let name =
+                    format!("{}.t{}", if *has_state && bus.dice.bool() { 's' } else { 'm' }, bus.dice.u8(..self.names));
                 if source.running(&name).is_none() {
                     source.begin(bus.ms, &name);
                 }
@@ -89,7 +91,9 @@ impl World {
         match fault {
             "dies" => railway.kill(index),
             "closes" => railway.close(index),
-            "hangs" => (railway.member(index).is_hung, railway.member(index).step_ms) = (true, railway.bus.dice.u64(..2)),
+            "hangs" => {
+                (railway.member(index).is_hung, railway.member(index).step_ms) = (true, railway.bus.dice.u64(..2))
+            }
             "is paused" => railway.pause(index),
             "is cut off" => railway.cut(index),
             "is deaf" => railway.bus.nodes[node].is_deaf = true,
@@ -100,7 +104,9 @@ impl World {
                 self.run(300);
                 self.railway.bus.kill(elder.node);
             }
-            "jumps" if !has_state && railway.members[index].as_ref().unwrap().is_in_run(&railway.source) => railway.member(index).place = unread,
+            "jumps" if !has_state && railway.members[index].as_ref().unwrap().is_in_run(&railway.source) => {
+                railway.member(index).place = unread
+            }
             _ => {
                 railway.member(index).is_hung = true;
                 _ = railway.bus.feed(node).publisher.note_source_gone(now);
@@ -157,7 +163,11 @@ impl World {
                 let max_age = (prefix.starts_with('m') && rewind_ms == 0).then_some(400);
                 reader.add_subscription(bus, source, prefix, (rewind_ms, max_age));
             }
-            9 => bus.dice.choice(reader.other_subscriptions()).into_iter().for_each(|id| reader.end_subscription(bus, source, id)),
+            9 => bus
+                .dice
+                .choice(reader.other_subscriptions())
+                .into_iter()
+                .for_each(|id| reader.end_subscription(bus, source, id)),
             10 => desks.into_iter().for_each(|node| bus.nodes[node].is_paused = true),
             11 => viewers.iter_mut().for_each(|it| it.watch_again(bus, rewind_ms < 1000)),
             _ if readers.len() < 2 => {
