@@ -208,7 +208,7 @@ impl World {
             self.change(node, number, (key, wrong.or(value)));
             self.members[index].next = number + 1;
         }
-        if !self.members[index].has_backlog {
+        if !self.members[index].has_backlog && self.members[index].next > self.due(index) {
             self.bus.feed(node).publisher.note_alive(now);
             self.members[index].alive_ms = self.bus.ms;
         }
