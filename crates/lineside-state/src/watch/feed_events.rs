@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lineside_proto::member::{MAX_NUMBER, feed_of};
-use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, Step, StepChange, Subscriber};
+use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, StateSource, Step, StepChange, Subscriber};
 
 use super::alarms::Alarm;
 use super::audit::Audit;
@@ -165,6 +165,7 @@ impl Watches {
             }
             let merged = this.slot_of(topic).and_then(|slot| this.table.streams[slot].merged.as_mut());
             merged.into_iter().for_each(|it| it.is_disputed = true);
+            this.check_freshness_at = now;
         });
     }
 
@@ -283,22 +284,24 @@ impl Watches {
         if has_snapshot != whole.is_some() || number < topic.number {
             return;
         }
-        let summary = whole.map(|it| it.1);
+        let (summary, id) = (whole.map(|it| it.1), topic.id);
         let are_all_new = changes.lay_over(if has_snapshot { snapshot } else { Join::new((topic.run, 0)) });
         (topic.progress, topic.number, topic.has_changed) = (Progress::InStep, number, last > 0);
         let shown = slot.or_else(|| self.table.named(names.0, names.1)).map(|slot| &self.table.streams[slot]);
         let before = shown.and_then(|it| it.replica.version()).filter(|it| it.0 == topic.run);
-        if !has_snapshot && last == 0 {
+        let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
+        let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
+        let open_topic_of = |it: &StateSource<'_>| feed?.open_topic_of(it.source().epoch, id);
+        if !has_snapshot && last == 0 && !members.iter().any(|it| it.is_live(now) && open_topic_of(it).is_some()) {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, Lapse::Retired);
         } else if let Some(slot) = self.attach(now, names, topic) {
             // The end of a run is no number that an application knows, and a load may be later than the last change.
-            let seq = summary.map_or(0, |it| if it.last > 0 { it.last } else { number.min(MAX_NUMBER) });
-            let seq = seq.max(last).max(before.map_or(0, |it| it.1));
+            let known = summary.map_or(0, |it| it.last).max(last);
+            let seq = if known > 0 { known } else { number.min(MAX_NUMBER) }.max(before.map_or(0, |it| it.1));
             (changes.version, changes.through) = ((topic.run, seq), Some(seq));
             let stream = &mut self.table.streams[slot];
-            let members = subscriber.state_sources().filter(|it| it.feed() == Some(names.0));
-            stream.born_at = members.map(|it| it.born_by()).min().unwrap_or_default();
+            stream.born_at = members.iter().map(|it| it.born_by()).min().unwrap_or_default();
             let began_with_a_sum = stream.began_with_a_sum;
             stream.come_into_step(now, changes, &mut self.room);
             if !stream.is_in_step() {
@@ -317,14 +320,10 @@ impl Watches {
             if last > through || summary.checksum == topic.audit.checksum() {
                 topic.audit.judge(now, member, number, true);
             }
-        } else if let Some(feed) = subscriber.merged_feeds().find(|it| it.source().publisher == names.0) {
+        } else {
             // A topic that a member declares once it is complete begins with no keys, as this one did.
-            for from in subscriber.state_sources().filter(|it| it.feed() == Some(names.0)) {
-                let (member, loaded) = (from.source().epoch, from.complete_topics());
-                if feed.open_topic_of(member, topic.id).zip(loaded).is_some_and(|(id, loaded)| id.0 >= loaded) {
-                    topic.audit.judge(now, member, number, true);
-                }
-            }
+            let began_empty = |it: &&StateSource<'_>| open_topic_of(it).zip(it.complete_topics()).is_some_and(|(id, loaded)| id.0 >= loaded);
+            members.iter().filter(began_empty).for_each(|it| _ = topic.audit.judge(now, it.source().epoch, number, true));
         }
     }
 

@@ -221,7 +221,7 @@ impl Watches {
                     self.remove_topics_stream(now, topic, Lapse::Retired);
                 }
             }
-            None if topic.audit.may_ask(now) && !live.is_empty() && live.iter().all(is_open_at) => {
+            None if topic.audit.may_ask(now) && live.iter().any(is_open_at) => {
                 _ = self.show(now, names, topic)
             }
             _ => {}
@@ -244,7 +244,9 @@ impl Watches {
         }
         let differing = live.iter().filter(|it| topic.audit.differs(it.source().epoch)).count();
         let merged = topic.slot.and_then(|slot| self.table.streams[slot].merged.as_mut());
-        merged.into_iter().for_each(|it| it.is_disputed = differing > 0);
+        if merged.is_some_and(|it| std::mem::replace(&mut it.is_disputed, differing > 0) != it.is_disputed) {
+            self.check_freshness_at = now;
+        }
         if differing > 0 {
             for id in self.patterns.selecting(names.0, names.1) {
                 self.watches.get_mut(&id).expect("a pattern goes with its watch").feeds.has_dispute = true;

@@ -78,7 +78,7 @@ fn stale_from(
 }
 
 pub(super) fn is_fresh(now: Instant, subscriber: &Subscriber, stream: &Stream) -> bool {
-    if now < stream.doubted_until {
+    if now < stream.doubted_until || stream.merged.is_some_and(|it| it.is_disputed) {
         return false;
     }
     let Some((epoch, topic)) = stream.source else {

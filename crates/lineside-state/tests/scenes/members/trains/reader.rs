@@ -279,6 +279,11 @@ impl Reader {
                 let about = if has_own_pattern { About::Unknown(name) } else { about };
                 self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;
             }
+            // A run is announced with its first topic, and a notice for names that never came may be before that.
+            (_, Some(_)) if name.is_none() && run > accounts.run && (accounts.run == 0 || accounts.is_closed) => {
+                require!(after < through && through <= truth.top(), NoticeOfNothing, loss);
+                (0..SCALE.names.len()).for_each(|name| accounts.settle(truth, name, after, through));
+            }
             // It names what the desk's own list kept from it, wherever that was.
             (Cause::Refused, Some(_)) => {
                 accounts.names_of(about).into_iter().for_each(|it| accounts.settle(truth, it, after, through))

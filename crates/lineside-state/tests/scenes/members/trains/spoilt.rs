@@ -113,7 +113,7 @@ fn each_kind_of_wrong_answer_breaks_its_rule() {
         (Spoiler::DropsRetirements, "SilentGap"),
         (Spoiler::HidesBehind, "OldButCurrent"),
         (Spoiler::HidesOpenNotices, "NoOpenNotice"),
-        (Spoiler::HidesNoticesOf(Cause::Expired), "SilentGap"),
+        (Spoiler::HidesNoticesOf(Cause::Expired), "OldButCurrent"),
         (Spoiler::HidesNoticesOf(Cause::Overtaken), "SilentRewind"),
         (Spoiler::HidesNoticesOf(Cause::Unsubscribed), "SilentUnsubscribe"),
         (Spoiler::WidensNotices, "NoticeOfNothing"),

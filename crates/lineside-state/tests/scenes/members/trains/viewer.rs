@@ -31,7 +31,7 @@ pub struct Viewer {
     /// Each `Stale`, `Unsynced` and loss.
     pub troubles: Vec<String>,
     pub alarms: Vec<String>,
-    /// Its members tell lies, so they may be said to differ.
+    /// Its members tell lies, so they may be said to differ, and the story itself says what may be live.
     pub expects_disagreement: bool,
 }
 
@@ -91,7 +91,7 @@ impl Viewer {
             }
             desk.watches.consume_updates(1);
         }
-        if ms.is_multiple_of(10) {
+        if ms.is_multiple_of(10) && !self.expects_disagreement {
             enforce(self.look(bus, source), self.node, ms);
         }
     }
