@@ -223,6 +223,11 @@ impl Merge {
         self.subscriptions.iter().map(|it| (it.id, it.unnamed().map(|unnamed| unnamed.cursor.at)))
     }
 
+    /// Whether a member claims to be level with its source while it is far behind what has been announced.
+    pub fn is_disputed(&self, id: MemberId) -> bool {
+        self.member(id).is_some_and(|member| member.is_disputed)
+    }
+
     /// Whether a member's latest pledge is short of what others had announced `margin` before it was sent.
     pub fn trails(&self, id: MemberId, margin: Duration) -> bool {
         let reached = self.member(id).and_then(|it| Some((it.position(it.pledge.through()?), it.sent_at?)));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cursor::{Cursor, Deadlines};
+use super::cursor::{Cursor, Deadlines, StallAlarm};
 use super::state::{has_ended, try_align};
 use super::subscription::Phase;
 use super::topic::Topic;
@@ -102,13 +102,19 @@ impl Merge {
 
     fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
         let has_closed = self.has_closed(deadlines.now);
-        for subscription in self.subscriptions.iter_mut().filter(|it| !has_closed || it.unnamed().is_none()) {
+        for subscription in &mut self.subscriptions {
+            // A feed that has closed owes nothing, so the wait for a later run begins when that is heard of.
+            if has_closed && subscription.unnamed().is_some() {
+                subscription.alarm = StallAlarm::new(deadlines.now);
+            }
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);
         }
         let mut unlisted = Vec::new();
         for topic in self.topics.iter_mut() {
-            if topic.is_wanted && !has_closed {
+            if has_closed {
+                topic.alarm = StallAlarm::new(deadlines.now);
+            } else if topic.is_wanted {
                 topic.alarm.check(Subject::Topic(topic.key), topic.cursor.at, deadlines, sink);
             }
             if topic.tracks.is_empty()

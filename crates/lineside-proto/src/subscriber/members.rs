@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lineside_merge::Rights;
 
+use super::changeover;
 use super::desk::Desk;
 use super::parts::Subscriber;
 use super::presence::Standing;
@@ -15,8 +16,7 @@ use crate::{Cause, Instant, Loss, SubscriptionId, topic};
 /// Feeds with no member left in the table of epochs. Each is kept so that a member which comes later repeats nothing.
 const MAX_ABANDONED: usize = 256;
 
-/// A member is level with the others if it is behind them by less than the first of these, and trails by the second.
-const SKEWED_BY: Duration = ms(15);
+/// A member that is so far behind another is no spare.
 const TRAILS_BY: Duration = ms(200);
 
 /// An application may end thousands of subscriptions in a row, and one review serves for those within this time.
@@ -106,7 +106,7 @@ impl Subscriber {
 
     /// Drops a feed and all that its merge knows. Any member that is left begins a new one.
     pub(super) fn remove_feed(&mut self, now: Instant, slot: usize) {
-        let Some(mut feed) = self.desk.merger.remove_feed(slot) else { return };
+        let Some(mut feed) = self.desk.merger.remove_feed(now, slot) else { return };
         feed.give_up(&mut self.desk.sink().for_merge(now).1);
         feed.voice.end_author(&mut self.desk.inbox);
         self.departed.take_in_runs(&mut feed.voice.former_authors);
@@ -175,17 +175,24 @@ impl Subscriber {
             self.desk.reader(now, member).iter_mut().for_each(|reader| reader.leave());
         }
         self.conclude_review(now, slot, &members);
+        if self.desk.merger.feed(slot).is_some_and(Feed::was_led_astray) {
+            self.remove_feed(now, slot);
+        }
     }
 
     fn conclude_review(&mut self, now: Instant, slot: usize, members: &[usize]) {
         let mut sink = self.desk.sink();
         let (merger, mut out) = sink.for_merge(now);
         let Some((feed, all)) = merger.feed_mut(slot) else { return };
-        let has_its_name = |it: &RemoteEpoch| it.name == feed.name() && it.is_live() && !it.is_suspect();
-        if !feed.has_members()
-            && !feed.is_succeeded
-            && self.feeds.iter().flatten().any(|it| has_its_name(it) || awaits(it, feed))
-        {
+        let epochs = || members.iter().filter_map(|&it| self.feeds[it].as_ref());
+        let has_its_name = |it: &RemoteEpoch| {
+            let is_admitted = it.is_live() || it.life.awaited_changeover_at.is_some();
+            it.name == feed.name()
+                && is_admitted
+                && !it.is_suspect()
+                && !epochs().any(|member| changeover::keeps_name_from(now, member, it))
+        };
+        if !feed.has_members() && !feed.is_succeeded && self.feeds.iter().flatten().any(has_its_name) {
             feed.give_up(&mut out);
         }
         feed.measure(&mut out);
@@ -197,14 +204,14 @@ impl Subscriber {
             epoch.survey.deadline.due_at(now, &epoch.survey.clock).into_iter().for_each(|at| feed.review_by(at));
             let is_open = epoch.life.standing == Standing::Current && !epoch.liveness.has_closed();
             member.is_live = member.id.is_some() && is_open && !epoch.is_stale() && epoch.survey.lapse(now).is_none();
-            let trails_by = |margin| member.id.is_none_or(|id| feed.merge.trails(id, margin));
+            let trails = member.id.is_none_or(|id| feed.merge.trails(id, TRAILS_BY));
             vitals.push(Vitals {
                 slot: member.slot,
                 name: &epoch.name,
                 born_by: epoch.contact.born_by(),
                 is_live: member.is_live,
-                trails: trails_by(TRAILS_BY) || epoch.streams().awaits_merge || epoch.is_behind_by(now, TRAILS_BY),
-                is_skewed: trails_by(SKEWED_BY),
+                trails: trails || epoch.streams().awaits_merge || epoch.is_behind_by(now, TRAILS_BY),
+                is_skewed: feed.spares.race.is_late(now, &member.lap),
             });
         }
         let is_wanted = feed.has_topics() && feed.is_judged();
@@ -252,7 +259,7 @@ impl Subscriber {
         let verdicts = Vec::from_iter(epochs().map(|(member, epoch)| {
             let is_partial =
                 epoch.streams().refusals.pass.as_ref().is_some_and(|it| it.falls_short_of_feed(&fellows, is_wanted));
-            (member, if is_partial { Rights::Partial } else { Rights::WholeFeed })
+            (member, if is_partial || epoch.is_barred() { Rights::Partial } else { Rights::WholeFeed })
         }));
         for (member, rights) in verdicts {
             self.desk
@@ -266,11 +273,6 @@ impl Subscriber {
     fn epoch(&self, slot: usize) -> &RemoteEpoch {
         self.feeds[slot].as_ref().expect("a member leaves its feed when it leaves the table")
     }
-}
-
-/// Whether a plain publisher of the feed's name waits for the members' last notices.
-fn awaits(epoch: &RemoteEpoch, feed: &Feed) -> bool {
-    epoch.name == feed.name() && epoch.life.awaited_changeover_at.is_some()
 }
 
 /// A slot that neither an epoch nor a feed has. The table grows if need be.

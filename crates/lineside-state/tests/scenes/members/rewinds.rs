@@ -22,7 +22,7 @@ fn a_rewind_names_all_that_it_is_owed_though_the_source_skipped_a_number() {
     publish_slowly(&mut bus, member, &[]);
     let now = bus.now();
     let named = bus.desk(desk).subscriber.events(now).filter_map(|event| match event {
-        Event::Loss(it) => Some((it.first.0, it.last.map(|it| it.0))),
+        Event::Loss(it) if it.stream == "m" => Some((it.first.0, it.last.map(|it| it.0))),
         _ => None,
     });
     assert_eq!(Vec::from_iter(named), [(3, Some(7))]);

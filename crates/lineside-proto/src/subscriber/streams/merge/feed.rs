@@ -57,6 +57,12 @@ pub struct Feed {
     has_closed: bool,
     /// The [`desk_time`] at which a member last left the merge.
     left_at: Duration,
+    /// The same for the birth of the first member since a run was finished, before which no topic was behind.
+    resumed_at: Duration,
+    /// Subscriptions begin no earlier than this, since an earlier merge of the feed served them until then.
+    pub(super) owes_from: Instant,
+    /// A member that spoke for the feed has lost that right, and no other has vouched for the present since.
+    pub(super) is_tainted: bool,
     /// The count of the last ended subscription that has had its notices.
     settled_ends: u64,
     review_due_at: Instant,
@@ -94,6 +100,9 @@ impl Feed {
             room_bytes: 0,
             has_closed: false,
             left_at: Duration::ZERO,
+            resumed_at: Duration::ZERO,
+            owes_from: Instant::default(),
+            is_tainted: false,
             settled_ends: 0,
             review_due_at: Instant::default(),
             is_vouched: false,
@@ -126,6 +135,11 @@ impl Feed {
     /// Whether it may have more to give, so that its topics can be behind.
     pub fn is_judged(&self) -> bool {
         !self.has_closed && !self.is_succeeded
+    }
+
+    /// Whether only a member that has since been refused put it so far ahead that those which are trusted count for nothing.
+    pub fn was_led_astray(&self) -> bool {
+        self.is_tainted && self.voice.epochs.iter().any(|it| self.merge.is_disputed(it.0))
     }
 
     pub fn has_topics(&self) -> bool {
@@ -161,7 +175,11 @@ impl Feed {
     }
 
     pub(super) fn enrol(&mut self, slot: usize, born_at: Duration) {
-        self.voice.began_at = if self.is_judged() { self.voice.began_at.min(born_at) } else { born_at };
+        if self.is_judged() {
+            self.voice.began_at = self.voice.began_at.min(born_at);
+        } else {
+            (self.voice.began_at, self.resumed_at) = (born_at, born_at);
+        }
         self.members.push(slot);
     }
 
@@ -214,7 +232,11 @@ impl Feed {
     /// Gives the merge a subscription. One that was made ahead of its time begins now.
     pub fn subscribe(&mut self, now: Instant, id: SubscriptionId, subscriptions: &Subscriptions) {
         let Some((pattern, join, max_age)) = subscriptions.get(id) else { return };
-        let join = JoinPoint { since: join.since.min(now), ..join };
+        let join = if join.since < self.owes_from {
+            JoinPoint { since: self.owes_from, rewind: Duration::ZERO }
+        } else {
+            JoinPoint { since: join.since.min(now), ..join }
+        };
         self.merge.subscribe(desk_time(now), merge_id(id), pattern, owed_from(join), max_age);
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
@@ -279,7 +301,7 @@ impl Feed {
             merge.unsubscribe(later, id, &mut Teller { parting_cause, ..teller });
         }
         self.voice.subscriptions.clear();
-        (self.is_succeeded, self.voice.is_announced) = (true, false);
+        (self.is_succeeded, self.voice.is_announced, self.owes_from) = (true, false, out.now);
     }
 
     /// The desk's list has let a member publish a topic. If no other could, names what has been passed over.
@@ -340,13 +362,13 @@ impl Feed {
 
     /// Brings every lag up to date, and sets the time of the next review.
     pub fn measure(&mut self, out: &mut Output<'_>) {
-        let Self { merge, voice, behind_after, .. } = self;
+        let Self { merge, voice, behind_after, resumed_at, .. } = self;
         let (now, read, slot) = (desk_time(out.now), out.inbox.position(), voice.slot);
         // Quiet topics all have the same cursor.
         let mut last = (Position::ORIGIN, None);
         let mut fresh_at = |position: Position| {
             last = if last.0 == position { last } else { (position, merge.lag(now, position)) };
-            last.1.map(|lag| now.saturating_sub(lag))
+            last.1.map(|lag| now.saturating_sub(lag)).max(Some(*resumed_at).filter(|it| !it.is_zero()))
         };
         let (notice, mut unstarted, mut first_due) = (out.inbox.last_mention(slot, UNNAMED), Vec::new(), Duration::MAX);
         let mut note_due = |lag: &Lag| {
@@ -373,6 +395,7 @@ impl Feed {
         }
         let rest = (REST_PER_TOPIC * voice.keys.len().saturating_sub(FEW_TOPICS) as u32).min(LONGEST_REST);
         (self.review_due_at, self.is_vouched) = (out.now + rest.min(first_due - now), merge.due(now).is_some());
+        self.is_tainted &= !self.is_vouched;
     }
 
     /// The lag of each wanted topic, and of `>`.

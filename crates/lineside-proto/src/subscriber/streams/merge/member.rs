@@ -7,6 +7,7 @@ use compact_str::CompactString;
 use lineside_merge::{MemberId, Pledge, Rights, TopicKey};
 use rustc_hash::FxHashMap;
 
+use super::spares::Lap;
 use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::streams::name_table::{BEFORE_ORIGIN, desk_time};
 use crate::time::ms;
@@ -28,6 +29,9 @@ pub struct Member {
     pub rights: Rights,
     /// As of the last review.
     pub is_live: bool,
+    pub lap: Lap,
+    /// When a feed that it was in was dropped.
+    pub(super) served_until: Instant,
     pub clock: PublisherClock,
     /// A window of them, each with the count of its heartbeat's catalog. A pledge's `uptime` is the time before which
     /// all that it counts was published, and those ascend.
@@ -77,6 +81,8 @@ impl Member {
             id: None,
             rights: Rights::WholeFeed,
             is_live: false,
+            served_until: Instant::default(),
+            lap: Lap::default(),
             clock: PublisherClock::default(),
             pledges: VecDeque::new(),
             forgotten: 0,

@@ -108,7 +108,7 @@ impl Merger {
             feed_slot
         });
         if let (Some(member), Some(feed)) = (&mut self.members[slot], &mut self.feeds[feed_slot]) {
-            member.feed = Some(feed_slot);
+            (member.feed, feed.owes_from) = (Some(feed_slot), feed.owes_from.max(member.served_until));
             feed.enrol(slot, desk_time(born_at));
         }
     }
@@ -123,10 +123,10 @@ impl Merger {
     }
 
     /// Drops a feed. Any member that is left will be given to a new one.
-    pub fn remove_feed(&mut self, slot: usize) -> Option<Box<Feed>> {
+    pub fn remove_feed(&mut self, now: Instant, slot: usize) -> Option<Box<Feed>> {
         let feed = take(&mut self.feeds, slot)?;
         for member in self.members.iter_mut().flatten().filter(|it| it.feed == Some(slot)) {
-            member.feed = None;
+            (member.feed, member.served_until) = (None, now);
             member.part();
         }
         Some(feed)

@@ -71,6 +71,8 @@ impl Reader<'_> {
 
     /// What the member may publish has changed, so all its streams are declared and placed again.
     pub fn set_rights(&mut self, rights: Rights) {
+        self.feed.is_tainted |=
+            self.member.id.is_some() && (self.member.rights, rights) == (Rights::WholeFeed, Rights::Partial);
         self.member.rights = rights;
         self.member.id.into_iter().for_each(|id| self.feed.merge.set_rights(id, rights));
         self.member.remove_all_links();
@@ -88,6 +90,7 @@ impl Reader<'_> {
         };
         let (now, published_at) = (desk_time(self.out.now), self.member.time_of(self.out.now, stamp.uptime()));
         let record = Record { after, number, payload: (!is_retirement).then_some(payload), published_at };
+        self.feed.spares.race.note(&mut self.member.lap, Position::new(self.member.run, number), self.out.now);
         let (merge, mut teller) = self.feed.teller(&mut self.out);
         match merge.record(now, id, key, &record, &mut teller) {
             Ok(()) if flow == Flow::Steady => {}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use compact_str::CompactString;
+use lineside_merge::Position;
 
 use crate::Instant;
 use crate::subscriber::streams::chunk::QueuedEvent;
@@ -18,6 +19,9 @@ const BACK_AFTER: Duration = ms(100);
 
 /// One that stays a little behind for so long is simply further from the source.
 const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
+/// A member is level if its copies come no more than this after the first.
+const SKEWED_BY: Duration = ms(15);
 
 /// No more lost members than this are remembered once their epochs have left the table.
 const MAX_MISSED: usize = 1024;
@@ -46,8 +50,39 @@ enum Missed {
     },
 }
 
+/// Times one record after another, from its first copy to each member's.
+#[derive(Debug, Default)]
+pub struct Race {
+    highest: Position,
+    /// The record that is being timed, and when its first copy came.
+    mark: Option<(Position, Instant)>,
+}
+
+/// The last timed record that a member has reached, and how late it was.
+#[derive(Debug, Default)]
+pub struct Lap(Position, Duration);
+
+impl Race {
+    #[inline]
+    pub(super) fn note(&mut self, lap: &mut Lap, position: Position, now: Instant) {
+        if position > self.highest {
+            self.highest = position;
+            self.mark.get_or_insert((position, now));
+        }
+        if let Some((mark, at)) = self.mark.filter(|it| lap.0 < it.0 && it.0 <= position) {
+            *lap = Lap(mark, now - at);
+        }
+    }
+
+    /// Whether a member was late with the last record that was timed.
+    pub fn is_late(&self, now: Instant, lap: &Lap) -> bool {
+        self.mark.is_some_and(|(mark, at)| if lap.0 < mark { now - at > SKEWED_BY } else { lap.1 > SKEWED_BY })
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Spares {
+    pub race: Race,
     /// The members that are not live though another is.
     missed: BTreeMap<CompactString, Missed>,
 }
@@ -55,6 +90,7 @@ pub struct Spares {
 impl Spares {
     /// Nobody is missed unless some topic of the feed `is_wanted`.
     pub fn review(&mut self, now: Instant, members: &[Vitals<'_>], is_wanted: bool, inbox: &mut Inbox) {
+        self.race.mark.take_if(|it| now - it.1 > SKEWED_BY);
         let mut by_name = BTreeMap::new();
         for member in members {
             let best = by_name.entry(member.name).or_insert(member);
