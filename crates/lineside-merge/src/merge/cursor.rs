@@ -31,6 +31,8 @@ pub(super) struct Deadlines {
     pub patience_old: Position,
     /// Cursors from here on are shown to be within a window of the present.
     pub within_window: Option<Position>,
+    /// For a reader of keys: a gap waits for a member only if that has been heard since this time, and is at work on it.
+    pub impatient_since: Option<Duration>,
 }
 
 /// Positions above a cursor that nothing accounts for yet.
@@ -63,11 +65,24 @@ impl Cursor {
         deadlines: &Deadlines,
     ) -> Option<Gap> {
         let is_heard = |member: &&Member| member.sent_at.is_some_and(|at| deadlines.now < at + deadlines.window);
-        let offers = members.iter().filter(is_heard).filter_map(|member| member.offer(progress(member)?, self.at));
-        let through = offers.clone().chain(held_after).filter(|&offer| offer > self.at).min()?;
+        let offer = |member: &Member| member.offer(progress(member)?, self.at);
+        let through = members
+            .iter()
+            .filter(is_heard)
+            .filter_map(offer)
+            .chain(held_after)
+            .filter(|&offer| offer > self.at)
+            .min()?;
         let was_read = members.iter().any(|member| member.span_after(self.at).is_some());
         let cause = if was_read { Cause::Expired } else { Cause::NoMember };
-        Some(Gap { through, may_fill: offers.clone().any(|offer| offer == self.at), cause })
+        let is_awaited = |member: &&Member| {
+            deadlines.impatient_since.is_none_or(|since| {
+                let is_level = member.pledge.lease.is_some_and(|lease| member.pledge.uptime < lease.until);
+                member.sent_at >= Some(since) && (is_level || member.span_after(self.at).is_some())
+            })
+        };
+        let may_fill = members.iter().filter(is_heard).filter(is_awaited).any(|it| offer(it) == Some(self.at));
+        Some(Gap { through, may_fill, cause })
     }
 
     /// Passes over a gap, or the part of it in this cursor's run, with a notice for exactly the positions passed.

@@ -12,6 +12,16 @@ use crate::{Cause, Event, Position, Sink, Subject};
 impl Merge {
     /// Acts on all that has been reported since the last review. Call it at least once for each round of heartbeats.
     pub fn review(&mut self, now: Duration, sink: &mut impl Sink) {
+        self.review_since(now, None, sink);
+    }
+
+    /// The same for a watcher, which wants the keys more than it does each change. A snapshot makes up for a gap, so
+    /// that does not wait a window for a member which has hung or fallen silent, while another has the state.
+    pub fn review_for_watcher(&mut self, now: Duration, sink: &mut impl Sink) {
+        self.review_since(now, Some(now.saturating_sub(self.config.behind_after)), sink);
+    }
+
+    fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
         for index in 0..self.subscriptions.len() {
             if let Phase::Locating(locating) = &self.subscriptions[index].phase
                 && let Some(asked) = locating.decide(now, self.config.patience)
@@ -27,6 +37,7 @@ impl Merge {
             window_old: self.freshness.announced(now, window),
             patience_old: self.freshness.announced(now, self.config.patience),
             within_window: self.freshness.due(now, window),
+            impatient_since,
         };
         self.advance(&deadlines, sink);
         while self.change_run(&deadlines, sink) {

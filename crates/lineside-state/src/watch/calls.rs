@@ -197,17 +197,13 @@ impl Watches {
         self.expire_updates(now);
         let is_overdue = self.oldest_waiting.is_some_and(|at| now - at > self.longest_wait);
         let most = if is_overdue && !self.outbox.waiting().is_empty() { 0 } else { most };
-        let (mut count, mut age) = (0, Duration::ZERO);
-        for event in subscriber.events(now).take(most) {
-            (count, age) = (count + 1, if let Event::Message(it) = &event { age.max(it.age) } else { age });
-            self.handle_event(now, subscriber, event);
-        }
-        subscriber.consume_events(count);
-        self.outbox.note_arrival(now, self.emptied_at.max(now - age), self.longest_wait);
+        let mut count = self.handle_events(now, subscriber, most);
         if subscriber.events(now).len() == 0 && std::mem::replace(&mut self.emptied_at, now) + IDLE_REVIEWS < now {
             // The subscriber has been judging by events that waited for this call.
             subscriber.refresh(now);
             self.check_freshness_at = now;
+            // If that has news at every call, it would otherwise put off every review.
+            count += self.handle_events(now, subscriber, most - count);
         }
         self.tend(now, subscriber);
         subscriber.note_waiting_updates(self.outbox.bytes());
@@ -305,6 +301,17 @@ impl Watches {
         pattern: &str,
     ) -> std::vec::IntoIter<Entry<'a>> {
         Vec::from_iter(self.table.entries(pattern, move |it| is_live(now, subscriber, it))).into_iter()
+    }
+
+    fn handle_events(&mut self, now: Instant, subscriber: &mut Subscriber, most: usize) -> usize {
+        let (mut count, mut age) = (0, Duration::ZERO);
+        for event in subscriber.events(now).take(most) {
+            (count, age) = (count + 1, if let Event::Message(it) = &event { age.max(it.age) } else { age });
+            self.handle_event(now, subscriber, event);
+        }
+        subscriber.consume_events(count);
+        self.outbox.note_arrival(now, self.emptied_at.max(now - age), self.longest_wait);
+        count
     }
 
     /// A stream has fallen out of step or into it.

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use lineside_proto::member::{MAX_NUMBER, feed_of};
-use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, StateSource, Step, StepChange, Subscriber};
+use lineside_proto::{
+    Disagreement, Instant, Loss, Message, Retired, Source, StateSource, Step, StepChange, Subscriber,
+};
 
 use super::alarms::Alarm;
 use super::audit::Audit;
@@ -322,8 +324,13 @@ impl Watches {
             }
         } else {
             // A topic that a member declares once it is complete begins with no keys, as this one did.
-            let began_empty = |it: &&StateSource<'_>| open_topic_of(it).zip(it.complete_topics()).is_some_and(|(id, loaded)| id.0 >= loaded);
-            members.iter().filter(began_empty).for_each(|it| _ = topic.audit.judge(now, it.source().epoch, number, true));
+            let began_empty = |it: &&StateSource<'_>| {
+                open_topic_of(it).zip(it.complete_topics()).is_some_and(|(id, loaded)| id.0 >= loaded)
+            };
+            members
+                .iter()
+                .filter(began_empty)
+                .for_each(|it| _ = topic.audit.judge(now, it.source().epoch, number, true));
         }
     }
 

@@ -221,9 +221,7 @@ impl Watches {
                     self.remove_topics_stream(now, topic, Lapse::Retired);
                 }
             }
-            None if topic.audit.may_ask(now) && live.iter().any(is_open_at) => {
-                _ = self.show(now, names, topic)
-            }
+            None if topic.audit.may_ask(now) && live.iter().any(is_open_at) => _ = self.show(now, names, topic),
             _ => {}
         }
         if topic.slot.is_none() && self.patterns.selecting(names.0, names.1).next().is_none() {

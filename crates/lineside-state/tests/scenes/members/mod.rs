@@ -234,7 +234,7 @@ fn lower_numbers_in_the_same_run_raise_an_alarm_and_leave_state_stale_until_the_
     }
     let now = world.bus.now();
     world.bus.desk(world.desk).subscriber.forget_merged_feed(now, "feed");
-(world.every_ms, world.members[0].wrong_about) = (4, 0);
+    (world.every_ms, world.members[0].wrong_about) = (4, 0);
     world.run(500);
     assert_ends_current(&mut world);
 }
@@ -293,9 +293,10 @@ fn a_member_that_wakes_is_no_spare_while_it_publishes_old_numbers() {
     let mut world = World::new(1, 2);
     world.members[0].is_hung = true;
     world.run(1000);
-    (world.members[0].is_hung, world.members[0].lag_ms) = (false, 900); world.run(1000);
-// It says that it is level, and is not.
-assert_eq!(world.take_notices(), ["disagreement feed/0 126", "spare lost feed/0", "spare of watch lost feed/0"]);
+    (world.members[0].is_hung, world.members[0].lag_ms) = (false, 900);
+    world.run(1000);
+    // It says that it is level, and is not.
+    assert_eq!(world.take_notices(), ["disagreement feed/0 126", "spare lost feed/0", "spare of watch lost feed/0"]);
     world.members[0].lag_ms = 0;
     world.run(500);
     assert_eq!(world.take_notices(), ["spare back feed/0"]);
@@ -405,7 +406,7 @@ fn a_lone_member_that_publishes_a_backlog_is_stale_until_it_is_level_with_its_so
     world.run(500);
     assert_ends_current(&mut world);
     // It has vouched for nothing for over a window. That notice gives nothing up.
-assert!(world.take_notices().iter().all(|it| !it.contains(" of alarm") || it == "lost any of alarm.north Overdue"));
+    assert!(world.take_notices().iter().all(|it| !it.contains(" of alarm") || it == "lost any of alarm.north Overdue"));
 }
 
 #[test]

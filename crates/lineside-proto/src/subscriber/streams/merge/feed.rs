@@ -342,7 +342,8 @@ impl Feed {
             }
         }
         let (merge, mut teller) = self.teller(out);
-        merge.review(desk_time(now), &mut teller);
+        let review = if teller.out.has_watcher { Merge::review_for_watcher } else { Merge::review };
+        review(merge, desk_time(now), &mut teller);
         (self.has_closed, self.voice.last_unnamed) = (self.merge.has_closed(desk_time(now)), None);
         if std::mem::take(&mut self.voice.has_lost) {
             members().for_each(|member| out.inbox.note_loss(member.slot));

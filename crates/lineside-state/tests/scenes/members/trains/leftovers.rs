@@ -18,7 +18,9 @@ fn a_topic_that_one_member_has_retired_and_another_keeps_raises_an_alarm_and_is_
         it.run(1000);
         for _ in 0..300 {
             it.run(10);
-            assert!(it.viewers.iter().all(|viewer| viewer.panes.values().all(|it| it.keys.is_empty() || !it.is_live())));
+            assert!(
+                it.viewers.iter().all(|viewer| viewer.panes.values().all(|it| it.keys.is_empty() || !it.is_live()))
+            );
             assert!(it.viewers.iter().all(|viewer| it.bus.get(viewer.node, STATE, "k0").is_none_or(|it| !it.1)));
         }
         for viewer in &it.viewers {

@@ -123,7 +123,7 @@ fn each_kind_of_wrong_answer_breaks_its_rule() {
         (Spoiler::DropsAChange, "SilentGap"),
         (Spoiler::DropsDeletes, "WrongPicture"),
         (Spoiler::HidesStale, "OldButCurrent"),
-        (Spoiler::HidesOutOfDate, "SilentGap"),
+        (Spoiler::HidesOutOfDate, "OldButCurrent"),
     ] {
         let panic = catch_unwind(AssertUnwindSafe(|| tell_spoilt(spoiler))).err();
         let message = panic.as_ref().and_then(|it| it.downcast_ref::<String>());
