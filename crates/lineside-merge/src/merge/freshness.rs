@@ -21,6 +21,7 @@ struct Voucher {
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Freshness {
     behind_after: Duration,
+    /// In the order of their sending.
     vouchers: VecDeque<Voucher>,
     /// Each time at which the highest announced position rose, and that position.
     highs: VecDeque<(Duration, Position)>,
@@ -48,7 +49,8 @@ impl Freshness {
         if self.vouchers.len() == MAX_HISTORY {
             self.vouchers.pop_front();
         }
-        self.vouchers.push_back(Voucher { member, through, sent_at, lease_until });
+        let place = self.vouchers.partition_point(|voucher| voucher.sent_at <= sent_at);
+        self.vouchers.insert(place, Voucher { member, through, sent_at, lease_until });
     }
 
     /// The member had lost its source by this time.
@@ -92,8 +94,7 @@ impl Freshness {
     pub fn lag(&self, now: Duration, position: Position) -> Option<Duration> {
         let mut vouched = None;
         for voucher in self.vouchers.iter().rev() {
-            // Heartbeats are heard in about the order of their sending, and stopping early can only overstate the lag.
-            if vouched.is_some_and(|best| now.saturating_sub(voucher.sent_at) > best + self.behind_after) {
+            if vouched.is_some_and(|best| now.saturating_sub(voucher.sent_at) >= best) {
                 break;
             } else if voucher.through <= position {
                 vouched = Some(self.age_of(voucher, now).min(vouched.unwrap_or(Duration::MAX)));

@@ -102,10 +102,11 @@ impl Merge {
 
     fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
         let has_closed = self.has_closed(deadlines.now);
+        // A later run gets time for its members to be met, and for a gap at its start to be given up.
+        let after_close = StallAlarm::new((deadlines.now + 2 * self.config.patience).saturating_sub(deadlines.window));
         for subscription in &mut self.subscriptions {
-            // A feed that has closed owes nothing, so the wait for a later run begins when that is heard of.
             if has_closed && subscription.unnamed().is_some() {
-                subscription.alarm = StallAlarm::new(deadlines.now);
+                subscription.alarm = after_close;
             }
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);
@@ -113,7 +114,7 @@ impl Merge {
         let mut unlisted = Vec::new();
         for topic in self.topics.iter_mut() {
             if has_closed {
-                topic.alarm = StallAlarm::new(deadlines.now);
+                topic.alarm = after_close;
             } else if topic.is_wanted {
                 topic.alarm.check(Subject::Topic(topic.key), topic.cursor.at, deadlines, sink);
             }

@@ -241,6 +241,7 @@ impl Feed {
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
         self.voice.subscriptions.insert(merge_id(id), subscription);
+        self.voice.unnamed_fresh_at = self.voice.unnamed_fresh_at.min(owed_from(join).max(self.voice.began_at));
         for key in self.topics_matching(pattern) {
             self.apply_subscriptions(key, Stamp::at(owed_from(join)), subscriptions);
             self.voice.topic_mut(key).into_iter().for_each(|topic| topic.lag.go_back(owed_from(join)));
@@ -382,6 +383,8 @@ impl Feed {
             note_due(&subscription.lag);
             unstarted.extend(position.is_none().then(|| (subscription.pattern.clone(), owed_from(subscription.join))));
         }
+        voice.unnamed_fresh_at =
+            voice.subscriptions.values().map(|it| it.lag.fresh_at()).min().unwrap_or(Duration::MAX);
         for topic in voice.topics.iter_mut().flatten() {
             let Some(position) = merge.position(topic.key) else { continue };
             // A backlog is dated by when a member published it, which can be long after the source gave it.
@@ -402,8 +405,12 @@ impl Feed {
     pub(super) fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let (voice, now) = (&self.voice, desk_time(now));
         let topics = voice.topics.iter().flatten().filter(|it| self.merge.position(it.key).is_some());
-        let named = topics.map(move |it| (voice.names.entry(it.id).name.as_str(), it.lag.at(now)));
-        let unnamed = voice.subscriptions.values().filter(|it| !voice.is_named(it)).map(|it| it.lag.at(now)).max();
+        let named = topics
+            .clone()
+            .filter(|it| !it.is_retired)
+            .map(move |it| (voice.names.entry(it.id).name.as_str(), it.lag.at(now)));
+        let unnamed = voice.subscriptions.values().filter(|it| !voice.is_named(it)).map(|it| &it.lag);
+        let unnamed = unnamed.chain(topics.filter(|it| it.is_retired).map(|it| &it.lag)).map(|it| it.at(now)).max();
         named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged())
     }
 

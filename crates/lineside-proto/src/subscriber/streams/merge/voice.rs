@@ -61,6 +61,8 @@ pub struct Voice {
     pub(super) last_unnamed: Option<(u64, Option<u64>, Cause)>,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
+    /// The same before which all has been told of any name that is not open. A new topic begins with that.
+    pub(super) unnamed_fresh_at: Duration,
 }
 
 #[derive(Debug)]
@@ -68,6 +70,8 @@ pub(super) struct Topic {
     pub key: TopicKey,
     pub id: TopicId,
     pub is_state: bool,
+    /// The last that was told of it is its retirement. Its name may be used again, so it counts among the unnamed.
+    pub is_retired: bool,
     pub lag: Lag,
     /// Present while the desk's list lets no member publish it: where its open notice began.
     pub refused_after: Option<Position>,
@@ -112,6 +116,7 @@ impl Voice {
             epochs: Vec::new(),
             last_unnamed: None,
             began_at: Duration::MAX,
+            unnamed_fresh_at: Duration::MAX,
         };
         voice.add_name(UNNAMED, Loss::UNNAMED, TopicKind::Plain);
         voice
@@ -173,7 +178,9 @@ impl Sink for Teller<'_, '_> {
             return self.tell(event);
         };
         self.announce();
-        let (topic, seq, stamp) = (self.voice.topic(topic).id, position.number, Stamp::at(published_at));
+        let Some(topic) = &mut self.voice.topics[topic.index()] else { return };
+        topic.is_retired = false;
+        let (topic, seq, stamp) = (topic.id, position.number, Stamp::at(published_at));
         self.out.counters.messages_delivered += 1;
         self.out.counters.bytes_delivered += payload.len() as u64;
         self.out.inbox.push_payload(self.voice.slot, (topic, seq, stamp), payload);
@@ -197,6 +204,7 @@ impl Teller<'_, '_> {
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
             Event::Dropped(key) => self.drop_topic(key),
             Event::Delivered { topic, position, published_at, .. } => {
+                self.voice.topic_mut(topic).into_iter().for_each(|it| it.is_retired = true);
                 self.push_event(QueuedEvent::Retired {
                     topic: self.voice.topic(topic).id,
                     seq: position.number,
@@ -248,7 +256,14 @@ impl Teller<'_, '_> {
         let (voice, id, is_state) = (&mut *self.voice, self.new_topic, kind == Kind::State);
         voice.add_name(id, name, if is_state { TopicKind::State } else { TopicKind::Plain });
         voice.topics.resize_with(voice.topics.len().max(key.index() + 1), || None);
-        voice.topics[key.index()] = Some(Topic { key, id, is_state, lag: Lag::default(), refused_after: None });
+        voice.topics[key.index()] = Some(Topic {
+            key,
+            id,
+            is_state,
+            is_retired: false,
+            lag: Lag::new(voice.unnamed_fresh_at),
+            refused_after: None,
+        });
         voice.keys.insert(id, key);
         *voice.open_names.entry(name.into()).or_default() += 1;
         self.announce();
@@ -329,7 +344,9 @@ impl Teller<'_, '_> {
         // Nobody can say how long a run was whose end no member has stated.
         let cause = if cause == Cause::NoMember && last.is_none() { Cause::PublisherGone } else { cause };
         match subject {
-            Subject::Topic(key) => self.tell_of_topic(key, (first, last), cause),
+            Subject::Topic(key) if last.is_some() || !self.voice.topic(key).is_retired => {
+                self.tell_of_topic(key, (first, last), cause)
+            }
             Subject::Pattern(id) if cause == Cause::Overtaken => self.tell_of_pattern(id, (first, last), cause),
             _ => self.tell_of_unnamed_range((first, last), cause),
         }
@@ -342,6 +359,7 @@ impl Teller<'_, '_> {
         // What has left the window would have been too old, had it come.
         let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
         let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
+        self.voice.topic_mut(key).into_iter().for_each(|it| it.is_retired &= !is_dated);
         self.announce();
         self.push_loss(id, (first, last), cause, since);
     }
