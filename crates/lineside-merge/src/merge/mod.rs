@@ -261,7 +261,8 @@ impl Merge {
     /// Starts a subscription at `asked`, or as near to it as order allows.
     fn start(&mut self, index: usize, asked: Position, sink: &mut impl Sink) {
         let (id, delivery) = (self.subscriptions[index].id, &mut self.delivery);
-        let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).min();
+        let open_run = Some(delivery.run).filter(|&run| run > 0 && !self.is_run_closed);
+let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).chain(open_run).min();
         let Some(run) = (asked != Position::ORIGIN).then_some(asked.run).or(lowest_run) else { return };
         let wished = asked.max(Position::start_of(run));
         if delivery.run == 0 {
