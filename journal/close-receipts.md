@@ -33,6 +33,9 @@ the desk had given the open notice for an overdue stream, which gives nothing up
 **A second one.** The answer to a receipt was first taken as any other Welcome, and so timed the publisher's clock afresh after its close. The merge of members compares times that it has derived from that clock,
 and three of its scenes then gave a false `Behind`, gave a false notice or lost more. They passed when the answer was not accepted, which isolated the cause. The answer now only stops the repeats.
 
+**A desk that was owed nothing.** At first it confirmed, since it lacked nothing. So `pub --min-desks 1` gave 0 beside a watcher, or beside a desk that began after the last message, though nobody had the message.
+Such a desk now says "nothing owed". Saying "not following" would have needed no new outcome, but `pub --min-desks 1` would then fail on an empty input, with its desk present and healthy.
+
 **Cost.** One Hello and one Welcome for each desk. On a fake clock, 1,000 desks confirmed within 130 ms of the close, with about 100 Hellos in each 10 ms. That was not measured on real processes.
 The same run showed a larger cost that is not the receipt's: desks whose only publisher has closed all knock in the same 10 ms, four times a second.
 

@@ -14,7 +14,8 @@ const MOST_NAMED: usize = 5;
 /// cannot be counted, so compare `confirmed` with the number that you expect. Its text names a few desks that did not confirm.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Receipt {
-    /// Desks that have said that they received every message that they were owed.
+    /// Desks that have said that they received every message that they were owed. One that was owed none counts only if
+    /// none was published.
     pub confirmed: u32,
     /// Desks that have said that they gave up on some, with a loss notice.
     pub lost: u32,

@@ -85,6 +85,7 @@ impl Receipts {
         for &LastWord { desk, outcome, .. } in self.desks.values() {
             match outcome {
                 Outcome::Complete => receipt.confirmed += 1,
+                Outcome::NothingOwed => receipt.confirmed += u32::from(published == 0),
                 Outcome::Lost => receipt.add_lost(desk),
                 Outcome::Following | Outcome::NotFollowing => receipt.add_unheard(desk),
             }

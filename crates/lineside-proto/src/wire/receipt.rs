@@ -11,16 +11,19 @@ pub enum Outcome {
     /// It wants some of the epoch's topics, or lacks names that it may want, and has lost nothing yet.
     #[default]
     Following,
-    /// The epoch has closed, and the desk has every message that it was owed.
+    /// The epoch has closed, and the desk has every message that it was owed, which was at least one.
     Complete,
     /// It has given up on some messages, with a loss notice. That is final.
     Lost,
     /// It wants nothing of the epoch, or is leaving.
     NotFollowing,
+    /// The epoch has closed, and none of its messages was owed to the desk, or of a kind that the desk takes.
+    NothingOwed,
 }
 
 as_number! {
-    Outcome: |n| [Outcome::Following, Outcome::Complete, Outcome::Lost, Outcome::NotFollowing].get(usize::try_from(n).ok()?).copied(),
+    Outcome: |n| [Outcome::Following, Outcome::Complete, Outcome::Lost, Outcome::NotFollowing, Outcome::NothingOwed]
+            .get(usize::try_from(n).ok()?).copied(),
         |outcome| outcome as u64;
 }
 absent_when_default!(Outcome);

@@ -49,6 +49,22 @@ fn only_desks_that_want_its_topics_are_counted() {
 }
 
 #[test]
+fn a_desk_that_got_none_of_the_messages_is_not_confirmed() {
+    let (mut bus, feed, _) = Bus::pair();
+    let watcher = bus.start_subscriber("a");
+    bus.subscriber(watcher).0.set_has_watcher(true);
+    bus.declare(feed, "quiet", &["quiet"]);
+    bus.start_subscriber("quiet");
+    bus.run(ms(250));
+    bus.publish(feed, "a", 10);
+    bus.run(ms(500));
+    let [_stays, leaves] = ["a"; 2].map(|it| bus.start_subscriber(it));
+    bus.run(ms(500));
+    leave(&mut bus, leaves, feed);
+    assert_eq!(close_and_count(&mut bus, feed), [1, 0, 0]);
+}
+
+#[test]
 fn a_publisher_that_closes_at_birth_is_confirmed() {
     let mut bus = Bus::new();
     let desk = bus.start_subscriber("a");

@@ -12,7 +12,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::us;
 use crate::wire::{Body, Cursor, Cursors, Hello, List, Outcome, Report, Welcome, Writer};
-use crate::{Instant, Purpose, Transmit};
+use crate::{Instant, Purpose, TopicKind, Transmit};
 
 /// Receipts are spread so that the bus carries about one in this time, even if all its publishers close together.
 const RECEIPT_INTERVAL: Duration = us(100);
@@ -40,7 +40,9 @@ impl RemoteEpoch {
     pub(super) fn settle_receipt(&mut self, now: Instant, is_owed_nothing: bool, desk: &mut Desk) {
         let outcome = match self.outcome(desk) {
             Outcome::Following if is_owed_nothing => Outcome::NotFollowing,
-            Outcome::Following if self.life.standing == Standing::Current && self.has_all() => Outcome::Complete,
+            Outcome::Following if self.life.standing == Standing::Current && self.has_all() => {
+                if self.has_taken_any(desk) { Outcome::Complete } else { Outcome::NothingOwed }
+            }
             Outcome::Following => Outcome::Lost,
             outcome => outcome,
         };
@@ -52,6 +54,13 @@ impl RemoteEpoch {
             self.contact.report_by(now, now + spread.mul_f32(desk.rng.random()));
             self.wake_at = now;
         }
+    }
+
+    /// Whether any of its messages was for the application. A watcher takes only state.
+    fn has_taken_any(&self, desk: &Desk) -> bool {
+        let directory = self.directory();
+        let is_plain = |id| directory.topics_of(id).iter().any(|&it| directory.kind(it) == TopicKind::Plain);
+        self.streams.all().iter().any(|it| it.has_delivered() && !(desk.has_watcher && is_plain(it.id)))
     }
 
     pub(super) fn owes_receipt(&self, now: Instant, desk: &Desk) -> bool {
@@ -85,7 +94,7 @@ impl RemoteEpoch {
         self.receipt.farewells_sent += 1;
         let mut room = [0; CURSOR_BYTES];
         let (outcome, cursors) = match self.outcome(desk) {
-            Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room)),
+            Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room).filter(|_| self.has_taken_any(desk))),
             outcome => (outcome, None),
         };
         let hello = Hello { report: Report { outcome, name: desk.name, ..farewell.report }, cursors, ..farewell };

@@ -80,7 +80,7 @@ pub struct Stream {
     pub(super) owed_from: u64,
     /// Where its open notice began, unless its epoch has been back or has listed it since.
     pub(super) left_open_at: Option<u64>,
-    id: StreamId,
+    pub id: StreamId,
     /// The record at `next` is held, and waits only for the next turn.
     pub(super) is_deferred: bool,
     /// The message at `next`, if that is large and has begun to come.
@@ -94,6 +94,11 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// Whether any of its messages has gone to the application.
+    pub fn has_delivered(&self) -> bool {
+        self.last_shown.1 > 0
+    }
+
     /// `born_after` is given if it is known to have been declared after we met the epoch.
     pub fn new(id: StreamId, born_after: Option<Duration>) -> Self {
         let start = Position::start_of(1);
