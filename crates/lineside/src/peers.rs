@@ -42,7 +42,12 @@ impl Peer {
                 hosts.into_iter().map(|it| ListedPeer { name: format!("{self}@{}", it.name), ..it }).collect()
             }
             mut hosts => {
-                vec![ListedPeer { name: self.to_string(), addresses: hosts.pop().map_or(vec![], |it| it.addresses) }]
+                let mut addresses = hosts.pop().map_or(vec![], |it| it.addresses);
+                // A loopback address means this host, whose publishers may be on the loopback interface or on the bus's.
+                if self.address().is_some_and(|it| !is_far(&it)) && is_far(&own) && !own.is_unspecified() {
+                    addresses.extend(Vec::from_iter(addresses.iter().map(|it| SocketAddrV4::new(own, it.port()))));
+                }
+                vec![ListedPeer { name: self.to_string(), addresses }]
             }
         }
     }
@@ -251,7 +256,7 @@ mod tests {
         };
         assert_eq!(listed("feed", &[]), ["feed []"]);
         assert_eq!(listed("feed:9", &[Ipv4Addr::new(127, 0, 1, 1)]), ["feed:9 [192.0.2.1:9]"]);
-        assert_eq!(listed("127.0.0.1", &[Ipv4Addr::LOCALHOST]), ["127.0.0.1 [127.0.0.1:9]"]);
+        assert_eq!(listed("127.0.0.1", &[Ipv4Addr::LOCALHOST]), ["127.0.0.1 [127.0.0.1:9, 192.0.2.1:9]"]);
         assert_eq!(listed("feed", &[own, other]), ["feed@192.0.2.1 [192.0.2.1:9]", "feed@192.0.2.2 [192.0.2.2:9]"]);
     }
 
