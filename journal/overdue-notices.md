@@ -42,6 +42,16 @@ Two simulated tests that were expected to fail now pass: a queue of over a secon
 
 A third, an overfull port after a publisher's pauses, still fails in one draw of 60, where it failed in one of ten. In that draw two messages were scheduled during a pause, and came 10.6 s after its end. The judge counts its 11 s from the schedule, and the desk from the publication, so the judge may be the one at fault.
 
+## A living publisher that was called gone
+
+With 1,080 desks, 48 to 5,279 streams in each run went on after a `PublisherGone` notice. A log of each such verdict, with 310 real processes on four cores and a window of 4 s, showed the cause in its first run:
+the publisher had been unheard for 4.5 s by the clock, and the last 3.7 s of that lay unread in the desk's socket.
+
+A starved publisher falls silent for 400 ms, which is true. The desk is then starved too, and its timers run before it has emptied its socket. The silence counted only time that had been read, but the window after it counted all time.
+Reading ahead into a spool has made such backlogs longer, which may be why 72cf84a4 had fewer of these.
+
+Now the window also counts only what has been read. A desk that is too far behind to know gives `Overdue`, which is true either way. The same holds for a publisher that has yet to answer.
+
 ## Costs
 
 - A backlog of over a window in the publisher, as with a large file at a low `max_rate`, brings the notice although every message then comes. `sub` exits with 3.

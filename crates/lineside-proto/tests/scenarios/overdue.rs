@@ -112,3 +112,39 @@ fn a_gap_that_is_named_on_time_brings_no_open_notice() {
     let account = bus.account(desk, feed, "a");
     assert!(matches!(account[..], [Got(..), Expired(..)]), "{account:?}");
 }
+
+/// The desk stops for longer than a window while the publisher is silent, and the publisher goes on. The desk's timers then
+/// run before it has read its socket, as they do in a process that is far behind.
+fn stop_during_a_silence(bus: &mut Bus, feed: Node, desk: Node) {
+    bus.pause(feed);
+    bus.run(ms(600));
+    bus.pause(desk);
+    bus.resume(feed);
+    bus.run(ms(12_000));
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.handle_datagram(now, feed.address(), b"the first of many");
+    while subscriber.poll_transmit(now, &mut [0; 1472]).is_some() {}
+    bus.net.heal();
+    bus.resume(desk);
+    bus.run(ms(2000));
+}
+
+#[test]
+fn a_publisher_is_not_called_gone_while_its_heartbeats_lie_unread() {
+    let (mut bus, feed, desk) = following();
+    stop_during_a_silence(&mut bus, feed, desk);
+    let story = bus.story(desk);
+    assert!(story.contains(&Silent(feed)) && !story.iter().any(|it| matches!(it, GoneFrom(..))), "{story:?}");
+}
+
+#[test]
+fn nor_is_one_that_has_yet_to_answer() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    bus.net.lose(move |it| it.from == desk);
+    bus.keep_publishing(feed, "a", 100, ms(100));
+    bus.run(ms(500));
+    stop_during_a_silence(&mut bus, feed, desk);
+    let story = bus.story(desk);
+    assert!(story.contains(&NewEpoch(feed)) && !story.iter().any(|it| matches!(it, GoneFrom(..))), "{story:?}");
+}

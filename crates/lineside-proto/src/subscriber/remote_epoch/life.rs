@@ -34,7 +34,7 @@ impl RemoteEpoch {
 
     /// For one that has not answered: whether a pause would explain that.
     pub fn may_have_paused_unasked(&self, now: Instant) -> bool {
-        now - self.liveness.beat_came_at < LONGEST_FIRST_PAUSE.min(self.liveness.window())
+        self.liveness.unheard_since(now, self.liveness.beat_came_at) < LONGEST_FIRST_PAUSE.min(self.liveness.window())
             && !self.liveness.has_closed()
     }
 
