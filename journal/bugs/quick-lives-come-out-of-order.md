@@ -17,4 +17,7 @@ Twelve lives were simulated at a desk without multicast that polls once a second
 
 **Weighed.** A successor could name its predecessor, but only within one process. A host's boot id and uptime would need a new field, and would not order two hosts.
 
+**A second cause.** On busy cores the script still gave `1 2 4 Loss` in 2 of 160 tries. By reading, the third epoch's thread had not yet run when the fourth's sent its first heartbeat, and a desk waits only 12 ms for an elder.
+So `open` now sends the first heartbeat itself. `a_publisher_has_announced_itself_before_its_successor_can_be_opened` tests that.
+
 **Test.** `lives_that_are_shorter_than_the_round_trips_jitter_are_delivered_in_their_order`.
