@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Readings that are closer together than this count as this far apart.
+const LEAST_SECONDS: f64 = 0.02;
+
 /// Readings fade over about `MEMORY_MS`.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Rate<const MEMORY_MS: u32 = 1000> {
@@ -23,7 +26,13 @@ impl<const MEMORY_MS: u32> Rate<MEMORY_MS> {
         }
     }
 
+    /// Adds a multiple of another rate, as if it had been counted all along.
+    pub fn add(&mut self, other: &Self, times: f64) {
+        let (rate, seconds) = (self.per_second() + other.per_second() * times, self.seconds.max(other.seconds));
+        (self.messages, self.seconds) = (rate.max(0.0) * seconds.max(LEAST_SECONDS), seconds);
+    }
+
     pub fn per_second(&self) -> f64 {
-        self.messages / self.seconds.max(0.02)
+        self.messages / self.seconds.max(LEAST_SECONDS)
     }
 }

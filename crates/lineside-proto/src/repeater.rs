@@ -108,7 +108,14 @@ impl Repeater {
 
     fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
         let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&self.copy) else { return None };
-        let beacon = Heartbeat { neighbour: None, sighting: None, last_end: None, streams: List::default(), ..beat };
+        let beacon = Heartbeat {
+            neighbour: None,
+            sighting: None,
+            last_end: None,
+            digest: None,
+            streams: List::default(),
+            ..beat
+        };
         Some(Transmit::multicast(Group::BEACON, Body::Beacon(beacon).start(epoch, buffer).finish(), Purpose::Control))
     }
 

@@ -147,7 +147,7 @@ impl Publisher {
             Body::Lookup(lookup) if lookup.token == token => {
                 // A desk that has only lost a page of new names has heard their streams listed, or will say so.
                 let lacked = self.catalog.topic_count().saturating_sub(lookup.first_topic) as usize;
-                if !(1..=SHORT_LIST).contains(&lacked) {
+                if self.window.stream_count() <= SHORT_LIST || !(1..=SHORT_LIST).contains(&lacked) {
                     self.heartbeat_timer.list_all();
                 }
                 self.replies.push_names(now, from, lookup.first_topic)

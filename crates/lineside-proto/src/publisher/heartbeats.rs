@@ -1,5 +1,6 @@
 //! Heartbeats, and the upkeep that is done before each.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::catch_up::ShadowRoom;
@@ -10,8 +11,8 @@ use super::window;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS};
-use crate::wire::{self, Body, Heartbeat, List, Pledge, StreamState, Tag};
-use crate::{Group, Instant, Purpose, StreamId, Transmit};
+use crate::wire::{self, Body, Digest, Heartbeat, Layout, List, Move, Pledge, StreamState, Tag};
+use crate::{Epoch, Group, Instant, Purpose, StreamId, Transmit};
 
 /// By default a publisher lingers until it has listed each stream's end so many times.
 const CLOSING_ROUNDS: u32 = 4;
@@ -20,21 +21,16 @@ const CLOSING_ROUNDS: u32 = 4;
 const LONGEST_WAIT_FOR_CROWD: Duration = ms(600);
 
 impl Publisher {
-    /// Tells the control group of new topics, and then the state of every stream.
+    /// Tells the control group of new topics, and then how far the streams have got.
     pub(super) fn announce(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if !self.is_announcement_due(now) {
             return None;
         }
         self.lanes.measure_queue(&self.window);
         if self.digest.is_due() {
-            let (uptimes, playhead) = ((now - self.born_at, self.sent_until(now)), &self.lanes.playhead);
-            let len = self.digest.write_page(
-                (self.epoch, self.catalog.forgotten()),
-                uptimes,
-                &self.window,
-                playhead,
-                wire::base_of(buffer),
-            );
+            let (buffer, moves) = (wire::base_of(buffer), &mut [0; wire::BASE_DATAGRAM]);
+            let page = self.next_digest(now, &mut moves[..buffer.len() - Digest::HEADER_BYTES]);
+            let len = Body::Digest(page).start(self.epoch, buffer).finish();
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
         }
         self.announcer.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
@@ -232,23 +228,64 @@ impl Publisher {
             sighting: None,
             turnover: self.catalog.turnover(self.snapshots.count()),
             last_end: None,
+            digest: None,
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
         }
     }
 
-    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
-        let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
-        let stopped_for = self.heartbeat_timer.stopped_for(now);
+    fn next_digest<'a>(&mut self, now: Instant, moves: &'a mut [u8]) -> Digest<'a> {
+        let (uptimes, playhead) = ((now - self.born_at, self.sent_until(now)), &self.lanes.playhead);
+        self.digest.next_page((self.catalog.forgotten(), self.settings.window), uptimes, &self.window, playhead, moves)
+    }
+
+    /// Without its list. It tells of the other life that is `named`, and of the `neighbour`.
+    fn multicast_heartbeat(&self, now: Instant, named: Option<Epoch>, neighbour: Option<Ipv4Addr>) -> Heartbeat<'_> {
         let boot = self.settings.boot(self.born_at).filter(|_| {
             // Under a key it proves a recording old, and any one heartbeat may be all that is played.
             (self.settings.is_keyed || self.is_dated(now)) && self.other_formats.first().is_none()
         });
-        let boot = boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after });
-        let sighting_scope = named.and_then(|epoch| self.witness.scope_of(epoch));
-        let heartbeat =
-            Heartbeat { neighbour, sighting, sighting_scope, last_end, stopped_for, boot, ..self.heartbeat(now) };
+        Heartbeat {
+            neighbour,
+            sighting: named.and_then(|epoch| self.witness.sighting(now, epoch)),
+            sighting_scope: named.and_then(|epoch| self.witness.scope_of(epoch)),
+            last_end: self.witness.last_end(),
+            stopped_for: self.heartbeat_timer.stopped_for(now),
+            boot: boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after }),
+            ..self.heartbeat(now)
+        }
+    }
+
+    fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
+        let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
+        let (heartbeat, timer) = (self.multicast_heartbeat(now, named, neighbour), &self.heartbeat_timer);
+        let room = buffer.len().saturating_sub(heartbeat.encoded_len() + Digest::HEADER_BYTES);
+        let publishers = self.map.group_range.publishers();
+        let len = if room >= Move::MAX_BYTES && timer.may_skip_list(now, self.window.stream_count(), publishers) {
+            let moves = &mut [0; wire::BASE_DATAGRAM][..room];
+            self.digest.begin();
+            let digest = Some(self.next_digest(now, moves));
+            let heartbeat = Heartbeat { digest, ..self.multicast_heartbeat(now, named, neighbour) };
+            let len = Body::Heartbeat(heartbeat).start(self.epoch, buffer).finish();
+            self.heartbeat_timer.list_skipped(now);
+            len
+        } else {
+            let (len, listed) = self.write_page(now, heartbeat, buffer);
+            self.heartbeat_timer.page_sent(now, listed, self.window.stream_count());
+            if self.heartbeat_timer.is_between_beats() && self.heartbeat_timer.needs_digest() {
+                self.digest.begin();
+            }
+            len
+        };
+        if self.heartbeat_timer.is_between_beats() {
+            self.announcer.end_beat();
+            self.replies.note_heartbeat(now, self.catalog.topic_count());
+        }
+        len
+    }
+
+    /// Writes the heartbeat with the next page of the list. Returns its length, and how many streams it has.
+    fn write_page(&self, now: Instant, heartbeat: Heartbeat<'_>, buffer: &mut [u8]) -> (usize, usize) {
         let heartbeat = heartbeat.within(buffer.len() - StreamState::MAX_BYTES);
         let mut writer = Body::Heartbeat(heartbeat).start(self.epoch, buffer);
         let streams = (self.heartbeat_timer.next_stream..self.window.stream_count()).map(|it| StreamId(it as u32));
@@ -259,15 +296,8 @@ impl Publisher {
             let shadow = self.catch_up.shadow_of(stream);
             writer.try_put(&StreamState { newest, repairable, route, next_route, shadow })
         });
-        self.heartbeat_timer.page_sent(now, listed.count(), self.window.stream_count());
-        if self.heartbeat_timer.is_between_beats() {
-            self.announcer.end_beat();
-            self.replies.note_heartbeat(now, self.catalog.topic_count());
-            if self.heartbeat_timer.needs_digest() {
-                self.digest.begin();
-            }
-        }
-        writer.finish()
+        let listed = listed.count();
+        (writer.finish(), listed)
     }
 
     /// With no key a desk needs the date only to order a closed life after one that it has followed, so most heartbeats spare it.

@@ -1,4 +1,4 @@
-//! What a publisher with very many streams says between the heartbeats that list them.
+//! How far a publisher's streams have got, in brief. It stands in for the list in most heartbeats of a large bus.
 
 use std::time::Duration;
 
@@ -21,6 +21,11 @@ layout! {
     }
 }
 
+impl Digest<'_> {
+    /// The most that one takes besides its moves, as a packet or as a section.
+    pub(crate) const HEADER_BYTES: usize = 40;
+}
+
 layout! {
     /// One stream of a digest.
     pub struct Move {
@@ -29,4 +34,8 @@ layout! {
         /// As in a heartbeat.
         pub newest: u64,
     }
+}
+
+impl Move {
+    pub(crate) const MAX_BYTES: usize = 12;
 }

@@ -6,8 +6,8 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::{
-    Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Pledge, Reader, Sighting, Speed, StateSummary, Tag,
-    Turnover, Writer, layout,
+    Digest, Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Pledge, Reader, Sighting, Speed,
+    StateSummary, Tag, Turnover, Writer, layout,
 };
 use crate::{Group, StreamId};
 
@@ -94,6 +94,8 @@ layout! {
         27 => pub sighting_scope: Option<&'a str>,
         /// How many other lives on its own host have answered it, and are open. Some may have ports that nobody knocks at.
         28 => pub others_on_host: u16,
+        /// Present in a beat that has no list: how far the streams have got.
+        40 => pub digest: Option<Digest<'a>>,
     }
 }
 

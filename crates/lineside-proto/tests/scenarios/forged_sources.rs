@@ -191,7 +191,7 @@ fn a_run_of_forged_heartbeats_draws_little_more_than_it_costs() {
     let Body::Heartbeat(beat) = Packet::parse(&genuine).unwrap().body else { panic!() };
     for turn in 0..2400 {
         let (uptime, mut bytes) = (Duration::from_secs(1 << 30) + Duration::from_millis(30 * turn), [0; 200]);
-        let beat = Heartbeat { name: "x", uptime, topics: 128, streams: List::default(), ..beat };
+        let beat = Heartbeat { name: "x", uptime, topics: 128, streams: List::default(), ..beat.clone() };
         let len = Body::Heartbeat(beat).start(Epoch(1), &mut bytes).finish();
         scene.forged_bytes += len;
         scene.desk.handle_datagram(scene.now, SocketAddrV4::new(BYSTANDER, 9), &bytes[..len]);

@@ -6,6 +6,7 @@ mod blackouts;
 mod chaos;
 mod crowds;
 mod delivery;
+mod digests;
 mod discovery;
 mod economy;
 mod epochs;

@@ -1,17 +1,19 @@
-//! Says how far each stream has got, when there are too many for every heartbeat to list them all.
+//! Says how far each stream has got, in the beats that do not list them all.
 //!
-//! After each beat it lists only the streams that have moved lately. Its size follows how many are busy.
+//! It names only the streams that have moved lately, so its size follows how many are busy.
 
 use std::time::Duration;
 
+use crate::StreamId;
 use crate::publisher::live::Playhead;
 use crate::publisher::window::Window;
+use crate::settings::SHORT_LIST;
 use crate::stream_set::StreamSet;
 use crate::time::ms;
-use crate::wire::{self, Body, List, Move};
-use crate::{Epoch, StreamId};
+use crate::wire::{self, List, Move, Writer};
 
-/// A subscriber that has missed fewer than five digests can go on from the next.
+/// With a long list, a subscriber that has missed fewer than five digests can go on from the next. With a short one they
+/// look back for a whole window, so that a subscriber that has lost many packets has no list to ask for.
 const LOOKS_BACK: Duration = ms(300);
 
 /// As many as heartbeats have. If more streams move than these can list, digests too take several beats.
@@ -33,7 +35,7 @@ impl Digest {
         self.stirred.insert(stream);
     }
 
-    /// A beat has ended.
+    /// Its pages are due.
     pub fn begin(&mut self) {
         self.pages_left = PAGES_PER_BEAT;
     }
@@ -42,19 +44,19 @@ impl Digest {
         self.pages_left > 0
     }
 
-    /// The playhead has passed every message published before `sent_until`. Returns the length.
-    pub fn write_page(
+    /// The playhead has passed every message published before `sent_until`. The moves go in the buffer.
+    pub fn next_page<'a>(
         &mut self,
-        (epoch, forgotten): (Epoch, u32),
+        (forgotten, kept_for): (u32, Duration),
         (uptime, sent_until): (Duration, Duration),
         window: &Window,
         playhead: &Playhead,
-        buffer: &mut [u8],
-    ) -> usize {
+        buffer: &'a mut [u8],
+    ) -> wire::Digest<'a> {
         self.seen.resize(window.stream_count(), (0, Duration::ZERO));
-        let (since, first_stream) = (uptime.saturating_sub(LOOKS_BACK), StreamId(self.next_stream as u32));
-        let page = wire::Digest { since, until: sent_until, forgotten, first_stream, moves: List::default() };
-        let mut writer = Body::Digest(page).start(epoch, buffer);
+        let looks_back = if window.stream_count() <= SHORT_LIST { kept_for.max(LOOKS_BACK) } else { LOOKS_BACK };
+        let (since, first_stream) = (uptime.saturating_sub(looks_back), StreamId(self.next_stream as u32));
+        let mut writer = Writer::new(buffer);
         // The last is always listed, since a page says nothing beyond its list.
         let (last, mut calmed) = (StreamId(window.stream_count() as u32 - 1), Vec::new());
         // So is the furthest that one step can reach from the first.
@@ -75,6 +77,7 @@ impl Digest {
         }
         calmed.into_iter().for_each(|stream| _ = self.stirred.remove(stream));
         self.pages_left = if self.next_stream == 0 { 0 } else { self.pages_left - 1 };
-        writer.finish()
+        let len = writer.finish();
+        wire::Digest { since, until: sent_until, forgotten, first_stream, moves: List::new(&buffer[..len]) }
     }
 }

@@ -2,7 +2,6 @@
 
 use rand_chacha::ChaCha12Rng;
 
-use super::repeats::Repeats;
 use crate::subscriber::presence::{EarlyNames, NameLookup};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
@@ -12,7 +11,6 @@ pub(in crate::subscriber) struct Discovery {
     pub(super) lookup: NameLookup,
     pub(super) early_names: EarlyNames,
     pub(super) locator: Locator,
-    pub(super) repeats: Repeats,
     pub state: Option<StateSummary>,
     pub state_topics: u32,
     /// How many other publishers of state it hears, if the desk looks for all of those.
@@ -28,7 +26,6 @@ impl Discovery {
             lookup: NameLookup::IDLE,
             early_names: EarlyNames::default(),
             locator: Locator::new(rng),
-            repeats: Repeats::default(),
             state: None,
             state_topics: 0,
             keepers: 0,

@@ -17,7 +17,6 @@ mod pulses;
 mod receipt;
 mod receipt_state;
 mod recovery;
-mod repeats;
 mod requests;
 mod rest;
 mod review;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::parts::RemoteEpoch;
 use crate::Instant;
-use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER, SHORT_LIST};
+use crate::settings::{HEARTBEAT_INTERVAL, NEWCOMER};
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
@@ -24,12 +24,7 @@ impl RemoteEpoch {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
         let was_silent = self.liveness.is_silent();
-        let is_list_long = self.streams.all().len() > SHORT_LIST;
-        let begins_beat = if is_list_long {
-            beat.uptime > self.liveness.beat_uptime + ONE_BEAT
-        } else {
-            beat.first_stream.index() == 0
-        };
+        let begins_beat = beat.first_stream.index() == 0 || beat.uptime > self.liveness.beat_uptime + ONE_BEAT;
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
             self.life.steady_since = now;
         }
@@ -51,17 +46,20 @@ impl RemoteEpoch {
         self.tell(desk);
         let (is_over, clocks) = (self.is_over(), Clocks { contact: &self.contact, proven: &self.survey.clock });
         let beat = &self.streams.follow_turnover((beat, is_over), clocks, desk.for_names());
-        let is_at_rest = is_recent
-            && !was_silent
-            && self.life.standing == Standing::Current
-            && beat.topics == self.directory().topic_count()
-            && !is_list_long
-            && self.streams.awake().next().is_none();
-        let repeated = self.discovery.repeats.hear(beat, is_at_rest).filter(|&count| count == self.streams.all().len());
         self.survey.hear(beat, &self.streams);
-        match repeated {
-            Some(streams) => self.streams.hear_same_list(beat, streams),
-            None => self.streams.hear_list(beat),
+        let lacks_list = match &beat.digest {
+            Some(_) if self.is_over() || self.liveness.is_silent() => false,
+            Some(digest) => {
+                let knows_all_names = is_recent && beat.topics <= self.directory().topic_count();
+                self.streams.hear_digest(digest, beat.uptime, knows_all_names)
+            }
+            None => {
+                self.streams.hear_list(beat);
+                false
+            }
+        };
+        if lacks_list {
+            self.discovery.lookup.ask_for_list(now);
         }
         // What follows stays true, and a desk that is behind its socket may read no recent heartbeat for a long time.
         if !self.is_over() && self.discovery.state.is_none_or(|state| state.complete_topics.is_none()) {
@@ -70,7 +68,7 @@ impl RemoteEpoch {
         // Also of one that was taken for dead, which may be let back in before its next heartbeat.
         let has_more_topics = self.count_topics(beat);
         if !is_recent {
-            if !self.is_over() && (self.streams.learn_of_past(beat) || has_more_topics) {
+            if !self.is_over() && (self.streams.learn_of_past(beat) || has_more_topics || beat.digest.is_some()) {
                 self.follow_up(now, desk);
             }
             return;
@@ -100,23 +98,30 @@ impl RemoteEpoch {
                 self.contact.way_back.hear_heartbeat(u32::from(beat.audience) * publishers, beat.window);
                 self.recovery.catch_up.spacing = self.contact.way_back.spacing();
             }
-            self.streams.needs_tuning |= repeated.is_none() && now >= self.live.tuned_at + RETUNE_INTERVAL;
             self.recovery.message_bytes = (beat.message_bytes as usize + Record::USUAL_HEADER_BYTES) as f64;
             let is_wanted = self.streams.wanted().next().is_some();
+            let may_be_mistuned = beat.digest.is_none() || (is_wanted && self.live.lanes.groups().is_empty());
+            self.streams.needs_tuning |= may_be_mistuned && now >= self.live.tuned_at + RETUNE_INTERVAL;
             self.live.is_hurried = beat.is_hurried && is_wanted;
             let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
-            if repeated.is_none() {
-                self.streams.learn_states(beat, clocks, &mut desk.sink());
-            }
+            self.streams.learn_states(beat, clocks, &mut desk.sink());
         }
-        if repeated.is_some() {
-            let has_work = self.life.ends_read.is_behind() || self.streams.needs_tuning;
-            self.wake_at = self.wake_at.min(if has_work { now } else { self.contact.hello_due_at() });
+        if beat.digest.is_some() && !(was_silent || lacks_list || self.has_work()) {
+            self.wake_at = self.wake_at.min(self.contact.hello_due_at());
         } else if begins_beat {
             self.follow_up(now, desk);
         } else {
             (self.needs_follow_up, self.wake_at) = (true, now);
         }
+    }
+
+    /// Whether anything is missing or unfinished, so that even a heartbeat with no list must be followed up.
+    fn has_work(&self) -> bool {
+        self.life.standing != Standing::Current
+            || self.life.ends_read.is_behind()
+            || self.lacks_names()
+            || self.is_stale()
+            || self.streams.has_work()
     }
 
     /// Says whether it has declared more than was known.
@@ -134,7 +139,7 @@ impl RemoteEpoch {
             return;
         }
         self.liveness.note_records(now, desk.came_at);
-        if self.streams.hear_digest(digest) {
+        if self.streams.hear_digest(digest, self.liveness.beat_uptime, false) {
             self.discovery.lookup.ask_for_list(now);
         }
         (self.needs_follow_up, self.wake_at) = (true, now);

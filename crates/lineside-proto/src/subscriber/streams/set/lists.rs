@@ -41,19 +41,14 @@ impl Streams {
         self.listings.vouch(first..end, Duration::ZERO, until);
     }
 
-    /// Takes in a heartbeat whose list, of the first so many streams, is the one last read. It has no unknown topic.
-    pub fn hear_same_list(&mut self, beat: &Heartbeat<'_>, streams: usize) {
-        self.listings.vouch(
-            0..streams.min(self.streams.len()),
-            Duration::ZERO,
-            beat.uptime.saturating_sub(beat.unsent_for),
-        );
-        self.had_all_names_at = self.had_all_names_at.map(|_| beat.uptime);
-        self.routes.note_same_list(beat);
+    /// Whether lanes must be chosen, or some stream has a hole or an errand.
+    pub fn has_work(&self) -> bool {
+        self.needs_tuning || self.errands.iter().next().is_some() || self.have_holes()
     }
 
+    /// Takes in a digest that belongs to the beat of this uptime, or to a later one.
     /// Says whether that leaves something unknown that only the whole list can tell.
-    pub fn hear_digest(&mut self, digest: &Digest<'_>) -> bool {
+    pub fn hear_digest(&mut self, digest: &Digest<'_>, beat_uptime: Duration, knows_all_names: bool) -> bool {
         if !self.has_forgotten(digest.forgotten) {
             return false;
         }
@@ -72,11 +67,18 @@ impl Streams {
                     stream.progress.note_claim(digest.until, listed.newest, stream.next().seq);
                 }
             }
-            if self.hear_of(id, digest.until, listed.newest) {
+            let is_news = self.hear_of(id, digest.until, listed.newest);
+            let stream = &mut self.streams[id.index()];
+            // One that is awake may have been listed while its epoch was taken for dead.
+            if is_news || self.awake.contains(id) {
+                stream.learn_of(listed.newest);
+            }
+            if is_news {
                 self.routes.note_move(id, listed.newest, self.listings.of(id).0..digest.until);
-                self.streams[id.index()].learn_of(listed.newest);
-                if self.streams[id.index()].has_hole() {
-                    self.listings.note_lack(digest.until.max(digest.since), id, listed.newest);
+                if stream.has_hole() {
+                    self.listings.note_lack(digest.until.max(digest.since).max(beat_uptime), id, listed.newest);
+                } else if knows_all_names && stream.interest() == Interest::None {
+                    stream.pass_over(listed.newest);
                 }
             }
         }
@@ -112,7 +114,7 @@ impl Streams {
         if knows_all_names && !self.streams.is_empty() {
             self.had_all_names_at = Some(beat.uptime);
         }
-        if !knows_all_names {
+        if !knows_all_names && beat.digest.is_none() {
             self.routes.foresee(beat);
         }
         let kept_for = beat.window.saturating_add(beat.sent_late_by.unwrap_or_default());
