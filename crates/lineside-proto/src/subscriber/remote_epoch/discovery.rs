@@ -2,7 +2,6 @@
 
 use rand_chacha::ChaCha12Rng;
 
-use super::repeats::Repeats;
 use crate::subscriber::presence::{EarlyNames, NameLookup, Retry};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
@@ -15,7 +14,7 @@ pub(in crate::subscriber) struct Discovery {
     /// For a member: the request that has the merge's questions. Its nonce is `secret` and the time in nanoseconds.
     pub(super) questions: Retry,
     pub(super) secret: u64,
-    pub(super) repeats: Repeats,
+
     pub state: Option<StateSummary>,
     pub state_topics: u32,
     /// How many other publishers of state it hears, if the desk looks for all of those.
@@ -34,7 +33,7 @@ impl Discovery {
             questions: Retry::IDLE,
             secret: locator.secret_for_forecasts().wrapping_add(1),
             locator,
-            repeats: Repeats::default(),
+
             state: None,
             state_topics: 0,
             keepers: 0,
