@@ -59,6 +59,8 @@ pub(super) struct Topic {
     /// Once no subscription matches it, it is kept only so that a rewind repeats nothing.
     pub is_wanted: bool,
     pub max_age: Option<Duration>,
+    /// A gap below this position is owed to a subscription that has ended, and waits as long as that one allowed.
+    pub former_max_age: (Position, Option<Duration>),
     pub alarm: StallAlarm,
     /// Present for keyed state.
     pub alignment: Option<Alignment>,
@@ -82,6 +84,7 @@ impl Topic {
             is_live: false,
             is_wanted: true,
             max_age: None,
+            former_max_age: (Position::ORIGIN, None),
             alarm,
             alignment: (kind == Kind::State).then_some(Alignment::OutOfStep),
             tracks: SmallVec::new(),
@@ -165,7 +168,7 @@ impl Topic {
         };
         // Half of `max_age` is left for the held messages to reach the application.
         let is_urgent = |max_age| gap.through <= freshness.announced(deadlines.now, max_age / 2);
-        let gap = match self.max_age {
+        let gap = match self.max_age_at_cursor() {
             _ if gap.is_overdue(deadlines) => gap,
             Some(max_age) if held_after.is_some() && is_urgent(max_age) => Gap { cause: Cause::TooOld, ..gap },
             _ => return false,
@@ -174,6 +177,12 @@ impl Topic {
         self.last_told = self.cursor.at;
         self.jump_to(self.cursor.at, sink);
         true
+    }
+
+    /// The most patient counts of the subscriptions that are owed the next position.
+    pub fn max_age_at_cursor(&self) -> Option<Duration> {
+        let (until, former) = self.former_max_age;
+        if self.cursor.at < until { Some(self.max_age?.max(former?)) } else { self.max_age }
     }
 
     /// Puts the cursor at a position that it has not reached by delivering.
@@ -226,6 +235,7 @@ impl Topic {
     pub fn stop(&mut self, handed: Position, delivery: &mut Delivery) {
         self.read_again(delivery);
         self.tracks.clear();
+        self.former_max_age.0 = Position::ORIGIN;
         (self.cursor, self.last_told, self.is_wanted) = (Cursor::new(handed), self.last_told.min(handed), false);
     }
 
