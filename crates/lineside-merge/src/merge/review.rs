@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cursor::{Cursor, Deadlines, StallAlarm};
+use super::cursor::{Cursor, Deadlines};
 use super::state::{has_ended, try_align};
 use super::subscription::Phase;
 use super::topic::Topic;
@@ -83,6 +83,11 @@ impl Merge {
             return false;
         };
         let start = Position::start_of(run);
+        // After a long pause, no cursor is within a window of the present until it has caught up with the new run. So that it
+        // can do that at once, and needs no open notice, the run's first records and names get time to come.
+        if is_owed_next && deadlines.within_window.is_none_or(|due| due > end) && start > deadlines.patience_old {
+            return false;
+        }
         if is_owed_next && run > ended + 1 {
             // A member of a run in between may not have been heard yet.
             if start > deadlines.patience_old {
@@ -112,20 +117,14 @@ impl Merge {
     }
 
     fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
-        let has_closed = self.has_closed(deadlines.now);
-        for subscription in &mut self.subscriptions {
-            // A feed that has closed owes nothing, so the wait for a later run begins when that is heard of.
-            if has_closed && subscription.unnamed().is_some() {
-                subscription.alarm = StallAlarm::new(deadlines.now);
-            }
+        let has_closed = self.is_run_closed && deadlines.patience_old.run <= self.delivery.run;
+        for subscription in self.subscriptions.iter_mut().filter(|it| !has_closed || it.unnamed().is_none()) {
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);
         }
         let mut unlisted = Vec::new();
         for topic in self.topics.iter_mut() {
-            if has_closed {
-                topic.alarm = StallAlarm::new(deadlines.now);
-            } else if topic.is_wanted {
+            if topic.is_wanted && !has_closed {
                 topic.alarm.check(Subject::Topic(topic.key), topic.cursor.at, deadlines, sink);
             }
             if topic.tracks.is_empty()

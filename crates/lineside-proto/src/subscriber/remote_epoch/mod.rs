@@ -18,7 +18,6 @@ mod pulses;
 mod receipt;
 mod receipt_state;
 mod recovery;
-mod repeats;
 mod requests;
 mod rest;
 mod review;
