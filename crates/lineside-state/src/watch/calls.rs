@@ -133,6 +133,7 @@ impl Watches {
         }
         self.table.regroup_all(&self.patterns);
         self.topics_seen.clear();
+        self.feeds.values_mut().for_each(|it| it.first_lists.clear());
         self.has_news = true;
         self.check_freshness(now, subscriber);
         Ok(id)

@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 
 use lineside_proto::member::{MAX_NUMBER, feed_of};
-use lineside_proto::{
-    Disagreement, Instant, Loss, Message, Retired, Source, StateSource, Step, StepChange, Subscriber,
-};
+use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, Step, StepChange, Subscriber};
 
 use super::alarms::Alarm;
 use super::audit::Audit;
@@ -162,6 +160,7 @@ impl Watches {
 
     pub(super) fn handle_disagreement(&mut self, now: Instant, it: &Disagreement<'_>) {
         self.with_members_topic(it.source, it.topic, |this, topic| {
+            topic.began_empty = false;
             if topic.audit.judge(now, it.source.epoch, topic.number, false) {
                 this.tell_of_difference(it.source.publisher, it.topic, it.seq.0);
             }
@@ -286,15 +285,15 @@ impl Watches {
         if has_snapshot != whole.is_some() || number < topic.number {
             return;
         }
-        let (summary, id) = (whole.map(|it| it.1), topic.id);
+        let summary = whole.map(|it| it.1);
         let are_all_new = changes.lay_over(if has_snapshot { snapshot } else { Join::new((topic.run, 0)) });
         (topic.progress, topic.number, topic.has_changed) = (Progress::InStep, number, last > 0);
         let shown = slot.or_else(|| self.table.named(names.0, names.1)).map(|slot| &self.table.streams[slot]);
         let before = shown.and_then(|it| it.replica.version()).filter(|it| it.0 == topic.run);
         let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
         let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
-        let open_topic_of = |it: &StateSource<'_>| feed?.open_topic_of(it.source().epoch, id);
-        if !has_snapshot && last == 0 && !members.iter().any(|it| it.is_live(now) && open_topic_of(it).is_some()) {
+        let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members));
+        if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, Lapse::Retired);
         } else if let Some(slot) = self.attach(now, names, topic) {
@@ -318,19 +317,9 @@ impl Watches {
         } else {
             topic.progress = Progress::Broken;
         }
-        if let Some((member, summary, through)) = whole {
-            if last > through || summary.checksum == topic.audit.checksum() {
-                topic.audit.judge(now, member, number, true);
-            }
-        } else {
-            // A topic that a member declares once it is complete begins with no keys, as this one did.
-            let began_empty = |it: &&StateSource<'_>| {
-                open_topic_of(it).zip(it.complete_topics()).is_some_and(|(id, loaded)| id.0 >= loaded)
-            };
-            members
-                .iter()
-                .filter(began_empty)
-                .for_each(|it| _ = topic.audit.judge(now, it.source().epoch, number, true));
+        topic.began_empty = !has_snapshot && last == 0;
+        if let Some((member, ..)) = whole.filter(|it| last > it.2 || it.1.checksum == topic.audit.checksum()) {
+            topic.audit.judge(now, member, number, true);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lineside_proto::{Instant, MergedFeed, StateSource, Subscriber};
+use lineside_proto::{Epoch, Instant, MergedFeed, StateSource, Subscriber};
 
 use super::feed_events::Names;
 use super::feed_topic::{FeedTopic, Progress, Wish};
@@ -21,6 +21,7 @@ struct Survey<'a, 'b> {
     members: &'b [StateSource<'a>],
     /// Those of them that have a whole state, and are level with their source.
     live: &'b [StateSource<'a>],
+    first_lists: &'b [(Epoch, u32)],
 }
 
 impl Watches {
@@ -59,11 +60,14 @@ impl Watches {
             // Desks that ask the same member share its snapshot.
             members.sort_by_key(|it| (!it.is_live(now), it.is_closed(), it.source().publisher));
             let live = members.iter().filter(|it| it.is_live(now) && !it.is_barred() && it.complete_topics().is_some());
-            let survey = Survey { feed: merged, members: &members, live: &Vec::from_iter(live.copied()) };
-            let Some(feed) = feeds.get_mut(name) else {
-                self.review_listing(now, subscriber, survey);
-                continue;
-            };
+            let (live, feed) = (Vec::from_iter(live.copied()), feeds.entry(name.into()).or_default());
+            feed.first_lists.retain(|list| members.iter().any(|it| it.source().epoch == list.0));
+            for from in members.iter().filter(|it| it.complete_topics().is_some() && !it.lacks_names()) {
+                if feed.first_lists.iter().all(|it| it.0 != from.source().epoch) {
+                    feed.first_lists.push((from.source().epoch, from.topic_count()));
+                }
+            }
+            let survey = Survey { feed: merged, members: &members, live: &live, first_lists: &feed.first_lists };
             if !members.is_empty() {
                 feed.hosts =
                     members.iter().filter_map(|it| Some((it.source().publisher.into(), it.hosts()?))).collect();
@@ -109,6 +113,7 @@ impl Watches {
         for feed in feeds.values_mut() {
             for (name, topic) in &mut feed.topics {
                 topic.audit.keep_only(|_| false);
+                topic.began_empty = false;
                 if !feed.hosts.iter().any(|(member, hosts)| subscriber.would_permit(member, *hosts, name)) {
                     refused.extend(self.slot_of(topic).filter(|_| !feed.hosts.is_empty()));
                 }
@@ -134,7 +139,7 @@ impl Watches {
         &mut self,
         now: Instant,
         subscriber: &Subscriber,
-        Survey { feed, members, live }: Survey<'_, '_>,
+        Survey { feed, members, live, .. }: Survey<'_, '_>,
     ) {
         let name = feed.source().publisher;
         if members.is_empty() || self.roster.holder_of(name) == Some(Holder::Plain) {
@@ -197,11 +202,10 @@ impl Watches {
         &mut self,
         now: Instant,
         subscriber: &Subscriber,
-        Survey { feed, members, live }: Survey<'_, '_>,
+        Survey { feed, members, live, first_lists }: Survey<'_, '_>,
         (names, topic): (Names<'_>, &mut FeedTopic),
         wishes: &mut Vec<Wish>,
     ) {
-        let is_open_at = |it: &StateSource<'_>| feed.open_topic_of(it.source().epoch, topic.id).is_some();
         let is_kept_up = !feed.has_closed() && members.iter().any(|it| !it.is_closed() && !is_given_up(now, *it));
         match topic.slot.map(|slot| &mut self.table.streams[slot]) {
             Some(stream) if !is_kept_up => {
@@ -217,11 +221,13 @@ impl Watches {
             }
             // A topic with no keys and no event is shown for as long as some member has declared it.
             Some(stream) if !topic.has_changed && stream.replica.values().is_empty() => {
-                if !live.is_empty() && !members.iter().any(|it| is_running(*it) && is_open_at(it)) {
+                if !live.is_empty() && !topic.is_declared(now, feed, members) {
                     self.remove_topics_stream(now, topic, Lapse::Retired);
                 }
             }
-            None if topic.audit.may_ask(now) && live.iter().any(is_open_at) => _ = self.show(now, names, topic),
+            None if topic.audit.may_ask(now) && topic.is_declared(now, feed, members) => {
+                _ = self.show(now, names, topic)
+            }
             _ => {}
         }
         if topic.slot.is_none() && self.patterns.selecting(names.0, names.1).next().is_none() {
@@ -236,7 +242,7 @@ impl Watches {
             live
         };
         topic.audit.keep_only(|epoch| members.iter().any(|it| it.source().epoch == epoch));
-        for epoch in topic.review_audit(now, (feed, live), wishes) {
+        for epoch in topic.review_audit(now, (feed, live), first_lists, wishes) {
             let member = live.iter().find(|it| it.source().epoch == epoch).expect("only live members are compared");
             self.tell_of_difference(member.source().publisher, names.1, topic.number);
         }

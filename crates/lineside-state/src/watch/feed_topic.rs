@@ -13,6 +13,7 @@ use lineside_proto::{Epoch, Instant, MergedFeed, StateSource, TopicId};
 use super::audit::Audit;
 use super::pacing::Pacing;
 use super::replica::Join;
+use super::roster::is_running;
 use crate::change::{Checksum, Summary};
 
 /// Another member is asked if one has given nothing for this long, or has been unheard for as long. It doubles with
@@ -26,6 +27,8 @@ pub(super) struct Feed {
     pub topics: IndexMap<CompactString, FeedTopic>,
     /// The names and hosts of its last members, for a list that comes when the subscriber has forgotten them.
     pub hosts: Vec<(CompactString, [Ipv4Addr; 2])>,
+    /// How many topics each member had declared when its whole list was first known since the last watch began.
+    pub first_lists: Vec<(Epoch, u32)>,
     /// Some topic is waiting for a member that can answer.
     pub is_busy: bool,
 }
@@ -94,6 +97,8 @@ pub(super) struct FeedTopic {
     pub number: u64,
     /// Its last event was a change, so it exists even if it has no keys.
     pub has_changed: bool,
+    /// It came into step with no keys, and has had neither a retirement nor a doubt since.
+    pub began_empty: bool,
     pub audit: Audit,
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
@@ -114,6 +119,7 @@ impl FeedTopic {
             slot: None,
             number: 0,
             has_changed: false,
+            began_empty: false,
             audit: Audit::default(),
             fetch: None,
             calm_until: Instant::default(),
@@ -130,7 +136,14 @@ impl FeedTopic {
     /// Any snapshot that is on its way was asked for before this, and is of no use.
     pub fn set_progress(&mut self, progress: Progress) -> Progress {
         self.fetch.iter_mut().for_each(|it| it.is_void = true);
+        self.began_empty = false;
         std::mem::replace(&mut self.progress, progress)
+    }
+
+    /// Whether a member has it open that is level, or has at least read as far as its last event.
+    pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>]) -> bool {
+        let mut holders = members.iter().filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
+        holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
     }
 
     pub fn bytes_to_join(&self) -> usize {
@@ -197,6 +210,7 @@ impl FeedTopic {
         &mut self,
         now: Instant,
         (feed, live): (MergedFeed<'_>, &[StateSource<'_>]),
+        first_lists: &[(Epoch, u32)],
         wishes: &mut Vec<Wish>,
     ) -> Vec<Epoch> {
         let mut differing = Vec::new();
@@ -229,8 +243,12 @@ impl FeedTopic {
         for member in live.iter().map(|it| it.source().epoch) {
             if !self.audit.is_open(now, member, self.number) {
             } else if let Some(topic) = feed.open_topic_of(member, self.id) {
-                unasked
-                    .extend((self.audit.may_ask(now) && feed.has_read(member, self.number)).then_some((member, topic)));
+                // Both began with no keys, and the merge has compared every change since.
+                if self.began_empty && first_lists.iter().any(|&(it, count)| it == member && topic.0 >= count) {
+                    self.audit.judge(now, member, self.number, true);
+                } else if self.audit.may_ask(now) && feed.has_read(member, self.number) {
+                    unasked.push((member, topic));
+                }
             } else if feed.shows_empty(member, self.id, self.number) {
                 let agrees = self.audit.checksum() == Checksum::default();
                 differing.extend(self.audit.judge(now, member, self.number, agrees).then_some(member));
