@@ -14,6 +14,9 @@ use crate::change::{Change, Checksum};
 /// long members have to retire a topic themselves, which spares them the question.
 const REST: Duration = Duration::from_secs(1);
 
+/// The oldest verdicts beyond these are dropped. It is as many members as a subscriber merges at once.
+pub(super) const MOST_VERDICTS: usize = 64;
+
 /// An answer that takes longer than this many changes cannot be compared.
 const MOST_HISTORY: usize = 1 << 16;
 
@@ -88,12 +91,18 @@ impl Audit {
     pub fn judge(&mut self, now: Instant, member: Epoch, number: u64, agrees: bool) -> bool {
         let is_news = !agrees && !self.differs(member);
         self.verdicts.retain(|it| it.member != member);
+        self.verdicts.drain(..(self.verdicts.len() + 1).saturating_sub(MOST_VERDICTS));
         self.verdicts.push(Verdict { member, difference: (!agrees).then_some((number, now)) });
         is_news
     }
 
     pub fn differs(&self, member: Epoch) -> bool {
         self.verdicts.iter().any(|it| it.member == member && it.difference.is_some())
+    }
+
+    /// The members whose keys these are known to be, or to have been.
+    pub fn holders(&self) -> impl Iterator<Item = Epoch> {
+        self.verdicts.iter().filter(|it| it.difference.is_none()).map(|it| it.member)
     }
 
     /// Forgets what is known of the other members, which are compared again if they count again.

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use compact_str::CompactString;
 use lineside_proto::{Epoch, Instant, MergedFeed, StateSource, Subscriber};
 
+use super::audit::MOST_VERDICTS;
 use super::feed_events::Names;
-use super::feed_topic::{FeedTopic, Progress, Wish};
+use super::feed_topic::{Feed, FeedTopic, Progress, Wish};
 use super::freshness::lag_of;
-use super::parts::{FeedsOfWatch, Watches};
+use super::parts::Watches;
 use super::roster::{Holder, is_given_up, is_running};
 use super::stream::Stream;
 use super::update::Lapse;
@@ -68,10 +70,10 @@ impl Watches {
                 }
             }
             let survey = Survey { feed: merged, members: &members, live: &live, first_lists: &feed.first_lists };
-            if !members.is_empty() {
-                feed.hosts =
-                    members.iter().filter_map(|it| Some((it.source().publisher.into(), it.hosts()?))).collect();
+            for (from, hosts) in members.iter().filter_map(|it| Some((it.source(), it.hosts()?))) {
+                feed.hosts.insert(from.epoch, (from.publisher.into(), hosts));
             }
+            feed.hosts.drain(..feed.hosts.len().saturating_sub(MOST_VERDICTS));
             let can_answer = members.iter().any(|it| !it.is_silent());
             feed.is_busy = false;
             if self.roster.holder_of(name) != Some(Holder::Plain) {
@@ -106,17 +108,27 @@ impl Watches {
                 || self.watches.values().any(|it| it.feeds.unlisted.contains_key(name)))
     }
 
-    /// The list of who may publish what has changed, so any keys may be those of a member that it now refuses. Has them
-    /// all compared again, and returns the slots of the streams that no member may publish.
+    /// The list of who may publish what has changed, so keys may be those of a member that it now refuses. Has such topics
+    /// compared again, and returns the slots of the streams whose keys only such members are known to have held.
     pub(super) fn doubt_feeds(&mut self, subscriber: &Subscriber) -> Vec<usize> {
         let (mut feeds, mut refused) = (std::mem::take(&mut self.feeds), Vec::new());
-        for feed in feeds.values_mut() {
-            for (name, topic) in &mut feed.topics {
-                topic.audit.keep_only(|_| false);
-                topic.began_empty = false;
-                if !feed.hosts.iter().any(|(member, hosts)| subscriber.would_permit(member, *hosts, name)) {
-                    refused.extend(self.slot_of(topic).filter(|_| !feed.hosts.is_empty()));
+        let running =
+            BTreeSet::from_iter(subscriber.state_sources().filter(|&it| is_running(it)).map(|it| it.source().epoch));
+        for Feed { topics, hosts, .. } in feeds.values_mut() {
+            for (name, topic) in topics {
+                let is_refused = |epoch| {
+                    hosts
+                        .get(&epoch)
+                        .is_some_and(|it: &(_, _)| !subscriber.would_permit(CompactString::as_str(&it.0), it.1, name))
+                };
+                let holders = Vec::from_iter(topic.audit.holders());
+                if !hosts.keys().any(|&it| is_refused(it)) {
+                    continue;
+                } else if !holders.is_empty() && holders.into_iter().all(is_refused) {
+                    refused.extend(self.slot_of(topic));
                 }
+                topic.audit.keep_only(|it| !running.contains(&it) && !is_refused(it));
+                topic.began_empty = false;
             }
         }
         self.feeds = feeds;
@@ -147,13 +159,13 @@ impl Watches {
         }
         for (&id, watch) in self.watches.iter_mut().filter(|(id, _)| self.patterns.admits(**id, name)) {
             let is_of_concern = |it: &StateSource<'_>| subscriber.may_publish(it.source().epoch, &watch.pattern);
-            let FeedsOfWatch { unlisted, listed_at, .. } = &mut watch.feeds;
             if !feed.has_all_state(id.subscription()) {
                 let is_ready = |it: &StateSource<'_>| is_running(*it) && it.is_ready_member() && !it.is_suspect();
-                unlisted.insert(name.to_owned(), members.iter().any(|it| is_ready(it) && is_of_concern(it)));
+                let is_ready = members.iter().any(|it| is_ready(it) && is_of_concern(it));
+                watch.feeds.unlisted.insert(name.to_owned(), is_ready);
             } else if live.iter().any(is_of_concern) {
                 let at = feed.lag_of_unnamed(now, id.subscription()).map_or_else(Instant::default, |lag| now - lag);
-                *listed_at = Some(listed_at.map_or(at, |it| it.min(at)));
+                watch.feeds.note_listing(at);
             }
         }
         // They are left from a plain publisher of the feed's name, or from a merge that has ended.
@@ -189,7 +201,15 @@ impl Watches {
                 wishes.push(Wish::Interrupt(topic.id));
             }
         }
-        if let Some((slot, cursor)) = topic.slot.zip(feed.cursor(topic.id)) {
+        let Some(cursor) = feed.cursor(topic.id) else { return };
+        if topic.slot.is_none() && survey.live.iter().any(|it| it.may_publish(names.1)) {
+            // It is shown as having no keys, which is no fresher than its cursor.
+            let at =
+                feed.lag_at(now, cursor).filter(|_| topic.is_in_step()).map_or_else(Instant::default, |lag| now - lag);
+            for id in self.patterns.selecting(names.0, names.1) {
+                self.watches.get_mut(&id).expect("a pattern goes with its watch").feeds.note_listing(at);
+            }
+        } else if let Some(slot) = topic.slot {
             let stream = &mut self.table.streams[slot];
             stream.merged.iter_mut().for_each(|it| it.reached = cursor);
             if stream.arrivals.is_some() && stream.is_in_step() {
@@ -241,7 +261,6 @@ impl Watches {
         } else {
             live
         };
-        topic.audit.keep_only(|epoch| members.iter().any(|it| it.source().epoch == epoch));
         for epoch in topic.review_audit(now, (feed, live), first_lists, wishes) {
             let member = live.iter().find(|it| it.source().epoch == epoch).expect("only live members are compared");
             self.tell_of_difference(member.source().publisher, names.1, topic.number);

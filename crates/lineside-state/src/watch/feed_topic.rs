@@ -25,8 +25,8 @@ const MOST_DOUBLINGS: u32 = 5;
 #[derive(Debug, Default)]
 pub(super) struct Feed {
     pub topics: IndexMap<CompactString, FeedTopic>,
-    /// The names and hosts of its last members, for a list that comes when the subscriber has forgotten them.
-    pub hosts: Vec<(CompactString, [Ipv4Addr; 2])>,
+    /// The names and hosts of its latest members, for a list that comes when the subscriber has forgotten them.
+    pub hosts: IndexMap<Epoch, (CompactString, [Ipv4Addr; 2])>,
     /// How many topics each member had declared when its whole list was first known since the last watch began.
     pub first_lists: Vec<(Epoch, u32)>,
     /// Some topic is waiting for a member that can answer.

@@ -69,6 +69,10 @@ pub(super) struct FeedsOfWatch {
 }
 
 impl FeedsOfWatch {
+    pub fn note_listing(&mut self, at: Instant) {
+        self.listed_at = Some(self.listed_at.map_or(at, |it| it.min(at)));
+    }
+
     pub fn is_sound(&self) -> bool {
         !self.has_dispute && self.unlisted.values().all(|is_ready| !is_ready)
     }

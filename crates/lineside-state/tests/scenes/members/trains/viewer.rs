@@ -33,6 +33,8 @@ pub struct Viewer {
     pub alarms: Vec<String>,
     /// Its members tell lies, so they may be said to differ, and the story itself says what may be live.
     pub expects_disagreement: bool,
+    /// Its own list keeps some members from the topics whose names end so. It deletes keys that only those have held.
+    pub guards: Option<&'static str>,
 }
 
 impl Pane {
@@ -50,8 +52,21 @@ impl Viewer {
         let node = bus.start_desk(pace);
         bus.desk(node).leave_unread();
         let (watch, judge) = (bus.watch(node, "s.>", expected), Judge::new(scale_of(bus), UNENTITLED));
-        let (slow, spoiler, panes, troubles, alarms, expects_disagreement) = Default::default();
-        Self { node, pace, expected, watch, slow, spoiler, panes, judge, troubles, alarms, expects_disagreement }
+        let (slow, spoiler, panes, troubles, alarms, expects_disagreement, guards) = Default::default();
+        Self {
+            node,
+            pace,
+            expected,
+            watch,
+            slow,
+            spoiler,
+            panes,
+            judge,
+            troubles,
+            alarms,
+            expects_disagreement,
+            guards,
+        }
     }
 
     /// Begins another watch, before or after it ends this one.
@@ -172,6 +187,9 @@ impl Viewer {
             Update::Removed { origin } => {
                 let name = name_of(origin.topic);
                 self.panes.remove(origin.topic).unwrap();
+                if self.guards.is_some_and(|end| origin.topic.ends_with(end)) {
+                    return Ok(());
+                }
                 require!(
                     truth.had_since(name, Keys::default(), self.judge.accounts.names[name].told),
                     WrongPicture,

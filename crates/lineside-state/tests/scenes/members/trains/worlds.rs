@@ -188,6 +188,7 @@ impl World {
         let (mut rights, now) = (Rights::default(), self.railway.bus.now());
         rights.add(&format!("*{GUARDED}"), Grant { names: None, addresses: Some(hosts.collect()) }).unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
+        self.railway.viewers.iter_mut().for_each(|it| it.guards = Some(GUARDED));
         desks.sort_unstable();
         desks[first_desk..].iter().for_each(|&it| self.railway.bus.desk(it).subscriber.set_rights(now, rights.clone()));
     }
