@@ -50,6 +50,8 @@ impl Watches {
             && let Some(mut topic) = feed.topics.swap_remove(names.1)
         {
             if self.slot_of(&mut topic).is_some_and(|it| self.table.streams[it].replica.values().is_empty()) {
+                let reached = topic.slot.and_then(|slot| self.table.streams[slot].merged).map(|it| it.reached);
+                reached.into_iter().for_each(|reached| self.date(now, subscriber, &mut topic, reached));
                 self.remove_topics_stream(now, &mut topic, Lapse::Retired);
             }
             self.let_go_of(now, &mut topic);
@@ -292,7 +294,7 @@ impl Watches {
         let before = shown.and_then(|it| it.replica.version()).filter(|it| it.0 == topic.run);
         let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
         let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
-        let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members));
+        let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
         if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, Lapse::Retired);
@@ -338,7 +340,7 @@ impl Watches {
     /// An update is as old as the picture before it, since a member may publish a backlog long after its source did.
     /// This works that out for the picture at this number, unless it has lately done so for an earlier one.
     #[inline]
-    fn date(&mut self, now: Instant, subscriber: &Subscriber, topic: &mut FeedTopic, reached: Version) {
+    pub(super) fn date(&mut self, now: Instant, subscriber: &Subscriber, topic: &mut FeedTopic, reached: Version) {
         if let Some(slot) = self.slot_of(topic)
             && let stream = &mut self.table.streams[slot]
             && (now >= topic.dated_at + IDLE_REVIEWS || stream.true_until + self.behind_after <= now)

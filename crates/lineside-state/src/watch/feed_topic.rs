@@ -140,9 +140,11 @@ impl FeedTopic {
         std::mem::replace(&mut self.progress, progress)
     }
 
-    /// Whether a member has it open that is level, or has at least read as far as its last event.
-    pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>]) -> bool {
-        let mut holders = members.iter().filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
+    /// Whether a member has it open that is level, or has at least read as far as its last event. One whose catalog is
+    /// only partly known may have retired it, so that counts only for a topic that `is_shown` already.
+    pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>], is_shown: bool) -> bool {
+        let known = members.iter().filter(|it| is_shown || !it.lacks_names());
+        let mut holders = known.filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
         holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
     }
 
