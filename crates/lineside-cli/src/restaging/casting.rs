@@ -28,6 +28,7 @@ pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Scr
     recording.each(|cue, recorded| {
         if let Recorded::Event(event) = recorded
             && cue.at <= until
+            && feeds.of_member(recorded).is_none()
         {
             unknown.note(cue, event);
         }

@@ -1,6 +1,7 @@
 //! When the recorder may have lacked topics that it did not know of, as it says by `Behind` on `>`.
 //!
 //! That names no publisher. Where the death of one that it knew explains it, desks get the same from that death.
+//! A member's explains nothing, since members are not played.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -30,7 +31,6 @@ impl UnknownTopics {
     pub fn note(&mut self, cue: Cue, event: Event<'_>) {
         match event {
             Event::Behind(it) if it.topic == Loss::UNNAMED => {
-                // Such as a member for which another stands in.
                 self.silent.retain(|_, it| cue.at <= it.1 + SILENT_WITHIN);
                 (self.behind_since, self.has_had_silence) = (Some(cue), false);
             }

@@ -41,6 +41,22 @@ fn a_replay_of_publishers_that_did_not_answer_gives_desks_what_the_recorder_got(
     check_histories(seeds(), true, any_span);
 }
 
+/// That release merged members by timing. It recorded these in its own run of the histories.
+#[test]
+fn a_whole_replay_of_a_feed_that_release_72cf84a4_recorded_gives_desks_what_the_recorder_got() {
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/feeds-72cf84a4");
+    for_each_seed(1..7, |seed| {
+        let recorded = std::fs::read_to_string(format!("{folder}/{seed}.jsonl")).unwrap();
+        assert!(recorded.contains(r#""publisher":"line/a""#) && recorded.contains(r#""publisher":"line""#));
+        let span = Duration::ZERO..=Duration::MAX;
+        for speed in [1.0, f64::INFINITY] {
+            let replayed = replay(seed, &recorded, &span, speed).unwrap();
+            assert!(!replayed.contains("line/"), "a member was played");
+            judge::compare(&recorded, &span, &replayed).unwrap();
+        }
+    });
+}
+
 #[test]
 fn a_change_that_was_recorded_after_the_end_of_a_replay_is_not_played() {
     check_histories(30_541..30_542, false, any_span);

@@ -208,6 +208,7 @@ fn a_recorder_that_is_stopping_waits_for_the_changes_of_a_topic_that_its_feed_ha
     let perform = |network: &mut Network, step, number| {
         (0..2).for_each(|part| network.perform_as(part, &step, Some(number)).unwrap())
     };
+    network.run = 1;
     network.start_recorder();
     for (part, name) in ["line/a", "line/b"].into_iter().enumerate() {
         network.perform_as(part, &Step::Open { name: name.to_owned() }, Some(0)).unwrap();
@@ -220,7 +221,7 @@ fn a_recorder_that_is_stopping_waits_for_the_changes_of_a_topic_that_its_feed_ha
         let value = Some(format!("{number:0100}").into());
         perform(&mut network, Step::Change { topic: topic(), key: "N17".to_owned(), value }, number);
     }
-    perform(&mut network, Step::Retire { topic: topic() }, 0);
+    perform(&mut network, Step::Retire { topic: topic() }, 51);
     let stopped_at = network.now() + Duration::from_millis(10);
     network.wait(Duration::from_millis(10));
     while network.lag().is_some_and(|lag| lag > network.now() - stopped_at) {
