@@ -46,7 +46,7 @@ local layouts = {
     Turnover = { "live_topics number", "forgotten number" },
     Pledge = { "alive_until time", "member ?Account" },
     Account = {
-        "run number", "spans spans", "expired number", "forgotten_number number", "level_at ?time",
+        "run number", "spans spans", "forgotten_number number", "level_at ?time",
         "has_whole_state flag", "is_closed flag",
     },
     Sighting = { "other_epoch tag", "other_address address", "other_port number", "unheard_for time", "other_state ?KeptState", "has_answered flag" },

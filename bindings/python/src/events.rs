@@ -66,7 +66,7 @@ impl EventMaker {
             Event::Refused(it) => self.about(py, "Refused", it.source).with("host", it.host).with("topic", it.topic),
             Event::Retired(it) => {
                 self.names.remove(&(it.source.epoch, it.topic_id));
-                self.about(py, "Retired", it.source).with("topic", it.topic)
+                self.about(py, "Retired", it.source).with("topic", it.topic).with("seq", it.seq.0)
             }
             Event::Hearing => self.blank(py, "Hearing"),
             Event::Blackout(length) => self.blank(py, "Blackout").with("length", fit(length)),

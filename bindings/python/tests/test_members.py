@@ -87,10 +87,10 @@ def test_skipped_numbers_are_no_loss_and_a_finished_run_is_closed(subscriber: li
         seen: list[object] = []
         for event in subscriber:
             match event:
-                case lineside.Message():
-                    seen.append((event.epoch, event.seq))
-                case lineside.Retired() | lineside.Loss():
-                    seen.append((type(event), event.topic))
+                case lineside.Message() | lineside.Retired():
+                    seen.append((event.epoch, event.seq, event.topic))
+                case lineside.Loss():
+                    seen.append(event)
                 case lineside.Closed() if event.publisher == "feed":
                     break
-        assert sorted(seen, key=str) == [(7, 1), (7, 1024), (lineside.Retired, "signal.19")]
+        assert sorted(seen, key=str) == [(7, 1, "signal.17"), (7, 1024, "signal.17"), (7, 1025, "signal.19")]

@@ -415,7 +415,8 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_REFUSED 22
 
 /**
- * The publisher has retired `topic`, and each of its messages has been delivered or reported lost.
+ * The publisher has retired `topic`, and each of its messages has been delivered or reported lost. From a feed with
+ * members, `seq` is the retirement's number.
  */
 #define LINESIDE_RETIRED 23
 
@@ -681,15 +682,50 @@ void lineside_map_close(struct lineside_map *map);
 
 /**
  * Like lineside_publisher_open(), for a program that will publish, or call lineside_alive(), at least every
- * `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. Unless `member` is NULL, it is that
- * member of the feed `name`, and must use the calls that end in _numbered. A member's publishing does not count, since
- * that may be of a backlog: it must call lineside_alive() whenever it is level with its source.
+ * `alive_within_ns`: from 100 ms to a day. Its topics are stale whenever it has not. `member` must be NULL: a member of a
+ * feed needs a run, and so lineside_publisher_open_member().
  */
 enum lineside_status lineside_publisher_open_as(const struct lineside_config *config,
                                                 const char *name,
                                                 const char *member,
                                                 uint64_t alive_within_ns,
                                                 struct lineside_publisher **publisher);
+
+/**
+ * Opens the member `member` of the feed `feed`. It must use the calls that end in _numbered, and call lineside_alive()
+ * whenever it is level with its source, at least every `alive_within_ns`. Publishing does not count, since that may be
+ * of a backlog. `run` is at least 1, and is the same at all members. It must rise whenever the source's numbers begin
+ * again, its log is rewritten, or the program changes what it publishes.
+ */
+enum lineside_status lineside_publisher_open_member(const struct lineside_config *config,
+                                                    const char *feed,
+                                                    const char *member,
+                                                    uint64_t run,
+                                                    uint64_t alive_within_ns,
+                                                    struct lineside_publisher **publisher);
+
+/**
+ * For a member: its source has nothing to publish from the last number up to and including this one.
+ */
+enum lineside_status lineside_skip_to(const struct lineside_publisher *publisher, uint64_t number);
+
+/**
+ * For a member: it reads on from the event after this number, and knows nothing of any that it has passed over. It
+ * vouches for nothing until this call, or its first number, has given it a position.
+ */
+enum lineside_status lineside_resume_after(const struct lineside_publisher *publisher, uint64_t number);
+
+/**
+ * For a member: its run has no more events. Close it afterwards. A close alone says only that this member is leaving.
+ */
+enum lineside_status lineside_finish(const struct lineside_publisher *publisher);
+
+/**
+ * lineside_retire() for a member of a feed, with the number that every member gives it.
+ */
+enum lineside_status lineside_retire_numbered(const struct lineside_publisher *publisher,
+                                              uint32_t topic_id,
+                                              uint64_t number);
 
 /**
  * Says that the program is running, and has published all that its source has given it. Call it from the thread that
@@ -703,7 +739,8 @@ enum lineside_status lineside_alive(const struct lineside_publisher *publisher);
 enum lineside_status lineside_source_gone(const struct lineside_publisher *publisher);
 
 /**
- * lineside_publish() for a member of a feed, with the number that every member gives it.
+ * lineside_publish() for a member of a feed, with the number that every member gives it. Numbers are one sequence for
+ * all the feed's topics.
  */
 enum lineside_status lineside_publish_numbered(const struct lineside_publisher *publisher,
                                                uint32_t topic_id,
@@ -721,7 +758,8 @@ enum lineside_status lineside_try_publish_numbered(const struct lineside_publish
                                                    size_t payload_size);
 
 /**
- * lineside_put() for a member of a feed, with the number that every member gives it.
+ * lineside_put() for a member of a feed, with the number that every member gives it. Changes before
+ * lineside_mark_complete() load the state, and all have the number of the last event that it reflects.
  */
 enum lineside_status lineside_put_numbered(const struct lineside_publisher *publisher,
                                            uint32_t topic_id,

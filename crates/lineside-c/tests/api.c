@@ -435,7 +435,8 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
         OK(lineside_retire_numbered(members[i], news, 10));
         OK(lineside_alive(members[i]));
     }
-    CHECK(is(await_event(subscriber, LINESIDE_RETIRED).topic, "twin.news"));
+    event = await_event(subscriber, LINESIDE_RETIRED);
+    CHECK(is(event.topic, "twin.news") && event.seq == 10);
 
     OK(lineside_watcher_open(NULL, &watcher));
     OK(lineside_watch(watcher, "twin.state", &feed, 1, &watch));

@@ -280,7 +280,11 @@ impl Line<'_> {
             ("spare_lost", _) => Event::SpareLost(source),
             ("spare_back", _) => Event::SpareBack(source),
             ("disagreement", _) => Event::Disagreement(Disagreement::new(source, &self.topic, seq)),
-            ("retired", _) => Event::Retired(Retired::new(source, &self.topic)),
+            ("retired", _) => {
+                let mut retired = Retired::new(source, &self.topic);
+                retired.seq = seq;
+                Event::Retired(retired)
+            }
             ("new_epoch", _) => Event::NewEpoch(source),
             ("silent", _) => Event::Silent(source),
             ("back", _) => Event::Back(source),

@@ -196,10 +196,10 @@ fn it_places_a_stream_within_its_window_and_says_what_has_expired_or_is_forgotte
     let questions = [(train, 0), (train, 1), (train, 3), (signal, 0), (TopicId(99), 0)];
     assert_eq!(rig.locate(&[], &questions).1, [(1, 0), (2, 0), (3, 0), (1, 0)]);
     rig.run(600);
-    assert_eq!((rig.pledge().expired, rig.pledge().forgotten), (2, 0));
+    assert_eq!(rig.pledge().forgotten, 0);
     assert_eq!(rig.locate(&[], &questions).1, [(2, 1), (2, 1), (3, 1), (2, 2)]);
     rig.run(3000);
-    assert_eq!((rig.pledge().expired, rig.pledge().forgotten), (4, 4));
+    assert_eq!(rig.pledge().forgotten, 4);
     // The new topic has the stream of the one that is forgotten, and may be of a name that had events up to that one's last.
     let route = rig.publish("route", 5).unwrap();
     assert_eq!(rig.locate(&[], &[(signal, 0), (route, 0)]).1, [(3, 4)]);

@@ -56,7 +56,7 @@ fn section_layout(kind: u8, number: u64) -> &'static str {
     match (kind & KIND, number) {
         (16 | 25 | 31, 3) => "n?(n)",
         (16 | 25 | 31, 4) => "nn",
-        (16 | 25 | 31, 5) => "n?(w#(ww)ww?(n)nn)",
+        (16 | 25 | 31, 5) => "n?(w#(ww)w?(n)nn)",
         (16 | 25 | 31, 9) => "tn",
         (16 | 25 | 31, 10) => "tbann",
         (16 | 25 | 31, 11) => "tann?(bn)n",

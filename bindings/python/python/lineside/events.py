@@ -185,6 +185,8 @@ class Retired(PublisherNotice):
     """The publisher has retired a topic, and each of its messages has been delivered or reported lost."""
 
     topic: str
+    seq: int = 0
+    """The retirement's number, from a feed with members."""
 
 
 # Not a union of the kinds, or a type checker would accept a `match` that the next version breaks.

@@ -236,7 +236,6 @@ impl Publisher {
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        self.expire_records(now);
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (sighting, last_end) = (named.and_then(|epoch| self.witness.sighting(now, epoch)), self.witness.last_end());
         let stopped_for = self.heartbeat_timer.stopped_for(now);

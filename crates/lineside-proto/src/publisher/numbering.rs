@@ -107,7 +107,7 @@ impl Publisher {
         Some(Pledge { alive_until, member })
     }
 
-    /// Tells a member's ledger which records have left the window. Call it before desks are told, or any is freed.
+    /// Tells a member's ledger which records have left the window. Call it before a desk is told of a floor, or any is freed.
     pub(super) fn expire_records(&mut self, now: Instant) {
         let unsent_from = self.member.as_ref().map(|_| self.unsent_from(now));
         let Some((member, unsent_from)) = self.member.as_mut().zip(unsent_from) else { return };

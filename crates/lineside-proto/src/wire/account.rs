@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_merge::{Lease, MAX_SPANS, Pledge, Span};
+use lineside_merge::{Lease, MAX_SPANS, Pledge, Position, Span};
 
 use super::{Field, Malformed, Reader, Wide, Writer, layout};
 
@@ -15,8 +15,6 @@ layout! {
         pub run: u64 as Wide,
         /// The ranges that it has read without a break.
         pub spans: Spans,
-        /// The highest number that has left its window.
-        pub expired: u64 as Wide,
         /// The highest number on any topic that has left its catalog.
         pub forgotten: u64 as Wide,
         /// The uptime at which the application last said that it was level with its source, unless that has gone since.
@@ -29,15 +27,17 @@ layout! {
 }
 
 impl Account {
-    /// A ledger's pledge, less its two times that a heartbeat has elsewhere.
+    /// A ledger's pledge, less `expired`, and the two times that a heartbeat has elsewhere.
     pub fn new(run: u64, pledge: &Pledge) -> Self {
-        let &Pledge { expired, forgotten, lease, has_whole_state, is_closed, .. } = pledge;
+        let &Pledge { forgotten, lease, has_whole_state, is_closed, .. } = pledge;
         let (spans, level_at) = (Spans::new(&pledge.spans), lease.map(|it| it.level_at));
-        Self { run, spans, expired, forgotten, level_at, has_whole_state, is_closed }
+        Self { run, spans, forgotten, level_at, has_whole_state, is_closed }
     }
 
     pub(super) fn to_pledge(self, uptime: Duration, alive_until: Duration) -> Pledge {
-        let Self { expired, forgotten, has_whole_state, is_closed, .. } = self;
+        let Self { forgotten, has_whole_state, is_closed, .. } = self;
+        // Desks learn what has left the window by placing a stream again. This errs on the safe side.
+        let expired = Position::END;
         let lease = self.level_at.map(|level_at| Lease { level_at, until: alive_until });
         Pledge { uptime, spans: self.spans.as_slice().into(), expired, forgotten, lease, has_whole_state, is_closed }
     }
