@@ -223,6 +223,11 @@ impl Merge {
         self.subscriptions.iter().map(|it| (it.id, it.unnamed().map(|unnamed| unnamed.cursor.at)))
     }
 
+    /// Whether a member claims to be level with its source while it is far behind what has been announced.
+    pub fn is_disputed(&self, id: MemberId) -> bool {
+        self.member(id).is_some_and(|member| member.is_disputed)
+    }
+
     /// Whether a member's latest pledge is short of what others had announced `margin` before it was sent.
     pub fn trails(&self, id: MemberId, margin: Duration) -> bool {
         let reached = self.member(id).and_then(|it| Some((it.position(it.pledge.through()?), it.sent_at?)));
@@ -256,7 +261,8 @@ impl Merge {
     /// Starts a subscription at `asked`, or as near to it as order allows.
     fn start(&mut self, index: usize, asked: Position, sink: &mut impl Sink) {
         let (id, delivery) = (self.subscriptions[index].id, &mut self.delivery);
-        let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).min();
+        let open_run = Some(delivery.run).filter(|&run| run > 0 && !self.is_run_closed);
+let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).chain(open_run).min();
         let Some(run) = (asked != Position::ORIGIN).then_some(asked.run).or(lowest_run) else { return };
         let wished = asked.max(Position::start_of(run));
         if delivery.run == 0 {
