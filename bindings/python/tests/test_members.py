@@ -19,7 +19,7 @@ def test_members_are_merged_with_notices_for_gaps_and_lost_spares(subscriber: li
             match event:
                 case lineside.Message():
                     seen.append((event.publisher, event.seq))
-                case lineside.Loss():
+                case lineside.Loss() if event.stream != ">":
                     seen.append((event.cause, event.first, event.last))
                 case lineside.SpareLost() if event.publisher == "feed/a":
                     break
@@ -33,11 +33,14 @@ def test_members_that_differ_about_a_message_raise_a_disagreement(subscriber: li
         lineside.Publisher("feed", member="a", run=1, alive_within=600) as a,
         lineside.Publisher("feed", member="b", run=1, alive_within=600) as b,
     ):
-        a.publish("signal.17", b"clear", number=1)
-        assert next(it for it in subscriber if isinstance(it, lineside.Message)).payload == b"clear"
-        b.publish("signal.17", b"danger", number=1)
+        # A desk fetches no copy of what it has had. So it must have met b's topic, to compare what b publishes.
+        for number, member in (1, b), (2, a):
+            member.resume_after(0)
+            member.publish("signal.17", b"clear", number=number)
+            assert next(it for it in subscriber if isinstance(it, lineside.Message)).seq == number
+        b.publish("signal.17", b"danger", number=2)
         alarm = next(it for it in subscriber if isinstance(it, lineside.Disagreement))
-        assert (alarm.publisher, alarm.topic, alarm.seq) == ("feed/b", "signal.17", 1)
+        assert (alarm.publisher, alarm.topic, alarm.seq) == ("feed/b", "signal.17", 2)
 
 
 def test_a_watcher_is_told_of_a_member_that_differs_goes_and_returns() -> None:

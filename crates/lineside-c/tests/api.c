@@ -409,25 +409,28 @@ static void members_are_merged_with_notices_of_their_differences_and_spares(void
     lineside_config_free(config);
 
     REFUSED(lineside_publish(members[0], news, "x", 1, NULL));
-    OK(lineside_publish_numbered(members[0], news, 1, "x", 1));
-    REFUSED(lineside_publish_numbered(members[0], news, 1, "x", 1));
+    /* A desk fetches no copy of what it has had. So it must have met b's topic, to compare what b publishes. */
+    OK(lineside_publish_numbered(members[1], news, 1, "x", 1));
+    REFUSED(lineside_publish_numbered(members[1], news, 1, "x", 1));
     lineside_event event = await_event(subscriber, LINESIDE_MESSAGE);
     CHECK(is(event.publisher, feed) && event.epoch == 7 && event.seq == 1 && event.payload_size == 1);
-    OK(lineside_try_publish_numbered(members[1], news, 1, "y", 1));
+    OK(lineside_publish_numbered(members[0], news, 2, "x", 1));
+    CHECK(await_event(subscriber, LINESIDE_MESSAGE).seq == 2);
+    OK(lineside_try_publish_numbered(members[1], news, 2, "y", 1));
     event = await_event(subscriber, LINESIDE_DISAGREEMENT);
-    CHECK(is(event.publisher, "twin/b") && is(event.topic, "twin.news") && event.seq == 1);
-    for (int i = 0; i < 2; i++) OK(lineside_publish_numbered(members[i], news, 3, "z", 1));
+    CHECK(is(event.publisher, "twin/b") && is(event.topic, "twin.news") && event.seq == 2);
+    for (int i = 0; i < 2; i++) OK(lineside_publish_numbered(members[i], news, 4, "z", 1));
     event = await_event(subscriber, LINESIDE_LOSS);
-    CHECK(event.cause == LINESIDE_CAUSE_NO_MEMBER && event.seq == 2);
-    CHECK(await_event(subscriber, LINESIDE_MESSAGE).seq == 3);
+    CHECK(event.cause == LINESIDE_CAUSE_NO_MEMBER && event.seq == 3);
+    CHECK(await_event(subscriber, LINESIDE_MESSAGE).seq == 4);
 
     for (int i = 0; i < 2; i++) {
         OK(lineside_declare_state(members[i], "twin.state", &state));
-        OK(lineside_put_numbered(members[i], state, 3, "N17", names[i], 1));
-        REFUSED(lineside_put_numbered(members[i], state, 4, "N18", "x", 1));
+        OK(lineside_put_numbered(members[i], state, 4, "N17", names[i], 1));
+        REFUSED(lineside_put_numbered(members[i], state, 5, "N18", "x", 1));
         OK(lineside_mark_complete(members[i]));
-        OK(lineside_try_put_numbered(members[i], state, 4, "N19", "x", 1));
-        OK(lineside_delete_numbered(members[i], state, 5, "N19"));
+        OK(lineside_try_put_numbered(members[i], state, 5, "N19", "x", 1));
+        OK(lineside_delete_numbered(members[i], state, 6, "N19"));
         REFUSED(lineside_try_delete_numbered(members[i], state, 9, "N21"));
         OK(lineside_skip_to(members[i], 8));
         OK(lineside_try_delete_numbered(members[i], state, 9, "N21"));

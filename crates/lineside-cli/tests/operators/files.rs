@@ -61,7 +61,7 @@ const BLANKS: &str = "   \n\t\r\n\u{a0}\n\u{1a}";
 fn put_passes_over_blank_lines_in_a_file_and_a_pipe() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = save(directory.path(), "state", format!("N17=clear\n{BLANKS}\nN19=danger\n{BLANKS}"));
-    for (topic, role, number) in [("a", "", ""), ("b", "--name box --member one --alive-within 60s", "1 ")] {
+    for (topic, role, number) in [("a", "", ""), ("b", "--name box --member one --run 1 --alive-within 60s", "1 ")] {
         let mut publisher = start(&host, &format!("put {topic} --load {file} --follow --interface lo {role}"));
         feed(&mut publisher, format!("{BLANKS}\n{number}N21=caution\n"));
         let state = ["N17=clear", "N19=danger", "N21=caution"].map(|it| format!("{topic} {it}\n")).concat();

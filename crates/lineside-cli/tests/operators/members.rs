@@ -64,7 +64,7 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
     let mut recorder = start(&host, &format!("record {} > --rewind 60s --interface lo", file.display()));
     let recorded = |text: &str| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
     let open = |name| {
-        ["pub alarm --after 1 --name news", "put td X=1 --after 1 --follow --name box"]
+        ["pub alarm --after 0 --name news", "put td X=1 --follow --name box"]
             .map(|it| member(&host, &format!("{it} --interface lo"), name))
     };
     let send = |members: &mut [Process; 2], number: u64, value: &str| {
@@ -75,21 +75,21 @@ fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
     let (mut a, mut b) = (open("a"), open("b"));
     // A change that is made before the recorder has met its member reaches it only in a snapshot.
     ["box/a", "box/b", "synced"].into_iter().for_each(recorded);
-    send(&mut a, 2, "two");
-    b.iter_mut().for_each(|it| feed(it, "2 K=two\n"));
-    send(&mut b, 3, "three");
+    send(&mut a, 1, "two");
+    b.iter_mut().for_each(|it| feed(it, "1 K=two\n"));
+    send(&mut b, 2, "three");
     a.iter_mut().for_each(|it| it.crash().unwrap());
     recorded("member_lost");
     // Its successor ends the dead life, as a window's silence would.
-    let mut a = ["pub alarm --after 3 --name news", "put td X=1 K=three --after 3 --follow --name box"]
+    let mut a = ["pub alarm --after 2 --name news", "put td X=1 K=three --after 2 --follow --name box"]
         .map(|it| member(&host, &format!("{it} --interface lo"), "a"));
-    b.iter_mut().for_each(|it| feed(it, "4 K=four\n"));
-    send(&mut a, 4, "four");
+    b.iter_mut().for_each(|it| feed(it, "3 K=four\n"));
+    send(&mut a, 3, "four");
     recorder.terminate().unwrap();
     assert_eq!(finish(recorder).0, 0, "{}", fs::read_to_string(&file).unwrap());
     let (code, out) = run(&host, &format!("replay {} --json --speed max", file.display()));
     assert_eq!(code, 0);
-    assert_eq!(all(&parse_lines(&out), "message", "seq"), [2, 3, 4]);
+    assert_eq!(all(&parse_lines(&out), "message", "seq"), [1, 2, 3]);
 
     let training = "--json --timeout 60s --bus training --interface lo";
     let mut desk = start(&host, &format!("sub alarm --rewind 60s {training}"));

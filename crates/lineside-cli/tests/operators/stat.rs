@@ -131,7 +131,7 @@ fn stat_shows_twins_and_the_watch_that_they_keep_incomplete_until_one_ends() {
 fn stat_shows_a_member_that_has_lost_its_source() {
     let host = Namespace::new().unwrap();
     // A sign of life outlasts the test, so each change of state is the work of one line.
-    let mut member = start(&host, "put a --follow --name box --member a --alive-within 1h --interface lo");
+    let mut member = start(&host, "put a --follow --name box --member a --run 1 --alive-within 1h --interface lo");
     for (line, state) in [("-\n", "STALE"), ("\n", "running")].repeat(2) {
         feed(&mut member, line);
         await_state(&host, &member, state);
@@ -141,7 +141,7 @@ fn stat_shows_a_member_that_has_lost_its_source() {
 #[test]
 fn stat_shows_a_member_whose_sign_of_life_has_run_out() {
     let host = Namespace::new().unwrap();
-    let mut member = start(&host, "put a --follow --name box --member a --alive-within 500ms --interface lo");
+    let mut member = start(&host, "put a --follow --name box --member a --run 1 --alive-within 500ms --interface lo");
     feed(&mut member, "\n1 k=v\n");
     eventually("it has read both lines", || (counter(&member, "messages_published") > 0).then_some(()));
     await_state(&host, &member, "STALE");
@@ -163,10 +163,10 @@ fn stat_shows_a_live_map_whose_application_hangs() {
 
 #[test]
 fn watch_gives_3_after_its_publisher_crashed_and_0_after_a_spare_member_did() {
-    for (role, expected) in [("", 3), ("--member a --alive-within 60s", 0)] {
+    for (role, expected) in [("", 3), ("--member a --run 1 --alive-within 60s", 0)] {
         let host = Namespace::new().unwrap();
         let put = |role| start(&host, &format!("put a k=v --name box --interface lo {role}"));
-        let (mut publisher, spare) = (put(role), (expected == 0).then(|| put("--member b --alive-within 60s")));
+        let (mut publisher, spare) = (put(role), (expected == 0).then(|| put("--member b --run 1 --alive-within 60s")));
         let mut desk = start(&host, "watch a --interface lo");
         let copies = 1 + u64::from(spare.is_some());
         eventually("it has the state", || {

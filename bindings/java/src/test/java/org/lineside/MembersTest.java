@@ -36,18 +36,22 @@ class MembersTest extends OnPrivateBus {
     void membersThatDifferAboutAMessageRaiseADisagreement() throws Exception {
         try (Publisher a = Publisher.openMember("feed", "a", 1, LONG, CONFIG);
                 Publisher b = Publisher.openMember("feed", "b", 1, LONG, CONFIG)) {
-            a.declare("signal.9").publishNumbered(1, new byte[] {1});
-            b.declare("signal.9").publishNumbered(1, new byte[] {2});
-            List<Event.Disagreement> seen = new ArrayList<>();
-            while (seen.isEmpty()) {
-                subscriber.poll(LONG, event -> {
-                    if (event instanceof Event.Disagreement disagreement) {
-                        seen.add(disagreement);
-                    }
-                });
+            // A desk fetches no copy of what it has had. So it must have met b's topic, to compare what b publishes.
+            List<Object> seen = new ArrayList<>();
+            for (Publisher member : List.of(b, a, b)) {
+                int before = seen.size();
+                member.declare("signal.9").publishNumbered(Math.min(before + 1, 2), new byte[] {(byte) before});
+                while (seen.size() == before) {
+                    subscriber.poll(LONG, event -> {
+                        if (event instanceof Message message) {
+                            seen.add(message.seq());
+                        } else if (event instanceof Event.Disagreement) {
+                            seen.add(event);
+                        }
+                    });
+                }
             }
-            Publisher second = seen.get(0).publisher().equals("feed/a") ? a : b;
-            assertEquals(List.of(new Event.Disagreement(second == a ? "feed/a" : "feed/b", second.epoch(), "signal.9", 1)), seen);
+            assertEquals(List.of(1L, 2L, new Event.Disagreement("feed/b", b.epoch(), "signal.9", 2)), seen);
         }
     }
 
