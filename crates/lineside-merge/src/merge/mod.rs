@@ -169,6 +169,7 @@ impl Merge {
                 continue;
             }
             if matching(&self.subscriptions, &self.config, &topic.name).next().is_some() {
+                topic.former_max_age = (self.freshness.announced(now, Duration::ZERO), topic.max_age_at_cursor());
                 topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
             } else {
                 let handed = sink.unread_after(topic.key).unwrap_or(topic.cursor.at);
@@ -262,7 +263,7 @@ impl Merge {
     fn start(&mut self, index: usize, asked: Position, sink: &mut impl Sink) {
         let (id, delivery) = (self.subscriptions[index].id, &mut self.delivery);
         let open_run = Some(delivery.run).filter(|&run| run > 0 && !self.is_run_closed);
-let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).chain(open_run).min();
+        let lowest_run = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run).chain(open_run).min();
         let Some(run) = (asked != Position::ORIGIN).then_some(asked.run).or(lowest_run) else { return };
         let wished = asked.max(Position::start_of(run));
         if delivery.run == 0 {

@@ -160,11 +160,13 @@ impl Watches {
 
     pub(super) fn handle_disagreement(&mut self, now: Instant, it: &Disagreement<'_>) {
         self.with_members_topic(it.source, it.topic, |this, topic| {
+            topic.began_empty = false;
             if topic.audit.judge(now, it.source.epoch, topic.number, false) {
                 this.tell_of_difference(it.source.publisher, it.topic, it.seq.0);
             }
             let merged = this.slot_of(topic).and_then(|slot| this.table.streams[slot].merged.as_mut());
             merged.into_iter().for_each(|it| it.is_disputed = true);
+            this.check_freshness_at = now;
         });
     }
 
@@ -288,17 +290,19 @@ impl Watches {
         (topic.progress, topic.number, topic.has_changed) = (Progress::InStep, number, last > 0);
         let shown = slot.or_else(|| self.table.named(names.0, names.1)).map(|slot| &self.table.streams[slot]);
         let before = shown.and_then(|it| it.replica.version()).filter(|it| it.0 == topic.run);
-        if !has_snapshot && last == 0 {
+        let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
+        let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
+        let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members));
+        if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, Lapse::Retired);
         } else if let Some(slot) = self.attach(now, names, topic) {
             // The end of a run is no number that an application knows, and a load may be later than the last change.
-            let seq = summary.map_or(0, |it| if it.last > 0 { it.last } else { number.min(MAX_NUMBER) });
-            let seq = seq.max(last).max(before.map_or(0, |it| it.1));
+            let known = summary.map_or(0, |it| it.last).max(last);
+            let seq = if known > 0 { known } else { number.min(MAX_NUMBER) }.max(before.map_or(0, |it| it.1));
             (changes.version, changes.through) = ((topic.run, seq), Some(seq));
             let stream = &mut self.table.streams[slot];
-            let members = subscriber.state_sources().filter(|it| it.feed() == Some(names.0));
-            stream.born_at = members.map(|it| it.born_by()).min().unwrap_or_default();
+            stream.born_at = members.iter().map(|it| it.born_by()).min().unwrap_or_default();
             let began_with_a_sum = stream.began_with_a_sum;
             stream.come_into_step(now, changes, &mut self.room);
             if !stream.is_in_step() {
@@ -313,18 +317,9 @@ impl Watches {
         } else {
             topic.progress = Progress::Broken;
         }
-        if let Some((member, summary, through)) = whole {
-            if last > through || summary.checksum == topic.audit.checksum() {
-                topic.audit.judge(now, member, number, true);
-            }
-        } else if let Some(feed) = subscriber.merged_feeds().find(|it| it.source().publisher == names.0) {
-            // A topic that a member declares once it is complete begins with no keys, as this one did.
-            for from in subscriber.state_sources().filter(|it| it.feed() == Some(names.0)) {
-                let (member, loaded) = (from.source().epoch, from.complete_topics());
-                if feed.open_topic_of(member, topic.id).zip(loaded).is_some_and(|(id, loaded)| id.0 >= loaded) {
-                    topic.audit.judge(now, member, number, true);
-                }
-            }
+        topic.began_empty = !has_snapshot && last == 0;
+        if let Some((member, ..)) = whole.filter(|it| last > it.2 || it.1.checksum == topic.audit.checksum()) {
+            topic.audit.judge(now, member, number, true);
         }
     }
 
