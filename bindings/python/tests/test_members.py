@@ -19,7 +19,7 @@ def test_members_are_merged_with_notices_for_gaps_and_lost_spares(subscriber: li
             match event:
                 case lineside.Message():
                     seen.append((event.publisher, event.seq))
-                case lineside.Loss():
+                case lineside.Loss() if event.stream != ">":
                     seen.append((event.cause, event.first, event.last))
                 case lineside.SpareLost() if event.publisher == "feed/a":
                     break
@@ -33,11 +33,14 @@ def test_members_that_differ_about_a_message_raise_a_disagreement(subscriber: li
         lineside.Publisher("feed", member="a", run=1, alive_within=600) as a,
         lineside.Publisher("feed", member="b", run=1, alive_within=600) as b,
     ):
-        a.publish("signal.17", b"clear", number=1)
-        assert next(it for it in subscriber if isinstance(it, lineside.Message)).payload == b"clear"
-        b.publish("signal.17", b"danger", number=1)
+        # A desk fetches no copy of what it has had. So it must have met b's topic, to compare what b publishes.
+        for number, member in (1, b), (2, a):
+            member.resume_after(0)
+            member.publish("signal.17", b"clear", number=number)
+            assert next(it for it in subscriber if isinstance(it, lineside.Message)).seq == number
+        b.publish("signal.17", b"danger", number=2)
         alarm = next(it for it in subscriber if isinstance(it, lineside.Disagreement))
-        assert (alarm.publisher, alarm.topic, alarm.seq) == ("feed/b", "signal.17", 1)
+        assert (alarm.publisher, alarm.topic, alarm.seq) == ("feed/b", "signal.17", 2)
 
 
 def test_a_watcher_is_told_of_a_member_that_differs_goes_and_returns() -> None:
@@ -87,10 +90,10 @@ def test_skipped_numbers_are_no_loss_and_a_finished_run_is_closed(subscriber: li
         seen: list[object] = []
         for event in subscriber:
             match event:
-                case lineside.Message():
-                    seen.append((event.epoch, event.seq))
-                case lineside.Retired() | lineside.Loss():
-                    seen.append((type(event), event.topic))
+                case lineside.Message() | lineside.Retired():
+                    seen.append((event.epoch, event.seq, event.topic))
+                case lineside.Loss():
+                    seen.append(event)
                 case lineside.Closed() if event.publisher == "feed":
                     break
-        assert sorted(seen, key=str) == [(7, 1), (7, 1024), (lineside.Retired, "signal.19")]
+        assert sorted(seen, key=str) == [(7, 1, "signal.17"), (7, 1024, "signal.17"), (7, 1025, "signal.19")]

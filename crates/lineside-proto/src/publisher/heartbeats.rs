@@ -255,7 +255,6 @@ impl Publisher {
     }
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
-        self.expire_records(now);
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         let (heartbeat, timer) = (self.multicast_heartbeat(now, named, neighbour), &self.heartbeat_timer);
         let room = buffer.len().saturating_sub(heartbeat.encoded_len() + Digest::HEADER_BYTES);
