@@ -50,6 +50,8 @@ pub struct Judge {
     announced: Vec<(Tick, Position)>,
     /// The lowest `after` of the open notices for each name.
     doubted: Vec<Option<Position>>,
+    /// When the application first looked at each name after its latest open notice.
+    doubted_at: Vec<Option<Tick>>,
     /// Whether any subscription to each name has had a `max_age`.
     had_max_age: Vec<bool>,
 }
@@ -64,6 +66,7 @@ impl Judge {
             taken: vec![BTreeMap::new(); count],
             announced: Vec::new(),
             doubted: vec![None; count],
+            doubted_at: vec![None; count],
             had_max_age: vec![false; count],
         }
     }
@@ -116,6 +119,7 @@ impl Judge {
             Item::OpenLoss { about, after, .. } => {
                 require!(!self.entitlement.loses_nothing, NeedlessNotice, item);
                 for name in self.accounts.names_of(about) {
+                    self.doubted_at[name] = None;
                     self.doubted[name] = Some(self.doubted[name].map_or(after, |it| it.min(after)));
                 }
             }
@@ -177,8 +181,8 @@ impl Judge {
         {
             require!(self.doubted[name].is_some_and(|after| after < lacked), NoOpenNotice, name, lacked);
         }
-        if view.is_current {
-            // The next spell needs a notice of its own.
+        if now >= *self.doubted_at[name].get_or_insert(now) + scale.stale_after && view.is_current {
+            // It has been shown to be current since, so the next spell needs a notice of its own.
             self.doubted[name] = None;
         }
         match scale.kind_of(name) {

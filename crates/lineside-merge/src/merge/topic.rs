@@ -202,6 +202,9 @@ impl Topic {
             while let Some(entry) = self.held.first_entry().filter(|entry| *entry.key() < start) {
                 delivery.held_bytes -= held_cost(entry.remove().payload.as_deref());
             }
+        } else if self.alignment.is_some() {
+            // Its subscription began in this run. The watcher learns the run of its changes from this.
+            self.jump_to(self.cursor.at, sink);
         }
     }
 
