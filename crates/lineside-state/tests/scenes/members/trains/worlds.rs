@@ -186,7 +186,9 @@ impl World {
         self.tell(format_args!("the list bars member 1: {bars_second}"));
         let hosts = (0..if bars_second { 1 } else { 2 }).map(|host| Ipv4Addr::new(192, 0, 2, 1 + host).into());
         let (mut rights, now) = (Rights::default(), self.railway.bus.now());
-        rights.add(&format!("*{GUARDED}"), Grant { names: None, addresses: Some(hosts.collect()) }).unwrap();
+        rights
+            .add(&format!("*{GUARDED}"), Grant { names: Some(vec!["feed".into()]), addresses: Some(hosts.collect()) })
+            .unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
         self.railway.viewers.iter_mut().for_each(|it| it.guards = Some(GUARDED));
         desks.sort_unstable();
