@@ -57,7 +57,7 @@ local layouts = {
     Recall = { "token tag", "first_end number", "ended_since time" },
     End = {
         "other_epoch tag", "other_name text", "gone_by time", "lived time", "lingered time", "state_topics number",
-        sections = { [1] = "other_scope text" },
+        sections = { [1] = "other_scope text", [2] = "is_member flag" },
     },
     Ends = { "token tag", "first_end number", "until_end number", "life *End" },
     StateSummary = { "snapshot_topics number", "complete_topics ?number" },

@@ -220,6 +220,13 @@ impl Ledger {
         }
     }
 
+    /// A retired topic has left the catalog, and a later one keeps its name. A subscriber may not know of that one yet,
+    /// and must not take the name's absence for silence.
+    pub fn forget_earlier(&mut self, topic: TopicKey) {
+        let floor = self.chains.get(topic).map_or(0, |chain| chain.floor);
+        self.pledge.forgotten = self.pledge.forgotten.max(floor);
+    }
+
     /// The last topic of this name has left the catalog.
     pub fn forget(&mut self, name: &str, kind: Kind) {
         if let Some(chain) = self.chains.remove(name, kind) {

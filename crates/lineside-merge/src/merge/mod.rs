@@ -202,6 +202,11 @@ impl Merge {
         self.is_run_closed && self.freshness.announced(now, Duration::ZERO).run <= self.delivery.run
     }
 
+    /// The same, or the next run has only just been heard of, and is being given time to come.
+    pub fn is_between_runs(&self, now: Duration) -> bool {
+        self.is_run_closed && self.freshness.announced(now, self.config.patience).run <= self.delivery.run
+    }
+
     /// How far the application has been handed a wanted topic.
     pub fn handed(&self, topic: TopicKey, sink: &impl Sink) -> Option<Position> {
         let told = self.position(topic)?;

@@ -117,7 +117,7 @@ impl Merge {
     }
 
     fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
-        let has_closed = self.is_run_closed && deadlines.patience_old.run <= self.delivery.run;
+        let has_closed = self.is_between_runs(deadlines.now);
         for subscription in self.subscriptions.iter_mut().filter(|it| !has_closed || it.unnamed().is_none()) {
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);

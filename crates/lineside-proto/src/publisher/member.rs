@@ -24,7 +24,7 @@ impl Member {
 
     /// The name is given if this was its last topic.
     pub fn forget(&mut self, topic: TopicId, name: Option<(&str, TopicKind)>) {
-        self.keys.remove(topic);
+        self.keys.remove(topic).into_iter().for_each(|key| self.ledger.forget_earlier(key));
         name.into_iter().for_each(|(name, kind)| self.ledger.forget(name, ledgers(kind)));
     }
 

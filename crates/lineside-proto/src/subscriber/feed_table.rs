@@ -64,7 +64,7 @@ impl Subscriber {
         let is_owed = self.desk.subscriptions.owed_for(now).is_some() && !self.hearsay.is_told(life.epoch);
         if is_owed && !self.is_besieged() {
             self.hearsay.tell(life.epoch);
-            self.desk.tell_of_missed(life, now);
+            self.desk.tell_of_missed(life);
         }
     }
 

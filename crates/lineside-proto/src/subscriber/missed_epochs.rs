@@ -104,7 +104,8 @@ impl Subscriber {
                 continue;
             }
             self.hearsay.note_end(epoch);
-            if !Scope::from_wire(end.scope).overlaps_any(self.desk.subscriptions.patterns()) {
+            let is_merged = end.is_member && self.desk.merger.judges_feed_of(end.name);
+            if is_merged || !Scope::from_wire(end.scope).overlaps_any(self.desk.subscriptions.patterns()) {
                 continue;
             }
             let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);
@@ -121,8 +122,7 @@ impl Subscriber {
             let rewound_since = ended_at.map(|at| at.max(self.hearsay.named_at(epoch)));
             if self.untold_since(epoch).or(rewound_since).is_some_and(was_owed) {
                 self.hearsay.note_named(now, epoch);
-                let born_at = witness.map(|it| it.contact.time_of(end.gone_by) - end.lived).unwrap_or_default();
-                self.desk.tell_of_missed(Source { publisher: end.name, epoch }, born_at);
+                self.desk.tell_of_missed(Source { publisher: end.name, epoch });
             }
         }
     }
@@ -144,7 +144,7 @@ impl Subscriber {
                 let feed = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
                 let publisher = feed.map_or(name.as_str(), |feed| &feed.name);
                 self.hearsay.tell(epoch);
-                self.desk.tell_of_missed(Source { publisher, epoch }, missed_at);
+                self.desk.tell_of_missed(Source { publisher, epoch });
             }
         }
     }

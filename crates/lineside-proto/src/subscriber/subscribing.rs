@@ -56,7 +56,7 @@ impl Subscriber {
         if !join.rewind.is_zero() {
             self.blackouts.note_rewind(now, now - join.rewind);
             for (epoch, publisher) in self.forgotten.take_lingering(now) {
-                self.desk.tell_of_missed(Source { publisher: &publisher, epoch }, now - join.rewind);
+                self.desk.tell_of_missed(Source { publisher: &publisher, epoch });
             }
         }
         for (author, topic, stream) in self.epochs().topics_matching(pattern, &self.desk.inbox) {

@@ -108,6 +108,8 @@ layout! {
     sections {
         /// As in its heartbeats.
         1 => pub scope: Option<&'a str>,
+/// It was a member of the feed that its name begins with.
+2 => pub is_member: bool,
     }
 }
 

@@ -64,6 +64,7 @@ const NEWBORN_FOR: Duration = ms(1000);
 struct Life {
     name: CompactString,
     scope: Scope,
+    is_member: bool,
     address: SocketAddrV4,
     /// Where it is heard from on each of two LANs. A subscriber may be on either alone.
     aliases: Option<[SocketAddrV4; 2]>,
@@ -93,6 +94,7 @@ struct Ended {
     epoch: Epoch,
     name: CompactString,
     scope: Scope,
+    is_member: bool,
     gone_by: Duration,
     lived: Duration,
     lingered: Duration,
@@ -159,6 +161,7 @@ impl Witness {
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.scope.learn(beat.scope);
+        life.is_member = beat.member_pledge().is_some();
         life.state_topics = life.state_topics.max(beat.state_topics());
         if beat.uptime >= life.uptime {
             life.keeps_state = beat.state_topics() > 0;
@@ -286,7 +289,8 @@ impl Witness {
         for it in self.ends.iter().skip((until - self.forgotten_ends).try_into().unwrap_or(usize::MAX)) {
             let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, state_topics, .. } = *it;
             let (name, scope) = (it.name.as_str(), it.scope.to_wire());
-            let end = End { epoch: Tag(epoch), name, scope, gone_by, lived, lingered, state_topics };
+            let end =
+                End { epoch: Tag(epoch), name, scope, is_member: it.is_member, gone_by, lived, lingered, state_topics };
             if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
                 break;
             }
@@ -337,6 +341,7 @@ impl Witness {
             let life = Life {
                 name: beat.name.into(),
                 scope: Scope::default(),
+                is_member: false,
                 address,
                 nonce: Tag(self.rng.random()),
                 aliases: None,
@@ -388,6 +393,7 @@ impl Life {
             epoch,
             name: self.name.clone(),
             scope: self.scope.clone(),
+            is_member: self.is_member,
             gone_by,
             lived,
             lingered,

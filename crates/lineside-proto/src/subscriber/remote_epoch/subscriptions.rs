@@ -67,7 +67,7 @@ impl RemoteEpoch {
             let names = self.directory();
             let may_have_more = self.may_lack_wanted_names() || (!self.liveness.has_closed() && names.may_grow());
             if may_have_more && !names.has_all_matching(pattern) && self.may_publish(pattern) {
-                desk.tell_of_missed(self.source(), join.since - join.rewind);
+                desk.tell_of_missed(self.source());
             }
         }
     }

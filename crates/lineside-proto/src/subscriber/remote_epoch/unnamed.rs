@@ -73,7 +73,7 @@ impl RemoteEpoch {
             && !self.streams.was_merged
             && may_be_unnamed()
         {
-            desk.tell_of_missed(self.source(), Instant::NEVER);
+            desk.tell_of_missed(self.source());
             self.list_unnamed_state(desk);
         }
     }

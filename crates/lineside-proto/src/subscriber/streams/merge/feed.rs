@@ -57,8 +57,6 @@ pub struct Feed {
     has_closed: bool,
     /// The [`desk_time`] at which a member last left the merge.
     left_at: Duration,
-    /// The same for the birth of the first member since a run was finished, before which no topic was behind.
-    resumed_at: Duration,
     /// Subscriptions begin no earlier than this, since an earlier merge of the feed served them until then.
     pub(super) owes_from: Instant,
     /// A member that spoke for the feed has lost that right, and no other has vouched for the present since.
@@ -100,7 +98,7 @@ impl Feed {
             room_bytes: 0,
             has_closed: false,
             left_at: Duration::ZERO,
-            resumed_at: Duration::ZERO,
+
             owes_from: Instant::default(),
             is_tainted: false,
             settled_ends: 0,
@@ -175,11 +173,7 @@ impl Feed {
     }
 
     pub(super) fn enrol(&mut self, slot: usize, born_at: Duration) {
-        if self.is_judged() {
-            self.voice.began_at = self.voice.began_at.min(born_at);
-        } else {
-            (self.voice.began_at, self.resumed_at) = (born_at, born_at);
-        }
+        self.voice.began_at = if self.is_judged() { self.voice.began_at.min(born_at) } else { born_at };
         self.members.push(slot);
     }
 
@@ -214,7 +208,13 @@ impl Feed {
         let key = declared.inspect_err(|_| out.counters.dropped_table_full += 1).ok()??;
         if self.voice.topic(key).id == new_topic {
             *topic_ids = new_topic.0;
-            self.apply_subscriptions(key, Stamp(0), subscriptions);
+            self.limit_ages(key, Stamp(0), subscriptions);
+            let (now, join) = (desk_time(out.now), subscriptions.join_point(name)?);
+            let fresh_at =
+                self.merge.position(key).and_then(|it| self.merge.lag(now, it)).map(|lag| now.saturating_sub(lag));
+            let lag = &mut self.voice.topic_mut(key)?.lag;
+            *lag = Lag::new(owed_from(join));
+            lag.update(fresh_at, None, 0);
             self.review_by(out.now);
         }
         Some(key)
@@ -241,10 +241,14 @@ impl Feed {
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
         self.voice.subscriptions.insert(merge_id(id), subscription);
-        self.voice.unnamed_fresh_at = self.voice.unnamed_fresh_at.min(owed_from(join).max(self.voice.began_at));
         for key in self.topics_matching(pattern) {
-            self.apply_subscriptions(key, Stamp::at(owed_from(join)), subscriptions);
-            self.voice.topic_mut(key).into_iter().for_each(|topic| topic.lag.go_back(owed_from(join)));
+            self.limit_ages(key, Stamp::at(owed_from(join)), subscriptions);
+            let is_wanted = self.merge.position(key).is_some();
+            match self.voice.topic_mut(key) {
+                Some(topic) if is_wanted => topic.lag.go_back(owed_from(join)),
+                Some(topic) => topic.lag = Lag::new(owed_from(join)),
+                None => {}
+            }
         }
         self.review_by(now);
     }
@@ -264,8 +268,9 @@ impl Feed {
         for key in self.topics_matching(&pattern) {
             let topic = self.voice.topic(key).id;
             if live.join_point(&self.voice.names.entry(topic).name).is_some() {
-                self.apply_subscriptions(key, Stamp::at(desk_time(ended.at)), live);
+                self.limit_ages(key, Stamp::at(desk_time(ended.at)), live);
             } else if self.merge.position(key).is_some() {
+                spots.extend(self.voice.withdraw_from_earlier_runs(topic, out.inbox));
                 let waiting = out.inbox.choose_last(self.slot(), topic);
                 withdrawn.extend(waiting.last().map(|first| (key, Position::new(self.voice.run(), first.seq - 1))));
                 spots.extend(waiting.iter().map(|it| it.spot));
@@ -345,7 +350,7 @@ impl Feed {
         let (merge, mut teller) = self.teller(out);
         let review = if teller.out.has_watcher { Merge::review_for_watcher } else { Merge::review };
         review(merge, desk_time(now), &mut teller);
-        (self.has_closed, self.voice.last_unnamed) = (self.merge.has_closed(desk_time(now)), None);
+        (self.has_closed, self.voice.last_unnamed) = (self.merge.is_between_runs(desk_time(now)), None);
         if std::mem::take(&mut self.voice.has_lost) {
             members().for_each(|member| out.inbox.note_loss(member.slot));
         }
@@ -364,13 +369,13 @@ impl Feed {
 
     /// Brings every lag up to date, and sets the time of the next review.
     pub fn measure(&mut self, out: &mut Output<'_>) {
-        let Self { merge, voice, behind_after, resumed_at, .. } = self;
+        let Self { merge, voice, behind_after, .. } = self;
         let (now, read, slot) = (desk_time(out.now), out.inbox.position(), voice.slot);
         // Quiet topics all have the same cursor.
         let mut last = (Position::ORIGIN, None);
         let mut fresh_at = |position: Position| {
             last = if last.0 == position { last } else { (position, merge.lag(now, position)) };
-            last.1.map(|lag| now.saturating_sub(lag)).max(Some(*resumed_at).filter(|it| !it.is_zero()))
+            last.1.map(|lag| now.saturating_sub(lag))
         };
         let (notice, mut unstarted, mut first_due) = (out.inbox.last_mention(slot, UNNAMED), Vec::new(), Duration::MAX);
         let mut note_due = |lag: &Lag| {
@@ -379,15 +384,18 @@ impl Feed {
         };
         for (id, position) in merge.subscriptions() {
             let Some(subscription) = voice.subscriptions.get_mut(&id) else { continue };
-            subscription.lag.set_owed_from(owed_from(subscription.join).max(voice.began_at.min(now)));
+            // Until its first topics are named, a new feed is in doubt for no longer than any new publisher.
+            let began_at = if position.is_none() { voice.began_at.min(now) } else { Duration::ZERO };
+            subscription.lag.set_owed_from(owed_from(subscription.join).max(began_at));
             subscription.lag.update(position.and_then(&mut fresh_at), notice, read);
             note_due(&subscription.lag);
             unstarted.extend(position.is_none().then(|| (subscription.pattern.clone(), owed_from(subscription.join))));
         }
-        voice.unnamed_fresh_at =
-            voice.subscriptions.values().map(|it| it.lag.fresh_at()).min().unwrap_or(Duration::MAX);
         for topic in voice.topics.iter_mut().flatten() {
             let Some(position) = merge.position(topic.key) else { continue };
+            if let Some(start) = topic.entered_at.take() {
+                topic.lag.update(fresh_at(start), None, read);
+            }
             // A backlog is dated by when a member published it, which can be long after the source gave it.
             let was_behind = topic.lag.at(now) >= *behind_after;
             let unread = was_behind.then(|| out.inbox.last_mention(slot, topic.id)).flatten();
@@ -430,14 +438,10 @@ impl Feed {
         topics.filter(|it| topic::matches(pattern, &self.voice.names.entry(it.id).name)).map(|it| it.key).collect()
     }
 
-    /// The live subscriptions decide what a topic is owed, and how old its messages may be from this stamp on.
-    fn apply_subscriptions(&mut self, key: TopicKey, from: Stamp, live: &Subscriptions) {
+    /// The live subscriptions decide how old a topic's messages may be from this stamp on.
+    fn limit_ages(&mut self, key: TopicKey, from: Stamp, live: &Subscriptions) {
         let id = self.voice.topic(key).id;
-        let name = &self.voice.names.entry(id).name;
-        let (join, max_age) = (live.join_point(name), live.max_ages(name).map(|it| it.1).max());
-        if let Some((topic, join)) = self.voice.topic_mut(key).zip(join) {
-            topic.lag.set_owed_from(owed_from(join));
-        }
+        let max_age = live.max_ages(&self.voice.names.entry(id).name).map(|it| it.1).max();
         max_age.into_iter().for_each(|max_age| self.voice.names.max_ages.set_from(id, from, max_age));
     }
 }

@@ -27,14 +27,14 @@ impl Lag {
         now.saturating_sub(self.fresh_at)
     }
 
-    /// The subscriptions that want it have changed, and the earliest reaches back to this time.
+    /// Nothing is owed from before this time.
     pub fn set_owed_from(&mut self, owed_from: Duration) {
         (self.owed_from, self.fresh_at) = (owed_from, self.fresh_at.max(owed_from));
     }
 
     /// A subscription that has yet to start may be owed what is this old.
     pub fn go_back(&mut self, since: Duration) {
-        (self.fresh_at, self.pending) = (self.fresh_at.min(since), None);
+        (self.owed_from, self.fresh_at, self.pending) = (self.owed_from.min(since), self.fresh_at.min(since), None);
     }
 
     /// Takes the merge's word, if it has one. `unread` is the last waiting event that the application must read first,

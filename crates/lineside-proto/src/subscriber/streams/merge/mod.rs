@@ -147,8 +147,12 @@ impl Merger {
 
     /// Whether a publisher of this name is known as a member of a feed whose merge names whatever the desk lacks of it.
     pub fn accounts_for(&self, publisher: &str) -> bool {
-        let is_member = || self.members().any(|(_, it)| it.name == publisher);
-        feed_of(publisher).and_then(|name| self.feed_named(name)).is_some_and(|it| it.is_judged() && is_member())
+        self.judges_feed_of(publisher) && self.members().any(|(_, it)| it.name == publisher)
+    }
+
+    /// The same for one that is known to be a member, though it may never have been heard here.
+    pub fn judges_feed_of(&self, member: &str) -> bool {
+        feed_of(member).and_then(|name| self.feed_named(name)).is_some_and(Feed::is_judged)
     }
 
     /// Whether, besides that, another member keeps the feed current.

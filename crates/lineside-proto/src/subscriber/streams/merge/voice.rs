@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use super::lag::Lag;
 use crate::subscriber::freshness::Notice;
 use crate::subscriber::streams::authors::{Author, Names};
-use crate::subscriber::streams::chunk::{QueuedEvent, Scope, UNDATED};
+use crate::subscriber::streams::chunk::{QueuedEvent, Scope, Spot, UNDATED};
 use crate::subscriber::streams::inbox::Inbox;
 use crate::subscriber::streams::name_table::{NameTable, TopicNames, desk_time};
 use crate::subscriber::streams::subscriptions::JoinPoint;
@@ -61,8 +61,10 @@ pub struct Voice {
     pub(super) last_unnamed: Option<(u64, Option<u64>, Cause)>,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
-    /// The same before which all has been told of any name that is not open. A new topic begins with that.
-    pub(super) unnamed_fresh_at: Duration,
+    /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
+    is_run_open: bool,
+    /// The authors of earlier runs, each with the number after its last event.
+    earlier_runs: Vec<(Author, u64)>,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,8 @@ pub(super) struct Topic {
     pub is_state: bool,
     /// The last that was told of it is its retirement. Its name may be used again, so it counts among the unnamed.
     pub is_retired: bool,
+    /// The start of a run that it has entered since its lag was last measured.
+    pub entered_at: Option<Position>,
     pub lag: Lag,
     /// Present while the desk's list lets no member publish it: where its open notice began.
     pub refused_after: Option<Position>,
@@ -116,7 +120,8 @@ impl Voice {
             epochs: Vec::new(),
             last_unnamed: None,
             began_at: Duration::MAX,
-            unnamed_fresh_at: Duration::MAX,
+            is_run_open: false,
+            earlier_runs: Vec::new(),
         };
         voice.add_name(UNNAMED, Loss::UNNAMED, TopicKind::Plain);
         voice
@@ -158,9 +163,32 @@ impl Voice {
         let mut copy = NameTable::new(self.names.source(), None, self.names.window);
         if let Some(end) = inbox.end_of(self.slot) {
             copy.update_from(&self.names);
+            self.earlier_runs.retain(|it| it.1 > inbox.position());
+            self.earlier_runs.push((inbox.author(self.slot), end));
             self.former_authors.push((inbox.author(self.slot), end, copy));
         }
         inbox.vacate(self.slot);
+    }
+
+    /// Puts an open notice in the place of a topic's last waiting messages of each earlier run. Returns the others' places.
+    pub(super) fn withdraw_from_earlier_runs(&self, topic: TopicId, inbox: &mut Inbox) -> Vec<Spot> {
+        let mut spots = Vec::new();
+        for &(author, _) in &self.earlier_runs {
+            if let Some((oldest, later)) = inbox.choose_last_of(author, topic).split_last() {
+                let (scope, first, cause) = (Scope::Stream, oldest.seq, Cause::Unsubscribed);
+                inbox
+                    .replace(oldest.spot, QueuedEvent::Loss { topic, scope, first, last: None, cause, since: UNDATED });
+                spots.extend(later.iter().map(|it| it.spot));
+            }
+        }
+        spots
+    }
+
+    fn enter(&mut self, run: u64, inbox: &mut Inbox) {
+        if run != self.run() {
+            self.end_author(inbox);
+        }
+        (self.names.epoch, self.is_announced, self.last_unnamed) = (Epoch(run), false, None);
     }
 
     fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {
@@ -198,7 +226,15 @@ impl Teller<'_, '_> {
     #[cold]
     fn tell(&mut self, event: Event<'_>) {
         match event {
-            Event::Started { subscription, .. } => {
+            Event::Started { subscription, after } => {
+                // A run that was finished before the first subscription is never announced.
+                if after.number == Position::END
+                    && !self.voice.is_run_open
+                    && !self.voice.subscriptions.values().any(|it| it.has_started)
+                    && !self.voice.is_announced
+                {
+                    self.voice.enter(after.run, self.out.inbox);
+                }
                 self.voice.subscriptions.entry(subscription).and_modify(|it| it.has_started = true);
             }
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
@@ -214,16 +250,19 @@ impl Teller<'_, '_> {
             Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
             Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
             Event::NewRun(run) => {
-                if run != self.voice.run() {
-                    self.voice.end_author(self.out.inbox);
-                }
-                (self.voice.names.epoch, self.voice.is_announced, self.voice.last_unnamed) = (Epoch(run), false, None);
+                self.voice.enter(run, self.out.inbox);
+                self.voice.is_run_open = true;
+                self.voice.topics.iter_mut().flatten().for_each(|it| it.entered_at = Some(Position::start_of(run)));
                 if !self.voice.keys.is_empty() {
                     self.announce();
                 }
             }
-            Event::Closed(_) if self.voice.is_announced => self.push_event(QueuedEvent::Closed),
-            Event::Closed(_) => {}
+            Event::Closed(_) => {
+                if self.voice.is_announced {
+                    self.push_event(QueuedEvent::Closed);
+                }
+                self.voice.is_run_open = false;
+            }
             Event::Disagreement { member, topic, position } => {
                 let has_room = self.voice.disputes.len() < MAX_DISPUTES;
                 self.voice.disputes.extend(has_room.then_some((member, topic, position.number)));
@@ -241,7 +280,7 @@ impl Teller<'_, '_> {
 
     #[inline]
     fn announce(&mut self) {
-        if !self.voice.is_announced {
+        if !self.voice.is_announced && self.voice.is_run_open {
             self.voice.is_announced = true;
             self.out.inbox.push(self.voice.slot, QueuedEvent::NewEpoch);
         }
@@ -261,7 +300,8 @@ impl Teller<'_, '_> {
             id,
             is_state,
             is_retired: false,
-            lag: Lag::new(voice.unnamed_fresh_at),
+            entered_at: None,
+            lag: Lag::default(),
             refused_after: None,
         });
         voice.keys.insert(id, key);
