@@ -83,9 +83,9 @@ impl Merge {
             return false;
         };
         let start = Position::start_of(run);
-        // After a long pause, no cursor is within a window of the present until it has caught up with the new run. So that it
-        // can do that at once, and needs no open notice, the run's first records and names get time to come.
-        if is_owed_next && deadlines.within_window.is_none_or(|due| due > end) && start > deadlines.patience_old {
+        // On entering a run, every topic is behind until it has caught up, and after a long pause it gets an open notice.
+        // So the run's first records and names get time to come.
+        if is_owed_next && start > deadlines.patience_old && !self.could_be_current(run, deadlines.now) {
             return false;
         }
         if is_owed_next && run > ended + 1 {
@@ -104,6 +104,16 @@ impl Merge {
             }
         }
         true
+    }
+
+    /// Whether every cursor would be current as soon as it entered this run.
+    fn could_be_current(&self, run: u64, now: Duration) -> bool {
+        let (Some(due), start) = (self.due(now), Position::start_of(run)) else { return false };
+        due <= start
+            || self.members.iter().any(|member| {
+                let topics = self.topics.iter().filter(|it| it.is_wanted).map(|it| it.progress_of(member));
+                topics.chain([member.unlisted()]).all(|it| it.and_then(|it| member.range_end(it, start)) >= Some(due))
+            })
     }
 
     fn next_known_run(&self, deadlines: &Deadlines) -> Option<u64> {

@@ -258,7 +258,7 @@ impl Topic {
     }
 
     #[inline]
-    fn progress_of(&self, member: &Member) -> Option<Progress> {
+    pub fn progress_of(&self, member: &Member) -> Option<Progress> {
         match self.track(member.id) {
             Some(track) => Some(track.progress.unwrap_or(Progress::UNPLACED)),
             None => member.unlisted(),

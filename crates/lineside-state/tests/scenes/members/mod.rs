@@ -155,7 +155,10 @@ fn members_that_differ_about_a_number_raise_an_alarm_and_the_key_is_disputed() {
     (world.members[1].wrong_about, world.members[1].lag_ms, world.every_ms) = (number, 10, u64::MAX);
     world.made_at.push(world.bus.ms);
     world.run(100);
-    assert_eq!(world.take_notices(), [format!("disagreement feed/1 {number}"), format!("keys differ feed/1 {number}")]);
+    assert_eq!(
+        world.take_notices(),
+        [format!("disagreement feed/1 {number}"), format!("keys differ feed/1 {number}"), "stale".into()]
+    );
     assert_eq!(
         world.bus.get(world.screens[0].node, STATE, &format!("K{}", number % 7)),
         Some((number.to_string(), false))
