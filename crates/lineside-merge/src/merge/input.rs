@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use super::cursor::Gap;
 use super::member::{Catalog, Member, Progress};
 use super::state::{Alignment, align, empty_from};
 use super::topic::{Topic, Track, held_cost};
 use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
-use crate::{Basis, Event, Kind, MemberId, Pledge, Position, Record, Sink, TopicKey};
+use crate::{Basis, Cause, Event, Kind, MemberId, Pledge, Position, Record, Sink, Subject, TopicKey};
 
 impl Merge {
     /// Adds a member's epoch, unless it is known. The merge ignores a member until it has joined, and one that gives the
@@ -183,6 +184,24 @@ impl Merge {
     pub fn interrupt(&mut self, key: TopicKey, sink: &mut impl Sink) {
         if let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) {
             topic.jump_to(topic.cursor.at, sink);
+        }
+    }
+
+    /// For a state topic whose reader would rather have a snapshot than the backlog: passes over all that this member has
+    /// read, with a [`Cause::TooOld`] notice. Every member's stream must then be placed again.
+    pub fn skip_backlog(&mut self, id: MemberId, key: TopicKey, sink: &mut impl Sink) {
+        let read = self
+            .member(id)
+            .filter(|it| it.run == self.delivery.run)
+            .and_then(|it| Some(it.position(it.pledge.through()?)));
+        let Some((topic, read)) = self.topics.get_mut(key).filter(|it| it.is_wanted).zip(read) else { return };
+        // A notice never names a record that has been taken.
+        let through = topic.first_held().map_or(read, |held| read.min(Position::new(held.run, held.number - 1)));
+        if topic.cursor.at.run == read.run && topic.cursor.at < through {
+            topic.cursor.give_up(Subject::Topic(key), Gap { through, may_fill: true, cause: Cause::TooOld }, sink);
+            topic.last_told = through;
+            topic.tracks.iter_mut().for_each(|track| track.progress = None);
+            topic.jump_to(through, sink);
         }
     }
 

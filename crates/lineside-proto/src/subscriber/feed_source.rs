@@ -103,6 +103,17 @@ impl Subscriber {
         self.desk.reader(now, slot).is_some_and(|mut reader| reader.offer_snapshot(stream, span))
     }
 
+    /// As [`skip_backlog`](Self::skip_backlog), for the feed's topic that this topic of a member's carries.
+    pub fn skip_feeds_backlog(&mut self, now: Instant, member: Epoch, topic: TopicId) {
+        if let Some(&slot) = self.slots.get(&member)
+            && let Some(stream) = self.feeds[slot].as_ref().and_then(|it| it.directory().stream_of(topic))
+            && let Some(mut reader) = self.desk.reader(now, slot)
+        {
+            reader.skip_backlog(stream);
+            self.monitor.survey_by(now);
+        }
+    }
+
     /// The watcher has missed changes of a feed's topic that the merge had delivered, so the topic is out of step.
     pub fn interrupt(&mut self, now: Instant, topic: TopicId) {
         let mut sink = self.desk.sink();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lineside_proto::member::{MAX_NUMBER, feed_of};
-use lineside_proto::{Disagreement, Instant, Loss, Message, Retired, Source, Step, StepChange, Subscriber};
+use lineside_proto::{Cause, Disagreement, Instant, Loss, Message, Retired, Source, Step, StepChange, Subscriber};
 
 use super::alarms::Alarm;
 use super::audit::Audit;
@@ -125,10 +125,12 @@ impl Watches {
         if loss.last.is_some() {
             self.with_topic((loss.source.publisher, loss.stream), |this, topic| {
                 if topic.run == loss.source.epoch {
-                    (topic.calm_until, _) = (now + CALM_AFTER_LOSS, topic.set_progress(Progress::Broken));
-                    let is_shown = |slot: usize| this.table.streams[slot].replica.version().is_some();
-                    this.losses +=
-                        u64::from(topic.slot.is_some_and(|it| this.table.streams.contains(it) && is_shown(it)));
+                    let is_chosen = loss.cause == Cause::TooOld;
+                    topic.calm_until = if is_chosen { now } else { now + CALM_AFTER_LOSS };
+                    topic.set_progress(Progress::Broken);
+                    let is_shown =
+                        this.slot_of(topic).is_some_and(|it| this.table.streams[it].replica.version().is_some());
+                    this.losses += u64::from(is_shown && !is_chosen);
                     this.lapse_topic(now, topic, Lapse::Loss);
                 }
             });

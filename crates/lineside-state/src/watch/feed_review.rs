@@ -12,7 +12,7 @@ use super::freshness::lag_of;
 use super::parts::Watches;
 use super::roster::{Holder, is_given_up, is_running};
 use super::stream::Stream;
-use super::update::Lapse;
+use super::update::{Lapse, Pace};
 use super::view::Standing;
 
 /// A feed as one review finds it.
@@ -94,6 +94,7 @@ impl Watches {
                 Wish::Summary(member, topic, since) => subscriber.want_end_of_snapshot(now, member, topic, since),
                 Wish::Offer(member, topic) => _ = subscriber.offer_snapshot(now, member, topic),
                 Wish::GiveUp(member, topic) => subscriber.want_snapshot(now, member, topic, None),
+                Wish::SkipBacklog(member, topic) => subscriber.skip_feeds_backlog(now, member, topic),
                 Wish::Interrupt(topic) => subscriber.interrupt(now, topic),
             }
         }
@@ -212,6 +213,9 @@ impl Watches {
         } else if let Some(slot) = topic.slot {
             let stream = &mut self.table.streams[slot];
             stream.merged.iter_mut().for_each(|it| it.reached = cursor);
+            if self.pace == Pace::Latest && subscriber.counters().backlog_messages > 0 {
+                wishes.extend(skip_of_backlog(now, subscriber, survey, topic, stream));
+            }
             if stream.arrivals.is_some() && stream.is_in_step() {
                 stream.known_until = feed.lag_at(now, cursor).map_or(stream.known_until, |lag| now - lag);
             }
@@ -282,4 +286,25 @@ impl Watches {
             }
         }
     }
+}
+
+/// Only the latest values are wanted, so a topic that is stale gives up its backlog, if a snapshot is smaller than what
+/// the desk lacks of every live member.
+fn skip_of_backlog(
+    now: Instant,
+    subscriber: &Subscriber,
+    Survey { feed, live, .. }: Survey<'_, '_>,
+    topic: &FeedTopic,
+    stream: &Stream,
+) -> Option<Wish> {
+    let state_bytes = match &topic.progress {
+        Progress::InStep => stream.replica.bytes(),
+        Progress::Joining(join) => join.whole.map(|_| join.bytes())?,
+        Progress::Broken => return None,
+    };
+    let own_topics = live.iter().filter_map(|it| Some((it, feed.open_topic_of(it.source().epoch, topic.id)?)));
+    let (from, own) = own_topics.min_by_key(|&(from, own)| from.backlog(own))?;
+    let is_stale = || lag_of(now, subscriber, stream).is_none_or(|lag| lag >= subscriber.behind_after());
+    (stream.is_worth_skipping(from.backlog(own), state_bytes) && is_stale())
+        .then(|| Wish::SkipBacklog(from.source().epoch, own))
 }

@@ -84,6 +84,7 @@ pub(super) enum Wish {
     Offer(Epoch, TopicId),
     GiveUp(Epoch, TopicId),
     Interrupt(TopicId),
+    SkipBacklog(Epoch, TopicId),
 }
 
 #[derive(Debug)]

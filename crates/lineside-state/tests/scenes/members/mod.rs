@@ -2,6 +2,7 @@
 
 mod beginnings;
 mod changeovers;
+mod keys;
 mod restarts;
 mod rewinds;
 mod runs;

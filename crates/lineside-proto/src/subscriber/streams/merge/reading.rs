@@ -230,6 +230,15 @@ impl Reader<'_> {
         self.linked(stream).is_some_and(|(id, link)| self.feed.merge.offer_snapshot(id, link.key, since, through))
     }
 
+    /// The watcher would rather have a snapshot than all that this member has read of a stream's topic.
+    pub fn skip_backlog(&mut self, stream: StreamId) {
+        if let Some((id, link)) = self.linked(stream) {
+            self.feed.review_by(self.out.now);
+            let (merge, mut teller) = self.feed.teller(&mut self.out);
+            merge.skip_backlog(id, link.key, &mut teller);
+        }
+    }
+
     /// Takes the member's word on where to begin, and says whether the stream must go on from there.
     pub fn place(&mut self, stream: StreamId, placed: &Placed) -> bool {
         let Some((id, link)) = self.linked(stream) else { return false };
