@@ -52,6 +52,8 @@ pub struct Judge {
     doubted: Vec<Option<Position>>,
     /// When the application first looked at each name after its latest open notice.
     doubted_at: Vec<Option<Tick>>,
+    /// For each name, how far the source had got when a subscription to it ended that was more patient than the rest.
+    patient_through: Vec<Position>,
     /// Whether any subscription to each name has had a `max_age`.
     had_max_age: Vec<bool>,
 }
@@ -67,6 +69,7 @@ impl Judge {
             announced: Vec::new(),
             doubted: vec![None; count],
             doubted_at: vec![None; count],
+            patient_through: vec![Position::ORIGIN; count],
             had_max_age: vec![false; count],
         }
     }
@@ -98,7 +101,14 @@ impl Judge {
 
     /// Judges an item as the application reads it.
     pub fn read(&mut self, source: &Source, item: Item) -> Verdict {
+        let is_end = matches!(item, Item::Unsubscribed { .. });
+        let limits = Vec::from_iter((0..self.replicas.len()).filter(|_| is_end).map(|name| self.max_age(name)));
         self.accounts.read(source, item)?;
+        for (name, before) in limits.into_iter().enumerate() {
+            if self.max_age(name).is_some_and(|limit| before.is_none_or(|before| before > limit)) {
+                self.patient_through[name] = source.top();
+            }
+        }
         let scale = self.accounts.scale;
         match item {
             Item::Subscribed(request) => {
@@ -192,8 +202,14 @@ impl Judge {
         }
     }
 
+    /// That of the most patient subscription.
+    fn max_age(&self, name: Name) -> Option<Tick> {
+        self.accounts.wanting(name).try_fold(0, |longest, it| Some(longest.max(it.request.max_age?)))
+    }
+
+    /// A gap waits for as long as any subscription allows that was owed it, even one that has ended.
     fn check_max_age(&self, now: Tick, name: Name, view: View) -> Verdict {
-        let limit = self.accounts.wanting(name).try_fold(0, |longest, it| Some(longest.max(it.request.max_age?)));
+        let limit = self.max_age(name).filter(|_| view.handed >= Some(self.patient_through[name]));
         let has_started = self.accounts.wanting(name).all(|it| it.start.is_some());
         let is_held = |position: Position| position.run == self.accounts.run && Some(position) > view.handed;
         let oldest = self.taken[name].iter().filter(|it| is_held(*it.0)).map(|it| *it.1).min();

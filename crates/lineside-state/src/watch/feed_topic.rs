@@ -249,7 +249,7 @@ impl FeedTopic {
                 // Both began with no keys, and the merge has compared every change since.
                 if self.began_empty && first_lists.iter().any(|&(it, count)| it == member && topic.0 >= count) {
                     self.audit.judge(now, member, self.number, true);
-                } else if self.audit.may_ask(now) && feed.has_read(member, self.number) {
+                } else if self.audit.may_ask(now) && feed.has_read(member, 0) {
                     unasked.push((member, topic));
                 }
             } else if feed.shows_empty(member, self.id, self.number) {
