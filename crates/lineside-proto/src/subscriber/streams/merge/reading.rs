@@ -49,7 +49,8 @@ impl Reader<'_> {
         }
         (self.member.id, self.member.clock, *self.joins) = (Some(id), clock, id.0 + 1);
         self.feed.note_join(id, epoch);
-        self.pass_on_pledge();
+        // Those from before its answer show how far the source had got then.
+        (0..self.member.pledges.len()).for_each(|index| self.pass_on(index));
     }
 
     pub fn leave(&mut self) {
@@ -63,7 +64,11 @@ impl Reader<'_> {
 
     /// Gives the merge the member's latest pledge.
     pub fn pass_on_pledge(&mut self) {
-        let Some((id, (pledge, _))) = self.member.id.zip(self.member.pledges.back()) else { return };
+        self.pass_on(self.member.pledges.len().saturating_sub(1));
+    }
+
+    fn pass_on(&mut self, index: usize) {
+        let Some((id, (pledge, _))) = self.member.id.zip(self.member.pledges.get(index)) else { return };
         let (now, sent_at) = (desk_time(self.out.now), self.member.time_of(self.out.now, pledge.uptime));
         let (merge, mut teller) = self.feed.teller(&mut self.out);
         merge.hear(now, id, sent_at.min(now), pledge, &mut teller);
