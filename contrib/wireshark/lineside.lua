@@ -41,6 +41,7 @@ local layouts = {
             [22] = "shadow_speed number", [23] = "linger_step number", [24] = "is_merged flag", [25] = "is_hurried flag",
             [26] = "scope text", [27] = "other_scope text", [28] = "others_on_host number",
             [40] = "digest Digest",
+            [50] = "is_stalling flag",
         },
     },
     Boot = { "boot_id tag", "born_after time" },

@@ -106,7 +106,7 @@ impl Subscriber {
         let own_queue = self.desk.unread.review();
         if !self.desk.controller.has_just_stopped() {
             let is_at_edge = self.desk.swamp.is_at_edge(now, self.desk.counters.messages_lost);
-            signs.queue = signs.queue.max(if is_at_edge { own_queue.0 } else { own_queue.if_long() });
+            signs.queue = signs.queue.max(if is_at_edge { own_queue.wait } else { own_queue.if_lasting() });
         }
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);

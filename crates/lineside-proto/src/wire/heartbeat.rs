@@ -96,6 +96,8 @@ layout! {
         28 => pub others_on_host: u16,
         /// Present in a beat that has no list: how far the streams have got.
         40 => pub digest: Option<Digest<'a>>,
+        /// It has lately had to wait for a core, so its packets may leave well after the time that they state.
+        50 => pub is_stalling: bool,
     }
 }
 

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lineside_proto::wire::Body;
-use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, NOW, Node, ms, unnamed};
@@ -331,10 +330,7 @@ fn unsent_after_repeated_stops(longest_stop_ms: u64) -> usize {
 
 #[test]
 fn repeated_stops_of_over_50_ms_do_not_leave_a_publisher_seconds_behind_its_feed() {
-    let bug = KnownBug::new("Repeated stalls of over 50 ms leave a publisher seconds behind its feed");
-    bug.breaks("over a second behind", 1).in_script(|| {
-        let [short, long] = [40, 100].map(unsent_after_repeated_stops);
-        assert!(short < 250_000, "even short stops leave {short} bytes");
-        assert!(long < 1_000_000, "over a second behind, with {long} bytes");
-    });
+    let [short, long] = [40, 100].map(unsent_after_repeated_stops);
+    assert!(short < 250_000, "even short stops leave {short} bytes");
+    assert!(long < 1_000_000, "over a second behind, with {long} bytes");
 }

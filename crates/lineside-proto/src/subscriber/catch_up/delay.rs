@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::controller::Controller;
 use super::jitter::{Jitter, Spread};
+use super::send_stalls::SendStalls;
 use crate::Instant;
 use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, HOPELESS_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
 
@@ -66,6 +67,7 @@ pub struct Delay {
     /// The same, at worst in this step.
     most: i64,
     jitter: Jitter,
+    pub stalls: SendStalls,
     /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
     pub is_narrow: bool,
     is_overflowing: bool,
@@ -102,6 +104,7 @@ impl Delay {
             least: i64::MAX,
             most: i64::MIN,
             jitter: Jitter::default(),
+            stalls: SendStalls::default(),
             is_narrow: false,
             is_overflowing: false,
             delay: Duration::ZERO,
@@ -126,6 +129,9 @@ impl Delay {
     pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) -> bool {
         let stamp = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
         let delay = (arrived_at.as_nanos() as i64).saturating_sub(stamp);
+        self.stalls.hear(arrived_at, sent_at);
+        let unqueued = self.base.saturating_add(self.usual.as_nanos() as i64);
+        let delay = delay.saturating_sub(self.stalls.allowance().as_nanos() as i64).max(delay.min(unqueued));
         self.least = self.least.min(delay);
         // Queues keep their order, so one that was overtaken has waited somewhere else.
         if overtaken_by < STANDING_QUEUE {

@@ -107,7 +107,7 @@ impl Swamp {
 
     /// Ends a step.
     pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
-        let step = Tally { time, had_queue: own_queue.0 > STANDING_QUEUE * 2, ..std::mem::take(&mut self.step) };
+        let step = Tally { time, had_queue: own_queue.wait > STANDING_QUEUE * 2, ..std::mem::take(&mut self.step) };
         let own_queue = own_queue.if_long();
         if step.dropped > 0.0 {
             self.lasts_until = now + LIMIT_LASTS;

@@ -9,14 +9,24 @@ use crate::time::ms;
 /// A desk that waits for a core now and then has shorter waits than this, and still has time to spare.
 const LONG_WAIT: Duration = ms(50);
 
-/// How long datagrams have waited in a step in which the desk's sockets were never empty. Otherwise it is zero.
+/// The queue in a desk's own sockets.
 #[derive(Debug, Default, Clone, Copy)]
-pub struct OwnQueue(pub Duration);
+pub struct OwnQueue {
+    /// How long datagrams have waited in a step in which the sockets were never empty. Otherwise it is zero.
+    pub wait: Duration,
+    /// The same for the step before.
+    earlier_wait: Duration,
+}
 
 impl OwnQueue {
     /// Zero unless it shows that the desk is sent more than it can handle.
     pub fn if_long(self) -> Duration {
-        if self.0 < LONG_WAIT { Duration::ZERO } else { self.0 }
+        if self.wait < LONG_WAIT { Duration::ZERO } else { self.wait }
+    }
+
+    /// The same, if it has outlasted a step. One wait for a core leaves a long queue too, but that is soon read.
+    pub fn if_lasting(self) -> Duration {
+        if self.earlier_wait < LONG_WAIT { Duration::ZERO } else { self.if_long() }
     }
 }
 
@@ -25,6 +35,7 @@ pub struct Unread {
     /// The longest waits in the last step and in this one. Absent while the sockets are known to be empty.
     longest_waits: Option<[Duration; 2]>,
     was_drained_in_step: bool,
+    queue: OwnQueue,
 }
 
 impl Unread {
@@ -52,6 +63,24 @@ impl Unread {
     pub fn review(&mut self) -> OwnQueue {
         let [_, wait] = self.longest_waits.unwrap_or_default();
         self.longest_waits = self.longest_waits.map(|_| [wait, Duration::ZERO]);
-        OwnQueue(if std::mem::take(&mut self.was_drained_in_step) { Duration::ZERO } else { wait })
+        let wait = if std::mem::take(&mut self.was_drained_in_step) { Duration::ZERO } else { wait };
+        self.queue = OwnQueue { wait, earlier_wait: self.queue.wait };
+        self.queue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_is_a_lasting_queue_only_if_the_sockets_stay_unread_for_a_second_step() {
+        let mut unread = Unread::default();
+        let lasting = [false, true, false, false].map(|is_drained| {
+            unread.note_datagram(ms(60));
+            is_drained.then(|| unread.note_drained());
+            unread.review().if_lasting()
+        });
+        assert_eq!(lasting, [0, 0, 0, 60].map(ms));
     }
 }

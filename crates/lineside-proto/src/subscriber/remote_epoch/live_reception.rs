@@ -264,7 +264,8 @@ impl LiveReception {
                 self.calm.note_trouble(now, bench.rng);
             }
             // A repair will wait in the queue as it is now.
-            self.backoff.delay = self.calm.hear(desk.came_at, header.sent_at, is_new_gap, bench.rng);
+            let stall = catch_up.delay.stalls.allowance();
+            self.backoff.delay = self.calm.hear(desk.came_at, (header.sent_at, stall), is_new_gap, bench.rng);
             // Unicast repair is elastic too. Once a path has been full, its room is left to the shadows until they have done.
             // Where even the cheapest lanes are a tight fit, symbols mend all who are behind it for less.
             let is_scarce = self.calm.is_tight(now, self.step.is_longest()) || controller.are_shadows_in_use();
