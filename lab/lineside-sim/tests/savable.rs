@@ -42,6 +42,11 @@ fn a_long_cut_on_a_lossy_path_that_jitters_is_soon_made_up() {
 }
 
 #[test]
+fn a_long_cut_that_leaves_a_bad_cable_behind_is_soon_made_up() {
+    assert_made_up("bad-cable", 2.5);
+}
+
+#[test]
 fn a_long_cut_on_a_path_that_keeps_stalling_is_soon_made_up() {
     assert_made_up("stalling-cut", 3.0);
 }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::baseline::{Baseline, Estimate, FAULTY_LOSS, Sample};
 use super::signs::Signs;
 use crate::Instant;
 use crate::tuning::{
@@ -63,6 +64,7 @@ pub struct Loss {
     excess_losses: f64,
     /// The same, of those beyond heavy loss.
     heavy_losses: f64,
+    baseline: Baseline,
     /// The greatest speed that has been cut for light loss since it began to fetch.
     lossy_from: f64,
 }
@@ -82,6 +84,7 @@ impl Loss {
             hopeless_since: Instant::NEVER,
             excess_losses: 0.0,
             heavy_losses: 0.0,
+            baseline: Baseline::default(),
             lossy_from: 0.0,
         }
     }
@@ -152,6 +155,7 @@ impl Loss {
             self.recent_loss = self.recent_loss.min((self.recent_loss * CUT).max(self.usual_loss));
             self.excess_losses = (self.excess_losses - 1.0).max(0.0);
         }
+        self.measure_baseline(now, Sample { sent, lost, speed: load.speed }, signs, load.is_policed);
         self.heavy_losses =
             (self.heavy_losses + lost - sent * (HEAVY_LOSS + LOSS_MARGIN)).clamp(0.0, HEAVY_PROOF * 2.0);
         let explained = sent * (self.usual_loss + self.loss_margin());
@@ -195,6 +199,25 @@ impl Loss {
         Finding { is_lossy: self.excess_losses >= if self.is_heavy() { proof / 2.0 } else { proof }, is_natural }
     }
 
+    /// Takes for usual what the path loses as a large debt begins.
+    fn measure_baseline(&mut self, now: Instant, sample: Sample, signs: &Signs, is_policed: bool) {
+        let has_waits = signs.any_queue > STANDING_QUEUE || signs.mean_wait >= EMPTY_QUEUE;
+        if self.is_half_proven() {
+            self.baseline.note_excess(now, sample.speed, has_waits);
+        }
+        if !signs.has_large_debt {
+            self.baseline.restart();
+        } else if !has_waits
+            && !is_policed
+            && let Some(Estimate { mean, deviation }) = self.baseline.measure(now, sample, self.usual_loss)
+        {
+            let most = if mean - deviation > MOST_CHANCE_LOSS { FAULTY_LOSS } else { MOST_CHANCE_LOSS };
+            self.usual_loss = (mean + deviation).min(most).max(self.usual_loss);
+            self.recent_loss = mean.min(self.usual_loss);
+            (self.former_loss.0, self.excess_losses) = ([self.usual_loss; 2], 0.0);
+        }
+    }
+
     /// At the most that is put down to chance it reaches to heavy loss. Anything between could never be learnt.
     fn loss_margin(&self) -> f64 {
         let margins = 1.0 + (self.usual_loss / MOST_CHANCE_LOSS).powi(4).min(1.0);
@@ -204,6 +227,11 @@ impl Loss {
     /// So many excess losses are no chance. The more a path loses by nature, the more that varies.
     fn proof_of_loss(&self) -> f64 {
         EXCESS_LOSSES * (self.usual_loss * (1.0 - self.usual_loss) / (self.usual_loss / 4.0 + LOSS_MARGIN)).max(1.0)
+    }
+
+    /// Whether the present debt was already losing packets at a low speed.
+    pub(super) fn began_lossy(&self) -> bool {
+        self.baseline.is_lossy()
     }
 
     /// In this step so far.

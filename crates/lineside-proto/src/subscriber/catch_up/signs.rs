@@ -33,6 +33,8 @@ pub struct Signs {
     pub divisor: f64,
     /// The speed that would pay a debt in time, if its link is known to have room for that.
     pub floor: f64,
+    /// The speed that would pay a debt in time. It is zero behind a link that is known to be narrow.
+    pub needed: f64,
     /// The speed of desks that may share its link, and can see more of it.
     pub ceiling: Option<f64>,
 }
