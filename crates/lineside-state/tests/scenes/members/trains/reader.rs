@@ -202,7 +202,9 @@ impl Reader {
             count += 1;
         }
         subscriber.consume_events(count);
-        self.missed_from.take_if(|_| count == waiting);
+        // A run is announced only with its first topic, which may be long after.
+        let is_in_run = self.epochs > 0 && !self.judge.accounts.is_closed;
+        self.missed_from.take_if(|_| count == waiting && is_in_run);
         count == waiting
     }
 
@@ -336,9 +338,10 @@ impl Reader {
         let (truth, parting) = (&source.truth, std::mem::take(&mut self.parting));
         let mut going_on = Vec::new();
         for &(name, has_stopped) in names {
+            let latest = self.judge.accounts.latest_start(truth, name);
             let account = &mut self.judge.accounts.names[name];
             if !has_stopped {
-                going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from));
+                going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from.or(latest)));
                 continue;
             }
             (account.is_open, self.tails[name]) = (false, None);
@@ -354,10 +357,11 @@ impl Reader {
         let stale_at = ms.saturating_sub(SCALE.stale_after);
         let stale_through = if self.epochs > 0 { truth.top_at(stale_at) } else { Position::ORIGIN };
         self.judge.read(truth, Item::Unsubscribed { id: ended.id, stale_through })?;
+        // A name that goes on keeps its place, even if the rewind of the subscription that is left has yet to begin.
         for (name, is_open, owed_from) in going_on {
             let latest = self.judge.accounts.latest_start(truth, name);
             let account = &mut self.judge.accounts.names[name];
-            (account.is_open, account.owed_from) = (is_open, owed_from.and(owed_from.max(latest)));
+            (account.is_open, account.owed_from) = (is_open, owed_from.max(latest));
         }
         Ok(())
     }
