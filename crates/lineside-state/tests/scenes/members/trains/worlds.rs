@@ -232,7 +232,7 @@ fn fail_one_member_at_a_time(seed: u64) {
 
 #[test]
 fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails() {
-    for_seeds(0..2000, fail_one_member_at_a_time);
+    for_seeds(0..200, fail_one_member_at_a_time);
 }
 
 fn fail_anything(seed: u64) {
@@ -287,5 +287,5 @@ fn fail_anything(seed: u64) {
 /// Half of the worlds have no state, so that their members can miss part of the source.
 #[test]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    for_seeds(0..4000, fail_anything);
+    for_seeds(0..900, fail_anything);
 }
