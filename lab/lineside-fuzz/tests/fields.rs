@@ -538,7 +538,7 @@ fn act_as_member(now: Instant, publisher: &mut Publisher, keeper: &mut Keeper, d
     let (value, mut change) = (vec![7; [10, 300, 5000][dice.usize(..3)]], Vec::new());
     Change { key: &key, value: (dice.u8(..5) > 0).then_some(&value) }.write(&mut change);
     // Only one without state may jump.
-    let keeps_state = publisher.epoch().0 % 4 > 0 && dice.bool();
+    let keeps_state = !publisher.epoch().0.is_multiple_of(4) && dice.bool();
     let name = format!("{}.{name}", if keeps_state { "s" } else { "a" });
     let topic = if keeps_state { keeper.declare(now, publisher, &name) } else { publisher.declare(now, &name) }?;
     match dice.u16(..6000) {
