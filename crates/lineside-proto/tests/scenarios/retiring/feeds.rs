@@ -214,12 +214,14 @@ fn a_backlog_keeps_its_topic_behind_until_the_application_has_read_it() {
     bus.run(ms(100));
     told(&mut bus, desk);
     bus.crash(b);
-    bus.pause(a);
+    let (publisher, now) = bus.publisher(a);
+    publisher.note_source_gone(now).unwrap();
     bus.run(ms(2000));
     let warnings = story(&mut bus, desk);
     assert!(warnings.contains(&"behind t".to_owned()), "{warnings:?}");
-    bus.resume(a);
     publish(&mut bus, a, "t", &[2, 3], false);
+    let (publisher, now) = bus.publisher(a);
+    publisher.note_alive(now);
     bus.run(ms(150));
     let is_behind = |bus: &mut Bus| {
         let (subscriber, now) = bus.subscriber(desk);
