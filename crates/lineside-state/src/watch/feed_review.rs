@@ -244,11 +244,14 @@ impl Watches {
                 }
             }
             // A topic with no keys and no event is shown for as long as some member has declared it.
-            Some(stream) if !topic.has_changed && stream.replica.values().is_empty() => {
-                if !live.is_empty() && !topic.is_declared(now, feed, members, true) {
-                    self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
-                    self.remove_topics_stream(now, topic, Lapse::Retired);
-                }
+            Some(stream)
+                if !topic.has_changed
+                    && stream.replica.values().is_empty()
+                    && !live.is_empty()
+                    && !topic.is_declared(now, feed, members, true) =>
+            {
+                self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
+                self.remove_topics_stream(now, topic, Lapse::Retired);
             }
             None if topic.audit.may_ask(now) && topic.is_declared(now, feed, members, false) => {
                 _ = self.show(now, names, topic)
