@@ -37,6 +37,8 @@ pub struct Reader {
     missed_from: Option<u64>,
     /// The notices of the call to `unsubscribe` that is being read.
     parting: Vec<(Option<Name>, Position)>,
+    /// By name, the last loss or retirement that waited at that call. The messages before it are not withdrawn.
+    kept_through: Vec<Position>,
     /// Trains and their numbers.
     pub delivered: BTreeSet<(usize, u64)>,
     /// Each notice's topic, the position before its first, and its last.
@@ -59,7 +61,8 @@ pub fn enforce(verdict: Verdict, node: usize, ms: u64) {
 }
 
 pub fn scale_of(bus: &Bus) -> Scale {
-    Scale { window: bus.settings.window.as_millis() as u64, ..SCALE }
+    // A notice is given at the first review after its window, and read at the next look.
+    Scale { window: bus.settings.window.as_millis() as u64 + (MOST_LAG_MS - SCALE.behind_after), ..SCALE }
 }
 
 /// The oracle's patterns are prefixes.
@@ -82,6 +85,7 @@ impl Reader {
             tails: vec![None; SCALE.names.len()],
             missed_from: None,
             parting: Vec::new(),
+            kept_through: vec![Position::ORIGIN; SCALE.names.len()],
             delivered: BTreeSet::new(),
             notices: Vec::new(),
             epochs: 0,
@@ -138,6 +142,16 @@ impl Reader {
         let (now, ms) = (bus.now(), bus.ms);
         SHOWS_ALL.then(|| println!("{ms} desk {} ends {id:?}", self.node));
         assert!(bus.desk(self.node).subscriber.unsubscribe(now, id));
+        self.kept_through.fill(Position::ORIGIN);
+        for event in bus.desk(self.node).subscriber.events(now) {
+            let (from, topic, number) = match event {
+                Event::Retired(it) => (it.source, it.topic, it.seq.0),
+                Event::Loss(it) if it.stream != Loss::UNNAMED => (it.source, it.stream, it.first.0),
+                _ => continue,
+            };
+            let kept = &mut self.kept_through[name_of(topic)];
+            *kept = Position::new(from.epoch.0, number).max(*kept);
+        }
         let accounts = &mut self.judge.accounts;
         let ended = accounts.subscriptions.iter().find(|it| it.request.id.0 == id.0).unwrap().request;
         let names = Vec::from_iter(SCALE.matching(ended.pattern).map(|it| (it, accounts.wanting(it).count() == 1)));
@@ -212,7 +226,8 @@ impl Reader {
         match event {
             Event::Message(it) if it.source.publisher == "feed" => {
                 let origin = origin_of(Change::of(&it).map_or(it.payload, |it| it.value.unwrap()));
-                let is_warned = self.is_behind(it.topic) || self.is_behind(Loss::UNNAMED);
+                let has_stopped = self.judge.accounts.names[name_of(it.topic)].stops_unread > 0;
+                let is_warned = has_stopped || self.is_behind(it.topic) || self.is_behind(Loss::UNNAMED);
                 require!(is_warned || it.age.as_millis() as u64 <= MOST_LAG_MS, OldButCurrent, it);
                 self.delivered.insert(origin);
                 self.deliver(source, it.topic, Position::new(it.source.epoch.0, it.seq.0), Some(body_of(origin)))?;
@@ -264,7 +279,10 @@ impl Reader {
             name,
             Position::new(position.run, position.number.saturating_sub(1)),
         );
+        let stops = self.judge.accounts.names[name].stops_unread;
+        self.judge.accounts.names[name].stops_unread = if position <= self.kept_through[name] { 0 } else { stops };
         self.judge.read(&source.truth, Item::Delivered { name, position, body, member: MemberId(0) })?;
+        self.judge.accounts.names[name].stops_unread = stops;
         (self.judge.accounts.names[name].is_open, self.tails[name]) = (body.is_some(), None);
         Ok(())
     }
@@ -309,6 +327,7 @@ impl Reader {
                 {
                     self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after)));
                 }
+                let after = if name.is_none() && after.number == 0 { Position::ORIGIN } else { after };
                 self.judge.read(truth, Item::OpenLoss { about, after, cause: Why::Stalled })?;
                 if is_of_runs {
                     self.miss_runs(source, run);
