@@ -3,11 +3,13 @@
 use std::io;
 
 use fixedbitset::FixedBitSet;
+use lineside::transport::BATCH;
 use lineside_workload::Nanos;
 use zerocopy::little_endian::{I64, U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::packet::{Endpoint, Label, Packet, Reach, Recipient};
+use crate::clock;
+use crate::packet::{Endpoint, Label, Packet, Reach, Recipient, wrapping_micros};
 
 /// A bundle fits one packet of a network with an MTU of 60,000. On others the kernel fragments it.
 pub(crate) const MAX_BUNDLE_BYTES: usize = 59_000;
@@ -32,6 +34,8 @@ struct BundleHeader {
     sender: U16,
     /// How many packets went this way earlier, so that the receiver can count those that did not arrive.
     packets_before: U32,
+    /// When a bundle of packets was sent, by its machine's monotonic clock, in microseconds that wrap.
+    posted_us: U32,
 }
 
 const PACKETS: u8 = 0xF1;
@@ -53,7 +57,7 @@ impl Sender {
             Self::Port => FROM_PORT,
             Self::Switch(index) => index as u16,
         };
-        BundleHeader { kind, sender: sender.into(), packets_before: packets_before.into() }
+        BundleHeader { kind, sender: sender.into(), packets_before: packets_before.into(), posted_us: U32::ZERO }
     }
 }
 
@@ -83,7 +87,11 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<(Sender, Bundle<'_>)> {
         index => Sender::Switch(index.into()),
     };
     let bundle = match header.kind {
-        PACKETS => Bundle::Packets(Packets { before: header.packets_before.get(), rest: body }),
+        PACKETS => Bundle::Packets(Packets {
+            before: header.packets_before.get(),
+            posted_us: header.posted_us.get(),
+            rest: body,
+        }),
         GROUPS => Bundle::Groups(<[U16]>::ref_from_bytes(body).ok()?.iter().map(|group| group.get().into()).collect()),
         GREETING => {
             let (sent_at, body) = I64::read_from_prefix(body).ok()?;
@@ -118,6 +126,7 @@ pub(crate) fn detour(sender: Sender, to: usize, datagram: &[u8]) -> Vec<u8> {
 #[derive(Clone)]
 pub(crate) struct Packets<'a> {
     before: u32,
+    pub(crate) posted_us: u32,
     rest: &'a [u8],
 }
 
@@ -169,6 +178,7 @@ pub(crate) struct Outbox {
     bytes: Vec<u8>,
     starts: Vec<(usize, u64)>,
     packets_so_far: u32,
+    most_in_a_bundle: u64,
 }
 
 /// What became of the contents of an [`Outbox`].
@@ -183,13 +193,21 @@ pub(crate) struct Posted {
 
 impl Outbox {
     pub(crate) fn new(sender: Sender) -> Self {
-        Self { sender, bytes: Vec::new(), starts: Vec::new(), packets_so_far: 0 }
+        Self { sender, bytes: Vec::new(), starts: Vec::new(), packets_so_far: 0, most_in_a_bundle: u64::MAX }
+    }
+
+    /// A port hands over whole bundles, and a process expects about one batch from each read. A publisher sends one batch
+    /// for each that it reads, so a bundle of hundreds of requests would starve its sending as no real socket does.
+    pub(crate) fn to_port(switch: usize) -> Self {
+        Self { most_in_a_bundle: BATCH as u64 / 2, ..Self::new(Sender::Switch(switch)) }
     }
 
     pub(crate) fn push(&mut self, Packet { label, payload }: Packet<'_>) {
         let end = self.bytes.len() + size_of::<PacketHeader>() + payload.len();
         match self.starts.last_mut() {
-            Some((start, packets)) if end - *start <= MAX_BUNDLE_BYTES => *packets += 1,
+            Some((start, packets)) if end - *start <= MAX_BUNDLE_BYTES && *packets < self.most_in_a_bundle => {
+                *packets += 1
+            }
             _ => {
                 self.starts.push((self.bytes.len(), 1));
                 self.bytes.extend_from_slice(self.sender.header(PACKETS, self.packets_so_far).as_bytes());
@@ -218,7 +236,10 @@ impl Outbox {
         let mut posted = Posted::default();
         let ends = self.starts.iter().skip(1).map(|&(start, _)| start).chain([self.bytes.len()]);
         for (&(start, packets), end) in self.starts.iter().zip(ends) {
-            match send(&self.bytes[start..end]) {
+            let bundle = &mut self.bytes[start..end];
+            let (header, _) = BundleHeader::mut_from_prefix(bundle).expect("every bundle starts with one");
+            header.posted_us.set(wrapping_micros(clock::monotonic()));
+            match send(bundle) {
                 Ok(bytes) => (posted.bundles, posted.bytes) = (posted.bundles + 1, posted.bytes + bytes as u64),
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => posted.refused = true,
                 Err(_) => posted.packets_unsent += packets,

@@ -33,6 +33,6 @@ mod trunks;
 
 pub use clock::{ClockError, SharedClock};
 pub use layout::{Layout, Role};
-pub use port::Port;
+pub use port::{Arrival, Port};
 pub use statistics::{Stall, Statistics};
 pub use switch::{RunningSwitch, Switch};

@@ -3,10 +3,12 @@
 use std::io;
 use std::net::{SocketAddrV4, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use lineside::SocketCounters;
 use lineside::transport::{BATCH, Datagram, Destination, Group, Transport};
+use lineside_workload::Nanos;
 
 use crate::bundle::{self, Bundle, Inbox, Outbox, Sender};
 use crate::packet::{Endpoint, Label, Packet, Reach, Recipient, host_address, wrapping_micros};
@@ -23,6 +25,24 @@ pub struct Port {
     inbox: Inbox,
     buffer: Box<[u8]>,
     counters: SocketCounters,
+    /// The most that `counters.kernel_drops` has been. That count falls again if a bundle was only late.
+    overflow_drops: u64,
+    tap: Option<Tap>,
+}
+
+type Tap = Box<dyn FnMut(Arrival, &[u8]) + Send>;
+
+/// How one packet came to its process.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// When its sender sent it, in microseconds of run time that wrap. `None` if a fault delayed it.
+    pub sent_us: Option<u32>,
+    /// How long it waited in the port's socket.
+    pub waited: Duration,
+    /// When it was read, by the monotonic clock.
+    pub read_at: Nanos,
+    /// When the batch that it was read in began, by the same clock.
+    pub batch_at: Nanos,
 }
 
 impl Port {
@@ -40,7 +60,14 @@ impl Port {
             inbox: Inbox::default(),
             buffer: vec![0; 1 << 16].into(),
             counters: SocketCounters::default(),
+            overflow_drops: 0,
+            tap: None,
         })
+    }
+
+    /// Shows `tap` each packet, just before the process gets it.
+    pub fn tap(&mut self, tap: impl FnMut(Arrival, &[u8]) + Send + 'static) {
+        self.tap = Some(Box::new(tap));
     }
 
     fn set_membership(&mut self, group: Group, is_member: bool) -> io::Result<()> {
@@ -80,7 +107,11 @@ impl Transport for Port {
     }
 
     fn receive(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8])) -> io::Result<usize> {
-        let mut delivered = 0;
+        self.receive_timed(&mut |from, bytes, _| deliver(from, bytes))
+    }
+
+    fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
+        let (mut delivered, mut batch_at) = (0, None);
         while delivered < BATCH {
             self.counters.receive_calls += 1;
             let len = match self.socket.recv(&mut self.buffer) {
@@ -90,8 +121,15 @@ impl Transport for Port {
             };
             let Some((_, Bundle::Packets(packets))) = bundle::parse(&self.buffer[..len]) else { continue };
             self.inbox.count_missing(&packets, &mut self.counters.kernel_drops);
+            self.overflow_drops = self.overflow_drops.max(self.counters.kernel_drops);
+            let read_at = clock::monotonic();
+            let batch_at = *batch_at.get_or_insert(read_at);
+            let waited = Duration::from_micros(wrapping_micros(read_at).wrapping_sub(packets.posted_us).into());
             for packet in packets {
-                deliver(packet.label.from.address(), packet.payload);
+                if let Some(tap) = &mut self.tap {
+                    tap(Arrival { sent_us: packet.label.sent_us, waited, read_at, batch_at }, packet.payload);
+                }
+                deliver(packet.label.from.address(), packet.payload, waited);
                 delivered += 1;
             }
         }
@@ -116,6 +154,10 @@ impl Transport for Port {
     fn tend(&mut self) {
         let list = bundle::list_groups(Sender::Port, &self.groups);
         self.groups_changed = self.socket.send_to(&list, self.switch).is_err();
+    }
+
+    fn overflow_drops(&self) -> u64 {
+        self.overflow_drops
     }
 
     fn counters(&self) -> SocketCounters {

@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lineside::transport::{Datagram, Destination, Group, Purpose, Transport};
+use lineside::transport::{BATCH, Datagram, Destination, Group, Purpose, Transport};
 use lineside_fabric::{Layout, Port, Role, RunningSwitch, Statistics, Switch};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -104,6 +104,46 @@ fn multicast_reaches_members_in_order_and_travels_only_towards_them() {
     assert!(carried(0) - carried(2) > 50, "{} and {}", carried(0), carried(2));
     assert_eq!([carried(1), carried(3)], [0, 0]);
     assert_eq!(statistics.iter().map(|switch| switch.dropped_by_fabric).sum::<u64>(), 0);
+}
+
+#[test]
+fn a_port_reads_in_batches_and_says_how_long_each_packet_waited() {
+    const LEFT_FOR: Duration = Duration::from_millis(50);
+    let mut bed = Bed::new("", &[0]);
+    let datagram = Datagram { to: Destination::Group(DATA), purpose: Purpose::Data, bytes: &[0; 5] };
+    let sent_at = Instant::now();
+    bed.publishers[0].send(&[datagram; 10 * BATCH]);
+    let (desk, mut waits) = (&mut bed.desks[0], Vec::new());
+    while waits.len() < 10 * BATCH {
+        assert!(sent_at.elapsed() < Duration::from_secs(60), "only {} came", waits.len());
+        desk.wait(Duration::from_secs(1)).unwrap();
+        std::thread::sleep(LEFT_FOR);
+        let read = desk.receive_timed(&mut |_, bytes, waited| waits.extend((bytes.len() == 5).then_some(waited)));
+        assert!(read.unwrap() < BATCH * 3 / 2);
+    }
+    assert!((LEFT_FOR..=sent_at.elapsed()).contains(waits.iter().max().unwrap()), "{waits:?}");
+}
+
+#[test]
+fn a_port_that_is_not_read_reports_its_overflow() {
+    let mut bed = Bed::new("", &[0, 1]);
+    let datagram = Datagram { to: Destination::Group(DATA), purpose: Purpose::Data, bytes: &[0; 1400] };
+    let give_up = Instant::now() + Duration::from_secs(60);
+    // The first desk's neighbour shows how much has come. It is twice what a port's socket can hold.
+    let mut bytes_heard = 0;
+    while bytes_heard < 4 << 20 {
+        assert!(Instant::now() < give_up, "only {bytes_heard} bytes came");
+        bed.publishers[0].send(&[datagram; 10]);
+        bed.desks[1].wait(Duration::from_secs(1)).unwrap();
+        while bed.desks[1].receive(&mut |_, bytes| bytes_heard += bytes.len()).unwrap() > 0 {}
+    }
+    // A gap shows only when a packet from after it is read.
+    while bed.desks[0].overflow_drops() == 0 {
+        assert!(Instant::now() < give_up, "no overflow was reported");
+        while bed.desks[0].receive(&mut |_, _| {}).unwrap() > 0 {}
+        bed.publishers[0].send(&[datagram]);
+        bed.desks[0].wait(Duration::from_secs(1)).unwrap();
+    }
 }
 
 #[test]

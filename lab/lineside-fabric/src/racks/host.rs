@@ -6,7 +6,7 @@ use fixedbitset::FixedBitSet;
 use lineside_check::{Flow, HostTraffic};
 use lineside_workload::{Nanos, Plan, Target};
 
-use crate::bundle::{Inbox, Outbox, Posted, Sender};
+use crate::bundle::{Inbox, Outbox, Posted};
 use crate::link::{Direction, Fate, Link};
 use crate::packet::{Endpoint, Packet, Recipient};
 use crate::socket;
@@ -49,7 +49,7 @@ impl Host {
         }
         let socket = socket::bind(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0), 0).ok()?;
         socket.connect(endpoint.address()).ok()?;
-        let outbox = Outbox::new(Sender::Switch(switch));
+        let outbox = Outbox::to_port(switch);
         self.ports.push(AttachedPort { endpoint, socket, outbox, inbox: Inbox::default(), groups: FixedBitSet::new() });
         self.ports.last_mut()
     }
