@@ -44,6 +44,32 @@ fn assert_losses_were_mended(report: &Value) {
     assert!(report["naks_per_shared_loss"].is_number());
 }
 
+/// Only what holds on a machine of any speed.
+fn assert_the_time_is_accounted_for(table: &str) {
+    println!("{table}");
+    let figure = |label: &str, column: usize| -> f64 {
+        let row = table.lines().find(|line| line.starts_with(&format!("| {label}"))).unwrap();
+        row.split('|').nth(2 + column).unwrap().trim().parse().unwrap()
+    };
+    let (first, last) = (0, 3);
+    assert!(figure("Opening", last) <= figure("Joining", last));
+    assert!(figure("Joining", first) <= figure("Joining", last));
+    assert!(figure("First live", last) > 50.0);
+    assert!(figure("Draining", last) > -100.0);
+
+    // Most messages come in their first packet. The slowest include those of the rack that was cut off for 500 ms.
+    let (fastest_90, slowest_1) = (1, 2);
+    assert!(figure("At the publisher", fastest_90) > 0.0 && figure("On the path", fastest_90) != 0.0);
+    let stages =
+        ["At the publisher", "On the path", "In the desk's socket", "Behind a gap", "In the inbox", "Lost, and"];
+    assert!(stages.map(|stage| figure(stage, slowest_1)).iter().sum::<f64>() > 300.0);
+
+    let (publishers, relays) = (0, 1);
+    assert!(figure("Computing", publishers) + figure("Sending, receiving", publishers) > 0.0);
+    assert_eq!(figure("Computing", relays), 0.0);
+    assert!(figure("Sending: the fabric", relays) > 0.0);
+}
+
 #[test]
 fn promises_hold_on_an_untidy_fabric() {
     let folder = tempfile::tempdir().unwrap();
@@ -71,9 +97,10 @@ fn machines_run_their_shares_and_the_report_names_one_that_is_missing() {
     let exits: Vec<_> = machines.into_iter().map(|mut machine| machine.wait().unwrap()).collect();
     assert!(exits.iter().all(|exit| exit.success()));
 
-    let (passed, report) = verdict(folder, "report 0 1 2 3");
+    let (passed, report) = verdict(folder, "report 0 1 2 3 --time-table time.md");
     assert!(passed);
     assert_losses_were_mended(&report);
+    assert_the_time_is_accounted_for(&fs::read_to_string(folder.join("time.md")).unwrap());
 
     let (passed, report) = verdict(folder, "report 0 1 2");
     assert!(!passed);

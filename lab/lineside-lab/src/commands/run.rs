@@ -57,9 +57,10 @@ pub fn main(Arguments { options, net, operator, settle, pin_desks, many }: Argum
     if many.machines.is_some() {
         anyhow::ensure!(matches!(net, Net::Fabric), "only --net fabric can span machines");
         let mut line = progress::Line::new(&plan);
-        let share = fabric::machines::run(&plan, &many, &mut |view| line.show(view))?;
+        let (share, outcome) = fabric::machines::run(&plan, &many, &mut |view| line.show(view))?;
         drop(line);
         println!("This machine's records, for `lineside-lab report`: {}", share.display());
+        println!("{outcome}");
         return Ok(ExitCode::SUCCESS);
     }
     eprintln!("starting {} publishers and {} desks", plan.publishers.len(), plan.subscribers.len());

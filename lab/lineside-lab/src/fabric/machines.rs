@@ -11,10 +11,11 @@ use std::time::{Duration, SystemTime};
 use std::{fs, thread};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use lineside_check::SubscriberRecord;
 use lineside_fabric::{Layout, Role, SharedClock, Switch};
-use lineside_workload::{Nanos, Plan, SECOND, START, seconds};
+use lineside_workload::{MILLISECOND, Nanos, Plan, SECOND, START, seconds};
 
-use super::load::{Load, Ticks};
+use super::load::{Load, Totals};
 use super::share::{Share, Terms};
 use crate::real::{RunClock, View, records};
 
@@ -46,10 +47,12 @@ pub struct Options {
 
 /// When the clocks are set: late, so that they have little time to drift, but before any process starts.
 const CLOCKS_SET_AT: Nanos = START - SECOND;
+/// The load is measured until the first look at the workers that is this near to the feeds' end.
+const LOAD_READ_WITHIN: Nanos = 250 * MILLISECOND;
 const TIMEKEEPER_PATIENCE: Duration = Duration::from_secs(120);
 
-/// Runs this machine's share, and returns the file that it left.
-pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) -> anyhow::Result<PathBuf> {
+/// Runs this machine's share, and returns the file that it left, with one line on how it went.
+pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) -> anyhow::Result<(PathBuf, String)> {
     let Options { machines: Some(list), index: Some(index), out: Some(out), .. } = options else {
         bail!("--machines, --index and --out go together");
     };
@@ -82,13 +85,18 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
     let joined = clock.now();
     let origin_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - seconds(joined);
 
-    let (mut at_first, mut load) = (None, Load::default());
+    let (mut at_first, mut load) = (None, None::<Load>);
+    let mut notices = 0_u64;
     let run = crew.run(clock, &mut |view| {
         watch(view);
-        if (0..plan.duration).contains(&view.now) {
-            let ticks = Ticks::read()?;
-            load = ticks.since(*at_first.get_or_insert(ticks));
+        match &at_first {
+            None if view.now >= 0 => at_first = Some(Totals::read()?),
+            Some(at_first) if load.is_none() && view.now >= plan.duration - LOAD_READ_WITHIN => {
+                load = Some(Totals::read()?.since(at_first));
+            }
+            _ => {}
         }
+        notices = view.statuses.values().map(|status| status.notices).sum();
         Ok(ControlFlow::Continue(()))
     })?;
 
@@ -101,7 +109,17 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
         real_faults: options.real_faults.clone(),
     };
     let (cpus, clock_error) = (thread::available_parallelism()?.get(), shared_clock.error());
-    Share { terms, index, cpus, joined, origin_unix_s, clock_error, load, switch: switch.stop(), run }.save(out)
+    let (load, switch, delays) = (load.unwrap_or_default(), switch.stop(), records::collect_delays(directory.path())?);
+    let slowest = run.subscribers.iter().map(SubscriberRecord::slowest_healthy).max().unwrap_or(0);
+    let outcome = format!(
+        "{notices} notices, slowest {} ms, {:.0}% busy, {:.0}% stolen, {} lost in the fabric",
+        slowest / MILLISECOND,
+        100.0 * load.busy(),
+        100.0 * load.stolen,
+        switch.dropped_by_fabric,
+    );
+    let share = Share { terms, index, cpus, joined, origin_unix_s, clock_error, load, switch, run, delays };
+    Ok((share.save(out)?, outcome))
 }
 
 fn read_list(path: &Path, port: u16) -> anyhow::Result<Vec<(SocketAddrV4, Role)>> {

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use lineside_check::Run;
 use lineside_fabric::{Layout, Role, Statistics};
-use lineside_workload::{FOREVER, Plan, START, Workload, seconds};
+use lineside_workload::{FOREVER, Plan, Process, START, Workload, seconds};
 use serde_json::json;
 
 use super::share::Share;
 use super::spread::Spread;
-use super::stalls::note_stalls;
+use super::stalls::{longest_on_paths, note_stalls};
+use super::time_table::Machine;
 
-pub fn merge(folders: &[PathBuf], fault_log: Option<&Path>) -> anyhow::Result<(Plan, Run)> {
+pub fn merge(folders: &[PathBuf], fault_log: Option<&Path>) -> anyhow::Result<(Plan, Run, Vec<Machine>)> {
     let mut shares = Vec::new();
     for folder in folders {
         shares.extend(Share::load_all(folder)?);
@@ -51,14 +52,31 @@ pub fn merge(folders: &[PathBuf], fault_log: Option<&Path>) -> anyhow::Result<(P
         run.caveats.push(format!("no log shows that faults {:?} were really inflicted", terms.real_faults));
     }
     let mut statistics = Statistics::default();
-    for share in shares {
+    let stalls = Vec::from_iter(shares.iter().map(|it| longest_on_paths(&plan, &layout, &shares, it.index)));
+    let mut machines = Vec::new();
+    for (share, longest_stall) in shares.into_iter().zip(stalls) {
         statistics.add(&share.switch);
+        machines.push(Machine {
+            index: share.index,
+            role: terms.roles[share.index],
+            cpus: share.cpus,
+            load: share.load,
+            switch: share.switch,
+            longest_stall: longest_stall.unwrap_or(0),
+            desks: share
+                .run
+                .subscribers
+                .iter()
+                .map(|it| plan.name_of(Process::Subscriber(it.subscriber)).to_string())
+                .collect(),
+            delays: share.delays,
+        });
         run.subscribers.extend(share.run.subscribers);
         run.publishers.extend(share.run.publishers);
         run.usage.extend(share.run.usage);
     }
     super::account_for(&mut run, &plan, statistics);
-    Ok((plan, run))
+    Ok((plan, run, machines))
 }
 
 fn note_absences(run: &mut Run, shares: &[Share]) {
@@ -100,7 +118,7 @@ fn note_machines(run: &mut Run, plan: &Plan, shares: &[Share]) {
             run.notes.push(format!(
                 "{count} {name} machines with {cpus} CPUs in all (median/most): {:.0}% busy, {:.0}% stolen, \
                  {:.2} Gbit/s in, {:.2} out, {:.0} packets lost on the way in",
-                spread(&|share| 100.0 * share.load.busy),
+                spread(&|share| 100.0 * share.load.busy()),
                 spread(&|share| 100.0 * share.load.stolen),
                 spread(&|share| gbit(share.switch.trunk_bytes_in)),
                 spread(&|share| gbit(share.switch.trunk_bytes_out)),
@@ -111,7 +129,7 @@ fn note_machines(run: &mut Run, plan: &Plan, shares: &[Share]) {
     let machine = |share: &Share| {
         json!({
             "index": share.index, "role": share.terms.roles[share.index], "cpus": share.cpus,
-            "busy": share.load.busy, "stolen": share.load.stolen, "switch_cpu_s": share.switch.cpu_s,
+            "busy": share.load.busy(), "stolen": share.load.stolen, "load": share.load, "switch_cpu_s": share.switch.cpu_s,
             "gbit_in": gbit(share.switch.trunk_bytes_in), "gbit_out": gbit(share.switch.trunk_bytes_out),
             "dropped_by_fabric": share.switch.dropped_by_fabric,
             "delay_p999_ms": share.switch.delay_ms(0.999), "delay_max_ms": share.switch.delay_ms(1.0),

@@ -6,6 +6,7 @@ pub mod merge;
 mod share;
 mod spread;
 mod stalls;
+pub mod time_table;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};

@@ -10,6 +10,7 @@ use lineside_workload::{Nanos, Scale};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
+use crate::real::delays::Delays;
 
 const EXTENSION: &str = "share";
 
@@ -38,6 +39,8 @@ pub struct Share {
     pub load: Load,
     pub switch: Statistics,
     pub run: Run,
+    /// One for each of its desks.
+    pub delays: Vec<Delays>,
 }
 
 impl Share {

@@ -12,20 +12,10 @@ use super::share::Share;
 use super::spread::Spread;
 
 pub fn note_stalls(run: &mut Run, plan: &Plan, layout: &Layout, shares: &[Share]) {
-    let while_feeding = |stall: &&Stall| stall.from < plan.duration && stall.from + stall.length > 0;
-    let stalls: Vec<(usize, &Stall)> = (shares.iter())
-        .flat_map(|share| share.switch.stalls.iter().filter(while_feeding).map(|stall| (share.index, stall)))
-        .collect();
-
     // For each desks' machine, the longest stall on its paths and its slowest delivery.
     let outcome = |share: &Share| {
-        let trunks = layout.trunks_to(share.index);
-        let is_on_a_path = |&&(at, stall): &&(usize, &Stall)| match stall.trunk {
-            Some(from) => trunks.contains(&[from, at]),
-            None => trunks.as_flattened().contains(&at),
-        };
-        let longest = stalls.iter().filter(is_on_a_path).map(|(_, stall)| stall.length).max();
-        (longest, share.run.subscribers.iter().map(SubscriberRecord::slowest_healthy).max().unwrap_or(0))
+        let slowest = share.run.subscribers.iter().map(SubscriberRecord::slowest_healthy).max();
+        (longest_on_paths(plan, layout, shares, share.index), slowest.unwrap_or(0))
     };
     let outcomes: Vec<_> = shares.iter().filter(|it| layout.role_of(it.index) == Role::Desks).map(outcome).collect();
     let spared = || outcomes.iter().filter(|(stall, _)| stall.is_none()).map(|&(_, slowest)| ms(slowest));
@@ -48,8 +38,25 @@ pub fn note_stalls(run: &mut Run, plan: &Plan, layout: &Layout, shares: &[Share]
             Spread::of(hit().map(|(stall, slowest)| ms((slowest - stall).max(0)))),
         ));
     }
-    let describe = |&(at, stall): &(usize, &Stall)| json!({ "machine": at, "trunk": stall.trunk, "at_s": seconds(stall.from), "ms": ms(stall.length) });
-    run.extra.insert("stalls".to_owned(), stalls.iter().map(describe).collect());
+    let describe = |(at, stall): (usize, &Stall)| json!({ "machine": at, "trunk": stall.trunk, "at_s": seconds(stall.from), "ms": ms(stall.length) });
+    run.extra.insert("stalls".to_owned(), while_feeding(plan, shares).map(describe).collect());
+}
+
+/// The longest stall between a desks' machine and any publisher. For other machines, that of their own trunks.
+pub fn longest_on_paths(plan: &Plan, layout: &Layout, shares: &[Share], machine: usize) -> Option<Nanos> {
+    let trunks = if layout.role_of(machine) == Role::Desks { layout.trunks_to(machine) } else { Vec::new() };
+    let is_on_a_path = |&(at, stall): &(usize, &Stall)| match stall.trunk {
+        _ if trunks.is_empty() => at == machine,
+        Some(from) => trunks.contains(&[from, at]),
+        None => trunks.as_flattened().contains(&at),
+    };
+    while_feeding(plan, shares).filter(is_on_a_path).map(|(_, stall)| stall.length).max()
+}
+
+/// The stalls while the feeds ran, each with the machine that saw it.
+fn while_feeding<'a>(plan: &Plan, shares: &'a [Share]) -> impl Iterator<Item = (usize, &'a Stall)> {
+    let all = shares.iter().flat_map(|share| share.switch.stalls.iter().map(|stall| (share.index, stall)));
+    all.filter(|(_, stall)| stall.from < plan.duration && stall.from + stall.length > 0)
 }
 
 fn ms(time: Nanos) -> f64 {

@@ -6,6 +6,7 @@
 mod attachment;
 mod clock;
 mod crew;
+pub mod delays;
 pub mod pinning;
 pub mod progress;
 pub mod records;

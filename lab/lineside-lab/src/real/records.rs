@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use lineside_check::{PublisherRecord, Run, SubscriberRecord, Usage, is_settled};
 use lineside_workload::{Plan, Process};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
+
+use super::delays::Delays;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -16,6 +19,7 @@ pub enum Record {
 }
 
 const EXTENSION: &str = "record";
+const DELAYS_EXTENSION: &str = "delays";
 
 /// A directory for one run's records. Unless `TMPDIR` is set it is in memory, so that a busy disk does not show as
 /// latency.
@@ -38,15 +42,30 @@ pub fn save(path: &Path, record: &Record, usage: &Usage) -> anyhow::Result<()> {
     fs::rename(&draft, path).with_context(|| format!("saving {}", path.display()))
 }
 
+/// Saves a desk's delays beside its record, at the end of the run.
+pub fn save_delays(record: &Path, delays: &Delays) -> anyhow::Result<()> {
+    let path = record.with_extension(DELAYS_EXTENSION);
+    fs::write(&path, postcard::to_stdvec(delays)?).with_context(|| format!("saving {}", path.display()))
+}
+
+/// Those of every desk that lived to the end.
+pub fn collect_delays(directory: &Path) -> anyhow::Result<Vec<Delays>> {
+    read_all(directory, DELAYS_EXTENSION)
+}
+
+fn read_all<T: DeserializeOwned>(directory: &Path, extension: &str) -> anyhow::Result<Vec<T>> {
+    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == extension));
+    paths.sort();
+    let read =
+        |path: &PathBuf| postcard::from_bytes(&fs::read(path)?).with_context(|| format!("reading {}", path.display()));
+    paths.iter().map(read).collect()
+}
+
 /// The newest record of every life so far.
 pub fn collect(directory: &Path) -> anyhow::Result<Run> {
-    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == EXTENSION));
-    paths.sort();
     let mut run = Run::default();
-    for path in paths {
-        let (record, usage) =
-            postcard::from_bytes(&fs::read(&path)?).with_context(|| format!("reading {}", path.display()))?;
+    for (record, usage) in read_all(directory, EXTENSION)? {
         match record {
             Record::Publisher(record) => run.publishers.push(*record),
             Record::Subscriber(record) => run.subscribers.push(*record),

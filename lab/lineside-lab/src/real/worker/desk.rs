@@ -10,12 +10,18 @@ use lineside_testnet::INTERFACES;
 use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECOND, Span, Target};
 
 use super::{Status, Worker};
-use crate::real::RunClock;
-use crate::real::records::Record;
+use crate::real::delays::Tracer;
+use crate::real::records::{self, Record};
+use crate::real::{Attachment, RunClock};
+
+/// How often a desk looks whether it knows all of its topics' publishers yet.
+const LOOK_EVERY: Nanos = 10 * MILLISECOND;
 
 pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
     let (plan, clock) = (worker.plan.clone(), worker.clock);
-    let (mut config, transport) = worker.connect()?;
+    let is_traced = matches!(worker.orders.attachment, Attachment::Fabric { .. });
+    let tracer = is_traced.then(|| Tracer::new(&plan, clock));
+    let (mut config, transport) = worker.connect(tracer.as_ref())?;
     let list = plan.allowed_by(index).map(|names| write_list(&names)).transpose()?;
     config.publishers_file = list.as_ref().map(|file| file.path().to_owned());
     let born = clock.now();
@@ -27,9 +33,13 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
         subscriptions: HashMap::new(),
         max_age: plan.max_age(index).map(|it| Duration::from_nanos(it as u64)),
         publishers: Publishers::default(),
+        tracer,
     };
     let interest = plan.interest(index);
     desk.change_topics(&[], &interest.topics_at(born))?;
+    desk.tracer.iter_mut().for_each(|tracer| tracer.delays.opened = clock.now());
+    let mut unknown_topics = if is_traced { interest.topics_at(born) } else { Vec::new() };
+    let mut next_look = born;
     let mut changes = interest.changes.iter().filter(|change| change.at > born).peekable();
     let slow_spells = slow_spells(&plan, index);
 
@@ -42,7 +52,10 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
             worker.save(now, Record::Subscriber(Box::new(desk.checker.record(now))), counters)?;
         }
         if stopping {
-            return Ok(());
+            return desk.tracer.map_or(Ok(()), |tracer| records::save_delays(&worker.path, &tracer.delays));
+        }
+        if now >= next_look {
+            next_look = if desk.has_joined(now, &mut unknown_topics) { FOREVER } else { now + LOOK_EVERY };
         }
         if worker.status_is_due(now) {
             worker.report(now, desk.status())?;
@@ -50,7 +63,7 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
         while let Some(change) = changes.next_if(|change| change.at <= now) {
             desk.change_topics(&change.dropped, &change.added)?;
         }
-        let wake_at = changes.peek().map_or(FOREVER, |change| change.at).min(worker.next_status);
+        let wake_at = changes.peek().map_or(FOREVER, |change| change.at).min(worker.next_status).min(next_look);
         match slow_spells.iter().rfind(|(span, _)| span.contains(now)) {
             None => drop(desk.take_events(usize::MAX, wake_at)?),
             Some(&(span, each)) => {
@@ -87,6 +100,7 @@ struct Desk<'a> {
     /// By topic number.
     subscriptions: HashMap<usize, SubscriptionId>,
     publishers: Publishers,
+    tracer: Option<Tracer>,
 }
 
 /// What a screen would show about each feed.
@@ -115,6 +129,18 @@ impl Desk<'_> {
         Ok(())
     }
 
+    /// Strikes off the topics for which the bus now knows a publisher, and says whether that was the last of them.
+    fn has_joined(&mut self, now: Nanos, unknown: &mut Vec<usize>) -> bool {
+        let is_known = |topic: &mut usize| {
+            !self.subscriptions.contains_key(topic) || self.bus.freshness(&self.plan.topics[*topic].name).is_some()
+        };
+        while unknown.pop_if(is_known).is_some() {}
+        if let Some(tracer) = self.tracer.as_mut().filter(|_| unknown.is_empty()) {
+            tracer.delays.joined = Some(now);
+        }
+        unknown.is_empty()
+    }
+
     /// Returns how many there were.
     fn take_events(&mut self, limit: usize, give_up_at: Nanos) -> anyhow::Result<usize> {
         let began = self.clock.now();
@@ -136,6 +162,9 @@ impl Desk<'_> {
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
                     let age = message.age.as_nanos() as Nanos + (now - before);
                     self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload, age });
+                    if let Some(tracer) = &mut self.tracer {
+                        tracer.delivered(now, self.checker.progress().latest_latency, seq, payload);
+                    }
                 }
                 Event::Loss(loss) => {
                     let (publisher, epoch) = (loss.source.publisher, loss.source.epoch.0);

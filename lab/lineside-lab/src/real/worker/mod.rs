@@ -19,6 +19,7 @@ use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECO
 use serde::{Deserialize, Serialize};
 
 use self::meter::{Meter, Metered};
+use super::delays::Tracer;
 use super::records::{self, Record};
 use super::{Attachment, RunClock};
 
@@ -114,7 +115,7 @@ struct Worker {
 
 impl Worker {
     /// The bus is told the window, the network's limits and any peers that it needs, and nothing else about the workload.
-    fn connect(&self) -> anyhow::Result<(Config, Metered)> {
+    fn connect(&self, tracer: Option<&Tracer>) -> anyhow::Result<(Config, Metered)> {
         let network = &self.plan.network;
         let mut config = Config {
             window: Duration::from_nanos(self.plan.window as u64),
@@ -130,8 +131,12 @@ impl Worker {
             let hosts = self.plan.publishers.iter().map(|it| lineside_testnet::address_of(it.host).to_string());
             config.set("peers", &Vec::from_iter(hosts).join(","))?;
         }
-        let transport =
-            self.orders.attachment.open(&config, self.plan.host_of(self.orders.process), self.orders.process)?;
+        let transport = self.orders.attachment.open(
+            &config,
+            self.plan.host_of(self.orders.process),
+            self.orders.process,
+            tracer,
+        )?;
         Ok((config, self.meter.wrap(transport)))
     }
 

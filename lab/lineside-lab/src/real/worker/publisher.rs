@@ -11,7 +11,7 @@ const RETRY_AFTER: Nanos = MILLISECOND;
 
 pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
     let (plan, clock) = (worker.plan.clone(), worker.clock);
-    let (config, transport) = worker.connect()?;
+    let (config, transport) = worker.connect(None)?;
     let bus = Publisher::with_transport(&config, &plan.publishers[index].name, transport)?;
     let topic_names =
         plan.publishers[index].streams.iter().map(|&stream| &plan.topics[plan.streams[stream].topic].name);
