@@ -6,3 +6,124 @@ With all 1,080 subscribers on real processes and 1% loss, what is the highest ra
 One machine cannot say. Its 32 cores lose messages with 1,080 subscribers at a thousandth of the rate, because the processes wait for a CPU.
 
 A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the highest rate that a relay and a desks' machine carry, so that the large cluster is held for two or three runs only.
+
+## The answer
+
+**The full size was run, but not the full rate.** All 1,080 subscribers lost nothing at a twentieth of it, which is 150,000 messages a second in and 23 million out. They were not current: the worst desk's p99.9 was 4.5 s, or 7.6 times the limit.
+At a tenth of the rate, the bus collapsed. In the runs that lost nothing, machines were mostly idle, and slow messages were waiting for the repair of an earlier one. So the next gains are in how recovery is coordinated, and not in faster code.
+
+All runs are real, with the protocol of 0d76491d, on virtual machines over [the UDP fabric](fabric.md). Desks' machines have 6 cores for nine subscribers, publishers' machines 6, and relays 4.
+Their hosts were shared, and took 10% of the median machine's time and up to 71% of the worst's. Their processors differ in speed by up to a factor of 2.
+
+## The table
+
+This is the fastest run in which all 1,080 lost nothing. It was made once, **after leaving out the 30 of 240 machines whose hosts had taken the most time.** Clocks put a latency out by up to 2.6 ms.
+[docs/lab.md](../docs/lab.md#where-the-time-goes) says how each part is measured.
+
+```sh
+sed 's/^duration_s = 20/duration_s = 30/' workloads/peak.toml > peak.toml      # three windows
+# On each of 80 relays, 16 publishers' machines and 114 desks' machines:
+lineside-lab run peak.toml --net fabric --rate-div 20 --machines FILE --stripes 8 --index N --out DIR
+lineside-lab report DIR... --time-table time.md
+```
+
+`peak` at 1/20 of its rate for 30 s, with 40 publishers and 1080 subscribers on 210 machines. Healthy desks lost 0 of 685431719 messages, and there were 0 violations.
+
+| **Latency, ms** | **Median** | **p99** | **p99.9** | **Worst desk's p99.9** | **Longest** |
+| --- | --- | --- | --- | --- | --- |
+| A message | 13 | 200 | 1357 | 4486 | 5802 |
+| The limit: a packet in the fabric | 4.8 | 79 | 281 | 594 | 893 |
+| Times the limit | 2.7 | 2.5 | 4.8 | 7.6 | 6.5 |
+| **Phases, ms** | **First machine** | **Half** | **90%** | **Last** | **From 90% to the last** |
+| Opening: subscribed, from the desks' start | 3.9 | 5.5 | 11 | 19 | 8.5 |
+| Joining: every topic's publisher known, from the same | 57 | 82 | 110 | 168 | 58 |
+| First live: the feeds' first 100 ms delivered, from their start | 146 | 158 | 187 | 349 | 162 |
+| Steady load: the worst desk's p99.9 | 219 | 586 | 2192 | 4486 | 2295 |
+| Steady load: the longest freeze | 453 | 1604 | 3832 | 5802 | 1970 |
+| Draining: the last delivery, from the feeds' stop | 108 | 561 | 1613 | 1700 | 86 |
+| **A message's time, mean ms** | **Typical** | **Fastest 90%** | **Slowest 1%** | **Slowest 0.1%** | **Last machine's slowest 0.1%** |
+| At the publisher: queue and linger | 5.8 | 7.3 | 82 | 415 | 1303 |
+| On the path | 6.2 | 5.8 | 74 | 122 | 74 |
+| In the desk's socket | 0.45 | 0.45 | 6.7 | 2.1 | 1.2 |
+| Behind a gap | 0.20 | 0.30 | 361 | 1238 | 2648 |
+| In the inbox | 0.26 | 0.24 | 2.9 | 0.68 | 0.30 |
+| Lost, and then repaired or fetched | 0.06 | 0.13 | 42 | 54 | 112 |
+| **The mean machine, while the feeds ran** | **Publishers** | **Relays** | **Desks: first 90%** | **Last 10%** | **The last (machine 162)** |
+| CPUs | 6 | 4 | 6 | 6 | 6 |
+| Computing: the bus, with the lab's load and checker, % | 5.9 | 0 | 22 | 22 | 20 |
+| Sending, receiving and waking: the kernel, for the bus, % | 4.6 | 0 | 8.2 | 8.4 | 8.0 |
+| Sending: the fabric's switch, % | 6.0 | 5.3 | 6.1 | 6.4 | 6.1 |
+| Sending: tunnels, and any other programs, % | 16 | 20 | 14 | 14 | 14 |
+| Interrupts and kernel threads, % | 0.68 | 5.6 | 0.42 | 0.09 | 0 |
+| Waiting for the disk, % | 0 | 0 | 0 | 0 | 0 |
+| Waiting for the host (stolen), % | 9.0 | 12 | 13 | 9.6 | 11 |
+| Waiting for work (idle), % | 58 | 57 | 37 | 40 | 42 |
+| A publisher or desk in the run queue, % of its time | 12 | 0 | 25 | 22 | 20 |
+| The switch in the run queue, % of its time | 7.4 | 8.2 | 24 | 22 | 21 |
+| Mbit/s in | 14 | 45 | 167 | 170 | 175 |
+| Mbit/s out | 216 | 242 | 1.3 | 1.5 | 1.3 |
+| Thousands of deliveries a second |  |  | 201 | 199 | 208 |
+| CPU for a delivery (bus and kernel), µs |  |  | 9.1 | 9.1 | 8.1 |
+| Packets that the fabric itself lost | 84 | 306 | 1074 | 18044 | 14352 |
+| The fabric's p99.9, ms | 181 |  | 125 | 467 | 385 |
+| The longest stall on its paths, ms (0 if under 100) | 77 | 137 | 121 | 449 | 357 |
+
+### How the limits were counted
+
+- **Latency.** No bus can deliver a message sooner than the fabric delivers a packet, so the limit is the fabric's own delay at the same percentile, in the same run.
+  That is generous to the bus, whose repairs add to the fabric's load. With a tenth of the desks on quieter hosts, the fabric's median was 3.0 ms and its p99.9 was 33.
+- **Phases.** Opening and joining need one round trip, which is about 10 ms. First live cannot be under 100 ms, plus one trip. Draining needs one trip, or three if the last packet is lost: 5 to 15 ms.
+- **Rate.** A tunnel carries about 1.5 Gbit/s. At the full rate, and with today's overhead, a desks' machine would take 3.0 to 3.3 Gbit/s, and the relays would send 360 in all, where 100 of them can send 150.
+  So these machines can carry about 0.4 of the full rate, and **the bus reached an eighth of that.** Bare receivers, at 0.24 µs a message, would need 110 cores for the full rate. The desks' machines had 684.
+
+### Why the last were last
+
+**They waited for others.** The last tenth of the machines had the same work as the rest, the same CPU for each delivery, and less time stolen. Nine of those twelve were behind one relay, which lost 39% of its time to its host.
+The fabric lost 18,000 packets on the way to each, against 1,100 elsewhere, and their paths stalled for 450 ms. The bus then took up to 5.8 s to recover. In the last machine's slowest messages, 64% of the time was spent behind a gap, 31% at the publisher and 2% on the path.
+
+### The fabric's own part
+
+Its delay was 4.8 ms at the median, 79 at p99, 281 at p99.9 and 893 at most. It lost 0.08% of its copies, besides the 1% that the workload asks for.
+On 63 of the 114 desks' machines, some path stalled for over 100 ms, and for 605 at most. The other 51 had no such stall, and still froze for 1.4 s at the median and 3.9 s at most. **That part is the bus's.**
+The switches and tunnels used more CPU than the bus did.
+
+## Every run
+
+These are all the runs, in order, each of 30 s at 1% loss. Each set of machines first made a run of 2 s to open its tunnels, which was not judged. Times are in ms.
+
+| Subscribers, machines | Rate | Lost | Violations | p50 | p99 | Worst desk's p99.9 | Freeze | Fabric's p99.9, and longest delay |
+|---|---|---|---|---|---|---|---|---|
+| 108, 30 | 1/10 | 0 of 137 million | 0 | 4.3 | 17 | 82 | 183 | 33, 115 |
+| | 1/5 | 0 of 273 million | 0 | 5.0 | 27 | 94 | 326 | 67, 134 |
+| | 1/3 | **21%** | **37** | 10,110 | never | never | never | 195, 379 |
+| | 1/2 | **39%** | **3,700** | 10,774 | never | never | never | 198, 352 |
+| 13, 28, with no relays | Full | 0 of 159 million | 0 | 5.9 | 250 | 879 | 1,292 | 75, 224 |
+| 1,080, 240 | 1/10 | **3.2%,** at 822 desks | **39,896** | 19 | never | never | never | 561, 1,106 |
+| | 1/20 | **13,757** of 685 million | 0 | 12 | 807 | never | never | 291, 618 |
+| | 1/50 | 0 of 274 million | 0 | 10 | 88 | 610 | 1,206 | 137, 453 |
+| 1,080, 210 | 1/20 | 0 of 685 million | 0 | 13 | 200 | 4,486 | 5,802 | 281, 893 |
+
+No run had a wrong, repeated or reordered message. In the full-size run at 1/10, 33,300 violations were late deliveries or notices, 6,593 were streams still unsettled at the end, and 3 were false `Silent` events before the feeds began.
+The 13,757 messages were all lost on one machine, whose host took 71% of its time, and had their notices.
+
+## What stands in the way of the full rate
+
+1. **Catch-up is far slower than the network.** On 240 machines at 1/20, 429 desks froze for over 5 s. One thin feed, which every desk follows, was sent 33,000 fetches and answered with at most about 200 packets a second.
+   It was still doing so 6 s after the feeds had stopped. Its machine was calm. Replays share a speed that is a multiple of the feed's own rate, however many desks need them.
+2. **Repair grows with the audience.** There was next to no parity in any run: 0.2% of the data packets in the table's. Repairs were 0.25 of the data packets with 108 desks, and 1.6 to 2.1 times them with 1,080.
+   Desks sent 180,000 NAKs a second in the table's run, of which half were redundant, and publishers sent 3.5 bytes for each byte of payload.
+3. **Overload feeds itself.** With 108 desks at 1/3, the desks' machines filled up in the first second, and the fabric began to drop packets. Repairs and catch-up then more than doubled what publishers sent, and it never ended.
+   Publishers went from 0.3 to 0.9 of a core, and sent live messages seconds late.
+4. **Requests can take all of a publisher's time.** At full size and 1/10, one publisher used a whole core to send about 550 packets a second, and held its application back for 23 s. Its host took 44% of its time.
+   It spent about 0.6 ms on each fetch, where 0.03 is usual. Two simulations did not reproduce that. By reading, the suspect is `Sweep::owe`, whose work is a fetch's holes times the runs already sent.
+   **The fabric made this worse,** by handing a publisher some 400 requests for each batch of 64 that it sent. That has since been fixed, and the run has not been repeated.
+5. **A desk's cost hardly follows its load.** It used 0.19 of a core at 1/50, 0.21 at 1/20, and 0.62 at the full rate, checker included. Nine desks at the full rate would need 5.6 of their machine's 6 cores, before the switch and the tunnel.
+6. **The machines.** Beyond about 0.4 of the rate, the run needs switches that do multicast, or several times as many machines.
+
+The start is no obstacle. All 1,080 desks knew their publishers within 0.42 s in every run, though that took nearly a million control packets a second for a moment.
+
+## Wrong guesses, and changes to the fabric
+
+- The rehearsal suggested a fifth of the rate for the full size. It hid the growth of repairs and fetches with the audience, and its hosts took almost no time.
+- We first blamed the long freezes at 1/20 on the one starved machine. The publishers' records showed the thin feed instead.
+- Before these runs, the fabric's ports did not tell the bus how long a packet had waited, or that the socket had overflowed, as real sockets do. They now tell both, so [earlier runs](many-machines.md) are not strictly comparable.
