@@ -10,10 +10,10 @@ A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the 
 ## The answer
 
 **The full size was run, but not the full rate.** All 1,080 subscribers lost nothing at a twentieth of it, which is 150,000 messages a second in and 23 million out. They were not current: the worst desk's p99.9 was 4.5 s, or 7.6 times the limit.
-At a tenth of the rate, the bus collapsed. In the runs that lost nothing, machines were mostly idle, and slow messages were waiting for the repair of an earlier one. So the next gains are in how recovery is coordinated, and not in faster code.
+At a tenth of the rate, the bus collapsed. At a twentieth, machines were idle for 37 to 58% of the time, and the slowest messages spent two thirds of theirs waiting for the repair of an earlier one. So the next gains are in how recovery is coordinated, and not in faster code.
 
 All runs are real, with the protocol of 0d76491d, on virtual machines over [the UDP fabric](fabric.md). Desks' machines have 6 cores for nine subscribers, publishers' machines 6, and relays 4.
-Their hosts were shared, and took 10% of the median machine's time and up to 71% of the worst's. Their processors differ in speed by up to a factor of 2.
+Their hosts were shared, and at full size took about 10% of the median machine's time and up to 71% of the worst's. Their processors differ in speed by up to a factor of 2.
 
 ## The table
 
@@ -85,7 +85,7 @@ The fabric lost 18,000 packets on the way to each, against 1,100 elsewhere, and 
 
 Its delay was 4.8 ms at the median, 79 at p99, 281 at p99.9 and 893 at most. It lost 0.08% of its copies, besides the 1% that the workload asks for.
 On 63 of the 114 desks' machines, some path stalled for over 100 ms, and for 605 at most. The other 51 had no such stall, and still froze for 1.4 s at the median and 3.9 s at most. **That part is the bus's.**
-The switches and tunnels used more CPU than the bus did.
+The switches and tunnels used about as much CPU as the bus did.
 
 ## Every run
 
@@ -104,6 +104,7 @@ These are all the runs, in order, each of 30 s at 1% loss. Each set of machines 
 | 1,080, 210 | 1/20 | 0 of 685 million | 0 | 13 | 200 | 4,486 | 5,802 | 281, 893 |
 
 No run had a wrong, repeated or reordered message. In the full-size run at 1/10, 33,300 violations were late deliveries or notices, 6,593 were streams still unsettled at the end, and 3 were false `Silent` events before the feeds began.
+That run's losses include messages which a stalled publisher had still not sent at the end. Notices covered 16 million of the 43 million.
 The 13,757 messages were all lost on one machine, whose host took 71% of its time, and had their notices.
 
 ## What stands in the way of the full rate
@@ -113,9 +114,9 @@ The 13,757 messages were all lost on one machine, whose host took 71% of its tim
 2. **Repair grows with the audience.** There was next to no parity in any run: 0.2% of the data packets in the table's. Repairs were 0.25 of the data packets with 108 desks, and 1.6 to 2.1 times them with 1,080.
    Desks sent 180,000 NAKs a second in the table's run, of which half were redundant, and publishers sent 3.5 bytes for each byte of payload.
 3. **Overload feeds itself.** With 108 desks at 1/3, the desks' machines filled up in the first second, and the fabric began to drop packets. Repairs and catch-up then more than doubled what publishers sent, and it never ended.
-   Publishers went from 0.3 to 0.9 of a core, and sent live messages seconds late.
+   Publishers used 0.9 of a core, against 0.3 at 1/5, and sent live messages seconds late.
 4. **Requests can take all of a publisher's time.** At full size and 1/10, one publisher used a whole core to send about 550 packets a second, and held its application back for 23 s. Its host took 44% of its time.
-   It spent about 0.6 ms on each fetch, where 0.03 is usual. Two simulations did not reproduce that. By reading, the suspect is `Sweep::owe`, whose work is a fetch's holes times the runs already sent.
+   From its counts, we estimate that it spent 0.6 ms on each fetch, where 0.03 is usual. Two simulations did not reproduce that. By reading, the suspect is `Sweep::owe`, whose work is a fetch's holes times the runs already sent.
    **The fabric made this worse,** by handing a publisher some 400 requests for each batch of 64 that it sent. That has since been fixed, and the run has not been repeated.
 5. **A desk's cost hardly follows its load.** It used 0.19 of a core at 1/50, 0.21 at 1/20, and 0.62 at the full rate, checker included. Nine desks at the full rate would need 5.6 of their machine's 6 cores, before the switch and the tunnel.
 6. **The machines.** Beyond about 0.4 of the rate, the run needs switches that do multicast, or several times as many machines.
