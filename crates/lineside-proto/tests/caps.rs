@@ -141,7 +141,11 @@ fn a_witness_forgets_only_the_oldest_ends_and_goes_on_counting() {
                 && transmit.to == Destination::Peer(address(number))
             {
                 let (token, uptime, service, waited) = Default::default();
-                bench.hand(life, Body::Welcome(Welcome { nonce, stamp, token, uptime, service, waited }), &[]);
+                bench.hand(
+                    life,
+                    Body::Welcome(Welcome { nonce, stamp, token, uptime, service, waited, has_crowd: false }),
+                    &[],
+                );
             }
         }
     }

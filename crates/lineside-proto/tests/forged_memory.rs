@@ -82,6 +82,7 @@ impl Victim {
                         uptime,
                         service: Default::default(),
                         waited: Default::default(),
+                        has_crowd: false,
                     }),
                     NO_ITEMS,
                 ),

@@ -36,7 +36,7 @@ impl Publisher {
                     self.handle_request(now, waited, from, Body::Knock(knock));
                 }
             }
-            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, from, epoch, &beat),
+            Ok(Packet { epoch, body: Body::Heartbeat(beat) }) => self.overhear(now, waited, from, epoch, &beat),
             Ok(Packet { epoch, body: Body::Greeting(beat) }) if beat.bus.0 == self.settings.bus_tag() => {
                 // Desks knock at their `sources` anyway, and any other host is meant to be shut out.
                 if !self.settings.is_source_specific {
@@ -133,7 +133,9 @@ impl Publisher {
                 }
                 let (uptime, service) = (now - self.born_at, self.roster.service(from, hello.needs));
                 let waited = Welcome::least_wait(waited);
-                let welcome = Welcome { nonce: hello.nonce, stamp: hello.stamp, token, uptime, service, waited };
+                let has_crowd = self.opening.hear_hello(now, &hello, self.audience.new_desks());
+                let (nonce, stamp) = (hello.nonce, hello.stamp);
+                let welcome = Welcome { nonce, stamp, token, uptime, service, waited, has_crowd };
                 let reply = if hello.token == token { Reply::Welcome } else { Reply::FirstWelcome };
                 self.replies.push(now, from, reply(welcome))
             }
@@ -224,13 +226,14 @@ impl Publisher {
         self.counters.dropped_table_full += u64::from(!had_room);
     }
 
-    fn overhear(&mut self, now: Instant, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) {
+    fn overhear(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, epoch: Epoch, beat: &Heartbeat<'_>) {
         if beat.bus.0 != self.settings.bus_tag() {
             return self.counters.dropped_foreign += 1;
         }
         self.witness.hear(now, from, epoch, beat);
         if beat.name != self.name {
             self.newcomers.hear(now, epoch, beat.uptime);
+            self.opening.overhear(now, waited, epoch, beat, self.map.group_range.publishers());
         }
         // A successor's subscribers wait a moment to hear of a life that lingers.
         if beat.uptime < NEWCOMER && (beat.name != self.name || (self.closed_at.is_some() && epoch != self.epoch)) {

@@ -33,6 +33,9 @@ impl Publisher {
             let len = Body::Digest(page).start(self.epoch, buffer).finish();
             return Some(Transmit::multicast(Group::CONTROL, len, Purpose::Control));
         }
+        if self.heartbeat_timer.is_between_beats() {
+            self.review_opening(now);
+        }
         self.announcer.poll_transmit(now, &self.catalog, &self.window, &self.lanes.playhead, buffer).or_else(|| {
             if self.heartbeat_timer.is_between_beats() {
                 self.tidy(now);
@@ -55,6 +58,18 @@ impl Publisher {
         let reply = self.replies.poll_transmit(now, next_beat_at, self.epoch, &self.catalog, buffer)?;
         self.counters.count_sent(&reply);
         Some(reply)
+    }
+
+    /// A routed publisher needs reports to know when its trees stand, and a member's desks must ask where it stands.
+    fn review_opening(&mut self, now: Instant) {
+        let is_allowed = self.life == Life::Open && !self.settings.is_routed() && !self.is_member();
+        let quiet_until = (self.counters.messages_published == 0).then(|| self.sent_until(now));
+        self.opening.review(now, is_allowed, self.map.group_range.publishers(), quiet_until);
+        self.opening.note_names(self.announcer.named_at);
+        if self.opening.are_names_due(now) && self.announcer.name_again(now, &self.catalog) {
+            self.heartbeat_timer.list_all();
+        }
+        self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
     }
 
     fn tidy(&mut self, now: Instant) {
@@ -230,6 +245,8 @@ impl Publisher {
             turnover: self.catalog.turnover(self.snapshots.count()),
             last_end: None,
             digest: None,
+            opening: None,
+            quotes: List::default(),
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
             streams: List::default(),
         }
@@ -252,6 +269,8 @@ impl Publisher {
             sighting_scope: named.and_then(|epoch| self.witness.scope_of(epoch)),
             last_end: self.witness.last_end(),
             stopped_for: self.heartbeat_timer.stopped_for(now),
+            opening: self.opening.to_wire(),
+            quotes: self.opening.quotes(),
             boot: boot.map(|(id, born_after)| wire::Boot { id: Tag(id), born_after }),
             ..self.heartbeat(now)
         }
@@ -259,6 +278,7 @@ impl Publisher {
 
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
+        self.opening.quote_next(now);
         let (heartbeat, timer) = (self.multicast_heartbeat(now, named, neighbour), &self.heartbeat_timer);
         let room = buffer.len().saturating_sub(heartbeat.encoded_len() + Digest::HEADER_BYTES);
         let publishers = self.map.group_range.publishers();

@@ -11,7 +11,7 @@ use super::live::Lanes;
 use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::presence::{
-    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
+    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
 use super::receipts::Receipts;
@@ -80,6 +80,7 @@ pub struct Publisher {
     pub(super) naming_turn: u64,
     pub(super) witness: Witness,
     pub(super) newcomers: Newcomers,
+    pub(super) opening: Opening,
     pub(super) other_formats: OtherFormats,
     pub(super) reminders: Vec<Membership>,
     pub(super) disagrees_until: Instant,
@@ -148,6 +149,7 @@ impl Publisher {
             roll_call: RollCall::default(),
             witness: Witness::new(now, (name, epoch), rng.random()),
             newcomers: Newcomers::default(),
+            opening: Opening::new(now, epoch),
             other_formats: OtherFormats::new(&settings, FOREIGNER_LASTS),
             reminders: Vec::new(),
             disagrees_until: now,

@@ -83,9 +83,15 @@ impl Subscriber {
             (Some(slot), Body::Ends(ends)) => self.tell_of_ends(now, slot, ends),
             _ => {}
         }
+        let voucher = match (slot, &body) {
+            (Some(slot), Body::Heartbeat(beat)) => self.find_voucher(now, slot, beat),
+            _ => None,
+        };
         let Some((slot, Some(feed))) = slot.map(|slot| (slot, &mut self.feeds[slot])) else { return };
         let is_unproven = feed.contact.token().is_none();
-        let may_be_admitted = feed.life.standing == Standing::Pending && matches!(body, Body::Welcome(_));
+        let may_be_admitted =
+            feed.life.standing == Standing::Pending && (matches!(body, Body::Welcome(_)) || voucher.is_some());
+        self.may_greet |= self.holds_hellos && is_unproven && matches!(body, Body::Welcome(_));
         if matches!(body, Body::Catalog(_)) || feed.liveness.is_silent() {
             self.monitor.note_news();
         }
@@ -118,6 +124,9 @@ impl Subscriber {
         }
         let (is_welcome, lacked_boot) = (matches!(body, Body::Welcome(_)), feed.life.boot.is_none());
         feed.handle(now, from, body, &mut self.desk);
+        if let Some(voucher) = voucher {
+            feed.handle_voucher(now, from, voucher, &mut self.desk);
+        }
         let has_news_of_clock =
             feed.survey.clock.is_unsure() && (is_welcome || (lacked_boot && feed.life.boot.is_some()));
         self.timers.set(slot, feed.deadline());

@@ -51,6 +51,7 @@ impl Subscriber {
             feed.survey.likely_birth = now - beat.uptime.saturating_add(queue);
             feed.life.was_found_late = now - self.reading.until() > SILENT_AFTER;
             feed.review_concern(now, &self.desk);
+            self.may_greet |= feed.is_new();
             self.forgotten.get(epoch).into_iter().for_each(|remains| feed.resume(remains));
             self.slots.insert(epoch, slot);
             return Some(slot);

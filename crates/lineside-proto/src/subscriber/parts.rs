@@ -49,6 +49,9 @@ pub struct Subscriber {
     pub(super) rests: Rests,
     /// Whether two epochs of one name were in play when names were last settled.
     pub(super) has_rivals: bool,
+    /// Whether some epoch's first hello is being held back, and whether anything has happened that could release one.
+    pub(super) holds_hellos: bool,
+    pub(super) may_greet: bool,
     pub(super) data_heard_at: Instant,
     pub(super) forgotten: Forgotten,
     pub(super) orphans: Orphans,
@@ -96,6 +99,8 @@ impl Subscriber {
             dormancy: Dormancy::default(),
             rests: Rests::default(),
             has_rivals: false,
+            holds_hellos: false,
+            may_greet: false,
             data_heard_at: now,
             forgotten: Forgotten::default(),
             orphans: Orphans::default(),

@@ -28,6 +28,10 @@ impl Subscriber {
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if now >= self.reviewed_at + STEP + self.desk.rest || self.reading.is_due() {
             self.review(now);
+            self.may_greet |= self.holds_hellos;
+        }
+        if std::mem::take(&mut self.may_greet) {
+            self.pace_greetings(now);
         }
         self.check_freshness(now);
         while let Some(slot) = self.timers.due(now) {

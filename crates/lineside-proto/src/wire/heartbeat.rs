@@ -6,8 +6,8 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::{
-    Digest, Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Pledge, Reader, Sighting, Speed,
-    StateSummary, Tag, Turnover, Writer, layout,
+    Digest, Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Opening, Pledge, Quote, Reader, Sighting,
+    Speed, StateSummary, Tag, Turnover, Writer, layout,
 };
 use crate::{Group, StreamId};
 
@@ -96,6 +96,10 @@ layout! {
         28 => pub others_on_host: u16,
         /// Present in a beat that has no list: how far the streams have got.
         40 => pub digest: Option<Digest<'a>>,
+        /// Present in its first seconds on a bus of many publishers.
+        44 => pub opening: Option<Opening>,
+        /// Heartbeats that it has heard, if its opening has a crowd. Each heartbeat has the next few.
+        45 => pub quotes: List<'a, Quote>,
         /// It has lately had to wait for a core, so its packets may leave well after the time that they state.
         50 => pub is_stalling: bool,
     }
@@ -134,10 +138,11 @@ impl Heartbeat<'_> {
     }
 
     /// Leaves out sections until the packet fits in `room` bytes. Only the longest names, in a greeting or in the shortest
-    /// datagrams, call for this. Scopes go first, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
+    /// datagrams, call for this. The opening goes first, which only saves requests, then scopes, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
     #[must_use]
     pub fn within(mut self, room: usize) -> Self {
-        let cuts: [fn(&mut Self); 6] = [
+        let cuts: [fn(&mut Self); 7] = [
+            |it| (it.opening, it.quotes) = Default::default(),
             |it| it.sighting_scope = None,
             |it| it.scope = None,
             |it| (it.typical_loss_ppm, it.message_bytes, it.linger) = Default::default(),

@@ -30,6 +30,7 @@ mod max_age;
 mod memory;
 mod names;
 mod narrow;
+mod openings;
 mod over_budget;
 mod overdue;
 mod overload;

@@ -59,6 +59,9 @@ fn desks_that_get_no_answers_keep_to_the_ration_of_the_bus() {
     bus.net.lose(|it| matches!(it.body(), Body::Located(_) | Body::Welcome(_)));
     desks.iter().for_each(|&desk| _ = bus.subscribe(desk, "t.*.1", ms(1000)));
     let newcomers = Vec::from_iter((0..8).map(|number| bus.start_publisher(&format!("late{number}"))));
+    // They hear nobody, so they have nobody to quote, and every desk needs their welcomes.
+    let deaf = newcomers.clone();
+    bus.net.lose(move |it| it.is_multicast && deaf.contains(&it.to));
     bus.run(ms(2000));
     let requests = bus.net.record(move |it| is_request(it) && desks.contains(&it.from));
     bus.run(ms(1000));

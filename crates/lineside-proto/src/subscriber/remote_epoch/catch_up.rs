@@ -135,7 +135,7 @@ impl RemoteEpoch {
         let has_verdict = self.live.review_price(now, &self.recovery, desk);
         let has_news = self.live.lanes.leave_by(now, &mut desk.groups)
             || (self.live.is_cheapest() && desk.width.get() != self.live.width);
-        if has_verdict || (has_news && !self.contact.reports_seldom()) {
+        if has_verdict || (has_news && !self.contact.reports_seldom() && !self.contact.is_unreported()) {
             self.contact.report_soon(now);
         }
         self.wake_at = self.wake_at.min(self.recovery.catch_up.deadline()).min(self.contact.hello_due_at());

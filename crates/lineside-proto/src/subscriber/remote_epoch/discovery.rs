@@ -2,12 +2,14 @@
 
 use rand_chacha::ChaCha12Rng;
 
+use super::introduction::Introduction;
 use crate::subscriber::presence::{EarlyNames, NameLookup};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
 
 #[derive(Debug)]
 pub(in crate::subscriber) struct Discovery {
+    pub(super) introduction: Introduction,
     pub(super) lookup: NameLookup,
     pub(super) early_names: EarlyNames,
     pub(super) locator: Locator,
@@ -21,8 +23,9 @@ pub(in crate::subscriber) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(rng: &mut ChaCha12Rng) -> Self {
+    pub(super) fn new(introduction: Introduction, rng: &mut ChaCha12Rng) -> Self {
         Self {
+            introduction,
             lookup: NameLookup::IDLE,
             early_names: EarlyNames::default(),
             locator: Locator::new(rng),

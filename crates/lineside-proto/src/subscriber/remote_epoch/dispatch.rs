@@ -38,6 +38,7 @@ impl RemoteEpoch {
         match body {
             Body::Heartbeat(beat) | Body::Greeting(beat) => {
                 self.hear_scope(now, beat.scope, desk);
+                self.hear_opening(now, &beat, &mut desk.rng);
                 self.discovery.others_on_host = beat.others_on_host;
                 self.handle_heartbeat(now, from, &beat, desk);
             }

@@ -6,6 +6,7 @@ mod concern;
 mod discovery;
 mod dispatch;
 mod expiry;
+mod introduction;
 mod life;
 mod lifecycle;
 mod live;
@@ -23,5 +24,7 @@ mod review;
 mod rights;
 mod subscriptions;
 mod unnamed;
+mod vouching;
 
+pub(super) use introduction::Voucher;
 pub(super) use parts::RemoteEpoch;

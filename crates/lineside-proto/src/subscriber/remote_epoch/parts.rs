@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::admission::Admission;
 use super::discovery::Discovery;
+use super::introduction::Introduction;
 use super::lifecycle::Lifecycle;
 use super::live_reception::LiveReception;
 use super::receipt_state::ReceiptState;
@@ -73,7 +74,7 @@ impl RemoteEpoch {
             live: LiveReception::new(now, *address.ip(), beat, &desk.groups),
             recovery: Recovery::new(now),
             contact: Contact::new(now, desk.came_at, address, beat.uptime, &mut desk.rng),
-            discovery: Discovery::new(&mut desk.rng),
+            discovery: Discovery::new(Introduction::new(beat, desk), &mut desk.rng),
             liveness: Liveness::new(desk.came_at),
             survey: Survey::default(),
             path: Path::default(),

@@ -28,7 +28,10 @@ impl RemoteEpoch {
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
             self.life.steady_since = now;
         }
-        if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
+        if self.contact.token().is_none()
+            && self.is_greeted()
+            && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2
+        {
             self.discovery.locator.early.note_heartbeat();
         }
         (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on), self.life.boot.or(beat.boot));
@@ -154,17 +157,10 @@ impl RemoteEpoch {
         let token = self.contact.token();
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.receipt.note_welcome(welcome, token);
+            self.discovery.introduction.has_welcomed_a_crowd |= welcome.has_crowd;
             self.contact.hear(now, welcome.uptime);
             self.contact.allow_for_wait(now, desk.came_at, welcome.uptime);
-            self.liveness.note_welcome(welcome.uptime);
-            if let Some(after) = self.contact.was_misled_after.take() {
-                self.begin_again(after, desk);
-            }
-            if is_first {
-                self.life.answered_at = now;
-                desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
-                self.await_elders(now, desk);
-            }
+            self.note_proof(now, welcome.uptime, is_first, desk);
             let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.unwrap_or_default();
             self.survey.clock.learn(now, read_after.min(now), welcome.uptime);
             if self.survey.clock.is_loose() {
@@ -172,18 +168,34 @@ impl RemoteEpoch {
             }
             self.path.hear_service(welcome.service);
             self.path.size_check.note_welcome(self.may_get_only_short_packets());
-            self.live.backoff.round_trip = self.contact.round_trip();
             self.recovery.catch_up.spacing = self.contact.way_back.spacing();
-            self.judge_if_moved(now, desk);
-            std::mem::take(&mut self.discovery.early_names)
-                .pages()
-                .for_each(|page| self.handle_catalog(now, &page, desk));
+            self.act_on_proof(now, desk);
             if was_slow && self.contact.round_trip() < HELD_UP {
                 self.discovery.lookup.ask_again(now);
                 self.discovery.locator.ask_again(now);
             }
-            self.follow_up(now, desk);
         }
+    }
+
+    /// A welcome or a quote has shown that it was alive at this uptime.
+    pub(super) fn note_proof(&mut self, now: Instant, uptime: Duration, is_first: bool, desk: &mut Desk) {
+        self.liveness.note_welcome(uptime);
+        if let Some(after) = self.contact.was_misled_after.take() {
+            self.begin_again(after, desk);
+        }
+        if is_first {
+            self.life.answered_at = now;
+            desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
+            self.await_elders(now, desk);
+        }
+    }
+
+    /// Takes up what has waited for that, once its clock is known.
+    pub(super) fn act_on_proof(&mut self, now: Instant, desk: &mut Desk) {
+        self.live.backoff.round_trip = self.contact.round_trip();
+        self.judge_if_moved(now, desk);
+        std::mem::take(&mut self.discovery.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
+        self.follow_up(now, desk);
     }
 
     /// An elder that closed before the subscriptions began owes them nothing, and is not waited for.
@@ -240,7 +252,8 @@ impl RemoteEpoch {
         }
         let kept = self.directory().topic_count();
         let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.discovery.lookup.declared);
-        self.discovery.lookup.ask_from(next_name, now.max(self.contact.named_by()));
+        let ask_at = if self.expects_names() { Instant::NEVER } else { now.max(self.contact.named_by()) };
+        self.discovery.lookup.ask_from(next_name, ask_at);
         if self.life.standing != Standing::Current {
             return;
         }
@@ -250,7 +263,7 @@ impl RemoteEpoch {
             self.discovery.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
             self.streams.let_go_of_finished(&mut desk.hold);
         }
-        self.discovery.locator.reconsider(now, &self.streams);
+        self.discovery.locator.reconsider(self.starts_due_at(now), &self.streams);
         if self.streams.have_holes() {
             self.recovery.catch_up.wake(now);
         }

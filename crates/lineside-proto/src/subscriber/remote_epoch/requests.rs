@@ -27,7 +27,7 @@ impl RemoteEpoch {
         (self.has_stirred, self.wake_at) = (true, now);
     }
 
-    pub fn poll_transmit(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
+    pub(super) fn poll_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<Transmit> {
         if std::mem::take(&mut self.needs_follow_up) {
             self.follow_up(now, desk);
         }

@@ -90,7 +90,8 @@ impl RemoteEpoch {
             self.reviews += self.streams.awake().take(1).count();
         }
         let has_resumed = self.streams.resume_parked(&mut desk.hold);
-        if self.contact.is_pausing() && !self.is_calm(desk) {
+        // A start troubles all the desks of a crowd alike, and those that have greeted the publisher speak for the rest.
+        if self.contact.is_pausing() && !self.is_calm(desk) && !(self.has_crowd() && self.contact.is_unreported()) {
             self.contact.end_pause(now);
         }
         self.review_catch_up(now, desk);

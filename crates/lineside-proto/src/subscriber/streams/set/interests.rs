@@ -104,7 +104,7 @@ impl Streams {
         is_due
     }
 
-    /// There is no need to ask where to begin a stream that is younger than its subscription, with its rewind.
+    /// There is no need to ask where to begin a stream that had no message before its subscription, with its rewind.
     pub fn start_those_owed_everything(&mut self, contact: &Contact, sink: &mut Sink<'_>) {
         if !self.has_forgotten(0) {
             return;
@@ -112,7 +112,7 @@ impl Streams {
         let outlet = &mut sink.outlet(&self.directory, self.slot);
         for id in self.errands.iter() {
             let stream = &mut self.streams[id.index()];
-            if is_owed_everything(stream, contact, self.asks_until) {
+            if is_owed_everything(stream, contact, self.asks_until, self.quiet_until) {
                 stream.start_at(1, outlet);
             }
             stream.review_endings(outlet);
@@ -121,7 +121,9 @@ impl Streams {
 
     /// The streams that are known to be owed something that has not come, whether or not they have been started.
     pub fn lacking_ahead(&self, contact: &Contact) -> impl Iterator<Item = (StreamId, &Stream)> {
-        let owed = self.awake().filter(|(_, it)| it.has_hole() || is_owed_everything(it, contact, self.asks_until));
+        let owed = self
+            .awake()
+            .filter(|(_, it)| it.has_hole() || is_owed_everything(it, contact, self.asks_until, self.quiet_until));
         owed.filter(|(_, it)| it.holes(it.due()).next().is_some())
     }
 
@@ -191,10 +193,10 @@ impl Streams {
     }
 }
 
-fn is_owed_everything(stream: &Stream, contact: &Contact, asks_until: Instant) -> bool {
+fn is_owed_everything(stream: &Stream, contact: &Contact, asks_until: Instant, quiet_until: Duration) -> bool {
     let Interest::Locating(join) = stream.interest() else { return false };
     let reach = if join.since <= asks_until { join.rewind } else { Duration::ZERO };
-    contact.uptime_at(join.since).saturating_sub(reach) <= stream.born_after
+    contact.uptime_at(join.since).saturating_sub(reach) <= stream.born_after.max(quiet_until)
 }
 
 /// Whether it is certain that no subscription wants what the stream had published by this uptime.

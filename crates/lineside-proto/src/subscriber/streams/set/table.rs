@@ -58,6 +58,8 @@ pub struct Streams {
     pub former_cursors: Box<[u64]>,
     /// Later subscriptions wait for the epoch's end, so that they cannot put it off.
     pub asks_until: Instant,
+    /// The epoch published nothing before this uptime.
+    pub quiet_until: Duration,
     /// Set when routes or interests change, so that lanes are chosen again.
     pub needs_tuning: bool,
 }
@@ -86,6 +88,7 @@ impl Streams {
             had_all_names_at: None,
             former_cursors: Box::default(),
             asks_until: Instant::NEVER,
+            quiet_until: Duration::ZERO,
             needs_tuning: false,
         }
     }
