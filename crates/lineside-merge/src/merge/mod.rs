@@ -132,15 +132,25 @@ impl Merge {
         max_age: Option<Duration>,
     ) {
         let announced = self.freshness.surely_announced_before(since);
-        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(since, announced)));
-        self.subscriptions.push(Subscription { id, pattern: pattern.into(), max_age, alarm, phase });
+        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(announced)));
+        self.subscriptions.push(Subscription {
+            id,
+            pattern: pattern.into(),
+            max_age,
+            alarm,
+            phase,
+            since,
+            started_by: Default::default(),
+        });
     }
 
     /// The subscriptions for which this member should be asked how far it had read, each with the time to ask about.
     pub fn questions(&self, member: MemberId) -> impl Iterator<Item = (SubscriptionId, Duration)> {
         let may_answer = self.member(member).is_some_and(Member::speaks_for_feed);
         self.subscriptions.iter().filter_map(move |subscription| match &subscription.phase {
-            Phase::Locating(it) if may_answer && !it.answered.contains(&member) => Some((subscription.id, it.since)),
+            Phase::Locating(it) if may_answer && !it.answered.contains(&member) => {
+                Some((subscription.id, subscription.since))
+            }
             _ => None,
         })
     }
@@ -152,6 +162,21 @@ impl Merge {
             && let Phase::Locating(locating) = &mut subscription.phase
         {
             locating.hear(now, member, answer);
+            subscription.started_by.clone_from(&locating.answered);
+        }
+    }
+
+    /// A clock has stood still, so this member was asked about too late a time. The subscriptions from `after` on that it
+    /// answered for are located again, and go back as a rewind would.
+    pub fn locate_again(&mut self, member: MemberId, after: Duration) {
+        let misled = |it: &&mut Subscription| it.alarm.wanted_since >= after && it.started_by.contains(&member);
+        for subscription in self.subscriptions.iter_mut().filter(misled) {
+            let mut locating = Locating::new(self.freshness.surely_announced_before(subscription.since));
+            locating.at_most = match &subscription.phase {
+                Phase::Locating(earlier) => earlier.at_most,
+                Phase::Started(unnamed) => Some(unnamed.cursor.at),
+            };
+            (subscription.phase, subscription.started_by) = (Phase::Locating(locating), Default::default());
         }
     }
 

@@ -17,6 +17,9 @@ pub(super) struct Subscription {
     pub max_age: Option<Duration>,
     pub alarm: StallAlarm,
     pub phase: Phase,
+    /// The time that members are asked about, and those whose answers decided where it began.
+    pub since: Duration,
+    pub started_by: SmallVec<[MemberId; 2]>,
 }
 
 #[derive(Debug, Clone, Hash)]
@@ -25,10 +28,11 @@ pub(super) enum Phase {
     Started(Unnamed),
 }
 
-/// Members are being asked how far they had read at `since`.
+/// Members are being asked how far they had read when it began.
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Locating {
-    pub since: Duration,
+    /// Where its cursor was, if it is being located again.
+    pub at_most: Option<Position>,
     pub answered: SmallVec<[MemberId; 2]>,
     first_answer_at: Option<Duration>,
     /// Every answer is a position that the source had reached by `since`, so the highest is the closest.
@@ -47,8 +51,14 @@ pub(super) struct Unnamed {
 
 impl Locating {
     /// `announced` is a position that the subscriber had heard of by then.
-    pub fn new(since: Duration, announced: Option<Position>) -> Self {
-        Self { since, answered: SmallVec::new(), first_answer_at: None, highest: announced, has_level_answer: false }
+    pub fn new(announced: Option<Position>) -> Self {
+        Self {
+            at_most: None,
+            answered: SmallVec::new(),
+            first_answer_at: None,
+            highest: announced,
+            has_level_answer: false,
+        }
     }
 
     pub fn hear(&mut self, now: Duration, member: &Member, answer: Option<Located>) {
@@ -63,7 +73,8 @@ impl Locating {
     /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
     pub fn decide(&self, now: Duration, patience: Duration) -> Option<Position> {
         let is_decided = self.has_level_answer || now >= self.first_answer_at? + patience;
-        is_decided.then(|| self.highest.unwrap_or(Position::ORIGIN))
+        let highest = self.highest.unwrap_or(Position::ORIGIN);
+        is_decided.then(|| highest.min(self.at_most.unwrap_or(highest)))
     }
 }
 

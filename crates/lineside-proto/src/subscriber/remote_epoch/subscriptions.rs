@@ -167,7 +167,7 @@ impl RemoteEpoch {
     pub fn allow_for_freeze(&mut self, now: Instant, freeze: Freeze, desk: &mut Desk) {
         if self.contact.token().is_some() && self.life.answered_at > freeze.after && self.contact.allow_for(freeze) {
             self.begin_again(Instant::default(), desk);
-            if self.is_over() {
+            if self.is_over() && !self.streams.was_merged {
                 self.reach_behind_end(now, desk);
             }
             self.follow_up(now, desk);
@@ -187,7 +187,7 @@ impl RemoteEpoch {
     }
 
     /// It is ending and has not answered, so the subscriptions go back for what they may have skipped.
-    pub(super) fn give_up_on_clock(&mut self, now: Instant, desk: &Desk) {
+    pub(super) fn give_up_on_clock(&mut self, now: Instant, desk: &mut Desk) {
         if self.contact.seems_frozen && !self.is_clock_checked() {
             let after = self.contact.assume_frozen(now);
             self.begin_again(after, desk);
@@ -195,7 +195,10 @@ impl RemoteEpoch {
     }
 
     /// The subscriptions since this time were turned into uptimes that may be too late.
-    pub(super) fn begin_again(&mut self, after: Instant, desk: &Desk) {
+    pub(super) fn begin_again(&mut self, after: Instant, desk: &mut Desk) {
+        if let Some(mut reader) = desk.sink().reader(self.streams.slot) {
+            return reader.locate_again(after);
+        }
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         self.streams.begin_again(after, clocks, &desk.subscriptions);
         self.discovery.locator.disbelieve_answers();

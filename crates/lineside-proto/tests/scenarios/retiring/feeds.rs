@@ -245,3 +245,39 @@ fn two_feeds_in_the_same_run_give_their_topics_different_numbers() {
     });
     assert!(ids.len() == 2 && ids[0] != ids[1], "{ids:?}");
 }
+
+#[test]
+fn a_member_that_was_born_while_the_desks_clock_stood_still_is_followed_from_its_start() {
+    // If the only older publisher had been unheard since before, nothing hints at the freeze until that is back.
+    for is_hinted in [true, false] {
+        let mut bus = Bus::new();
+        let (bystander, desk) = (bus.start_publisher("bystander"), start_desk(&mut bus, "other"));
+        bus.run(ms(1000));
+        bus.pause(bystander);
+        bus.run(ms(if is_hinted { 0 } else { 300 }));
+        bus.subscribe(desk, "t", NOW);
+        bus.net.cut(desk);
+        bus.pause(desk);
+        bus.set_drift(desk, -999_999);
+        let member = start_member(&mut bus, "feed/a");
+        for number in 1..=20 {
+            bus.run(ms(100));
+            publish(&mut bus, member, "t", &[number], false);
+        }
+
+        bus.set_drift(desk, 0);
+        bus.net.heal();
+        bus.resume(desk);
+        bus.run(ms(200));
+        if !is_hinted {
+            bus.resume(bystander);
+        }
+        bus.run(ms(3000));
+        let mut told = told(&mut bus, desk);
+        told.retain(|it| it.starts_with("t "));
+        assert_eq!(
+            told,
+            if is_hinted { messages("t", 1..=20) } else { vec!["t 20".into(), "t 1..19 Overtaken".into()] }
+        );
+    }
+}

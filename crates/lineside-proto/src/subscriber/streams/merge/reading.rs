@@ -15,7 +15,7 @@ use crate::subscriber::presence::Directory;
 use crate::subscriber::streams::name_table::desk_time;
 use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::wire::{self, Placed, Placing, Prefix};
-use crate::{Cause, Epoch, StreamId, TopicId, TopicKind};
+use crate::{Cause, Epoch, Instant, StreamId, TopicId, TopicKind};
 
 /// What a [`Reader`] needs to know of a member's streams.
 pub trait MemberStreams {
@@ -226,6 +226,12 @@ impl Reader<'_> {
     pub fn answer(&mut self, subscription: SubscriptionId, answer: Option<Located>) {
         let now = desk_time(self.out.now);
         self.member.id.into_iter().for_each(|id| self.feed.merge.answer(now, id, subscription, answer));
+    }
+
+    /// The subscriptions since this time were turned into uptimes that may be too late.
+    pub fn locate_again(&mut self, after: Instant) {
+        self.member.id.into_iter().for_each(|id| self.feed.merge.locate_again(id, desk_time(after)));
+        self.feed.review_by(self.out.now);
     }
 
     /// A whole snapshot has come, which shows the changes up to the first number and none after the second. Says whether
