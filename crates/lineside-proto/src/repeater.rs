@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::settings::STANDBY_FROM;
 use crate::time::ms;
-use crate::wire::{Body, Heartbeat, List, Packet};
+use crate::wire::{Body, Heartbeat, Packet};
 use crate::{Destination, Group, Instant, Publisher, Purpose, Settings, Transmit};
 
 /// Once a subscriber has met an epoch, it tells of whatever it misses of it.
@@ -21,8 +21,10 @@ const NEW_FOR: Duration = ms(3000);
 const RARE_INTERVAL: Duration = ms(350);
 
 /// Beacons come as far apart as the publisher is old, within these bounds.
-const SHORTEST_BEACON_INTERVAL: Duration = ms(8);
-const LONGEST_BEACON_INTERVAL: Duration = ms(1000);
+const BEACON_INTERVALS: (Duration, Duration) = (ms(8), ms(1000));
+
+/// Every host reads every beacon, and one is enough for a desk to learn of the other publishers.
+const BEACON_INTERVALS_IN_A_CROWD: (Duration, Duration) = (ms(500), ms(3000));
 
 /// On a full link, so many bytes of replies may follow each heartbeat. That is about ten welcomes, or one page of names.
 const REPLY_BYTES: usize = 400;
@@ -108,20 +110,15 @@ impl Repeater {
 
     fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
         let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&self.copy) else { return None };
-        let beacon = Heartbeat {
-            neighbour: None,
-            sighting: None,
-            last_end: None,
-            digest: None,
-            streams: List::default(),
-            ..beat
-        };
+        let (neighbour, sighting, last_end, digest, forwarded, streams) = Default::default();
+        let beacon = Heartbeat { neighbour, sighting, last_end, digest, forwarded, streams, ..beat };
         Some(Transmit::multicast(Group::BEACON, Body::Beacon(beacon).start(epoch, buffer).finish(), Purpose::Control))
     }
 
     fn repeat_heartbeat(&mut self, now: Instant, publisher: &Publisher) {
         if now >= self.beacon_at {
-            self.beacon_at = now + (now - self.born_at).clamp(SHORTEST_BEACON_INTERVAL, LONGEST_BEACON_INTERVAL);
+            let bounds = if publisher.is_one_of_a_crowd() { BEACON_INTERVALS_IN_A_CROWD } else { BEACON_INTERVALS };
+            self.beacon_at = now + (now - self.born_at).clamp(bounds.0, bounds.1);
             self.due.push(Group::BEACON);
         }
         let is_due = now >= self.rare_copy_at || !publisher.is_starting_quietly();

@@ -233,6 +233,9 @@ impl Publisher {
             return self.counters.dropped_foreign += 1;
         }
         self.witness.hear(now, from, epoch, beat);
+        if self.witness.has_answered(epoch) {
+            self.forwarder.hear(now, (from, epoch), beat, beat.ttl >= self.settings.ttl.into());
+        }
         if beat.name != self.name {
             self.newcomers.hear(now, epoch, beat.uptime);
             self.opening.overhear(now, waited, epoch, beat, self.map.group_range.publishers());

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use super::catch_up::ShadowRoom;
 use super::parts::{Life, Publisher};
+use super::presence::forwarder;
 use super::snapshots::SHORTEST_SNAPSHOT_LIFE;
 use super::watchdog::Watchdog;
 use super::window;
-use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER};
+use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER, MANY_PUBLISHERS};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS};
 use crate::wire::{self, Body, Digest, Heartbeat, Layout, List, Move, StreamState, Tag};
@@ -19,6 +20,9 @@ const CLOSING_ROUNDS: u32 = 4;
 
 /// Births may never cease, and a publisher must have lanes.
 const LONGEST_WAIT_FOR_CROWD: Duration = ms(600);
+
+/// From so many publishers on, their heartbeats are most of what a desk reads of thin feeds.
+const CROWD_OF_PUBLISHERS: usize = 2 * MANY_PUBLISHERS;
 
 impl Publisher {
     /// Tells the control group of new topics, and then how far the streams have got.
@@ -41,12 +45,48 @@ impl Publisher {
                 self.tidy(now);
                 self.watchdog.iter_mut().for_each(Watchdog::note_announced);
             }
+            if self.is_beat_spare(now) && self.heartbeat_timer.skip_beat(now) {
+                self.end_beat(now);
+                return None;
+            }
             Some(Transmit::multicast(
                 Group::CONTROL,
                 self.write_heartbeat(now, wire::base_of(buffer)),
                 Purpose::Control,
             ))
         })
+    }
+
+    pub(crate) fn is_one_of_a_crowd(&self) -> bool {
+        self.map.group_range.publishers() >= CROWD_OF_PUBLISHERS
+    }
+
+    /// Whether it is a thin feed among many. A pledge has deadlines that need every beat, and a desk that names its
+    /// `sources` may not hear those who forward them.
+    fn skips_beats(&self) -> bool {
+        self.is_one_of_a_crowd()
+            && self.published.per_second() * f64::from(self.mean_message_bytes()) < LEAST_FEED
+            && self.digest.whole_len.is_some_and(|len| len <= forwarder::LONGEST_MOVES)
+            && self.life == Life::Open
+            && self.watchdog.is_none()
+            && !self.settings.is_source_specific
+    }
+
+    /// Whether desks can do without the beat that is due. One that is sent copies may get none from other publishers.
+    fn is_beat_spare(&self, now: Instant) -> bool {
+        self.skips_beats()
+            && self.may_skip_list(now)
+            && self.forwarder.is_carried(now)
+            && self.roster.takers(Group::CONTROL).is_empty()
+    }
+
+    fn may_skip_list(&self, now: Instant) -> bool {
+        self.heartbeat_timer.may_skip_list(now, self.window.stream_count(), self.map.group_range.publishers())
+    }
+
+    fn end_beat(&mut self, now: Instant) {
+        self.announcer.end_beat();
+        self.replies.note_heartbeat(now, self.catalog.topic_count());
     }
 
     /// A reply for one peer, out of its turn.
@@ -243,6 +283,8 @@ impl Publisher {
             turnover: self.catalog.turnover(self.snapshots.count()),
             last_end: None,
             digest: None,
+            skips_beats: self.skips_beats(),
+            forwarded: List::default(),
             opening: None,
             quotes: List::default(),
             first_stream: StreamId(self.heartbeat_timer.next_stream as u32),
@@ -277,14 +319,16 @@ impl Publisher {
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         self.opening.quote_next(now);
-        let (heartbeat, timer) = (self.multicast_heartbeat(now, named, neighbour), &self.heartbeat_timer);
+        let forwarded = &mut [0; forwarder::MOST_BYTES];
+        let has_room = buffer.len() >= forwarder::MOST_BYTES * 3 / 2;
+        let forwarded = List::new(if has_room { self.forwarder.take(forwarded) } else { &[] });
+        let heartbeat = Heartbeat { forwarded: forwarded.clone(), ..self.multicast_heartbeat(now, named, neighbour) };
         let room = buffer.len().saturating_sub(heartbeat.encoded_len() + Digest::HEADER_BYTES);
-        let publishers = self.map.group_range.publishers();
-        let len = if room >= Move::MAX_BYTES && timer.may_skip_list(now, self.window.stream_count(), publishers) {
+        let len = if room >= Move::MAX_BYTES && self.may_skip_list(now) {
             let moves = &mut [0; wire::BASE_DATAGRAM][..room];
             self.digest.begin();
             let digest = Some(self.next_digest(now, moves));
-            let heartbeat = Heartbeat { digest, ..self.multicast_heartbeat(now, named, neighbour) };
+            let heartbeat = Heartbeat { digest, forwarded, ..self.multicast_heartbeat(now, named, neighbour) };
             let len = Body::Heartbeat(heartbeat).start(self.epoch, buffer).finish();
             self.heartbeat_timer.list_skipped(now);
             len
@@ -297,8 +341,7 @@ impl Publisher {
             len
         };
         if self.heartbeat_timer.is_between_beats() {
-            self.announcer.end_beat();
-            self.replies.note_heartbeat(now, self.catalog.topic_count());
+            self.end_beat(now);
         }
         len
     }
@@ -321,7 +364,8 @@ impl Publisher {
 
     /// With no key a desk needs the date only to order a closed life after one that it has followed, so most heartbeats spare it.
     fn is_dated(&self, now: Instant) -> bool {
-        let begins_a_second = (now - self.born_at).subsec_nanos() < HEARTBEAT_INTERVAL.subsec_nanos();
+        let interval = HEARTBEAT_INTERVAL * if self.skips_beats() { 2 } else { 1 };
+        let begins_a_second = (now - self.born_at).subsec_nanos() < interval.subsec_nanos();
         self.life != Life::Open || begins_a_second
     }
 }

@@ -12,7 +12,8 @@ use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::member::Member;
 use super::presence::{
-    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache, Witness,
+    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache,
+    Witness,
 };
 use super::quiet_start::QuietStart;
 use super::receipts::Receipts;
@@ -64,6 +65,7 @@ pub struct Publisher {
     pub(super) published: Rate,
     pub(super) heartbeat_timer: HeartbeatTimer,
     pub(super) digest: Digest,
+    pub(super) forwarder: Forwarder,
     pub(super) audience: Audience,
     pub(super) receipts: Receipts,
     pub(super) status: StatusCache,
@@ -138,6 +140,7 @@ impl Publisher {
             tree_pace: quiet_start.is_some().then(|| TreePace::new(now, epoch)),
             quiet_start,
             digest: Digest::default(),
+            forwarder: Forwarder::new(epoch),
             audience: Audience::new(rng.random()),
             receipts: Receipts::default(),
             status: StatusCache::new(),

@@ -79,7 +79,10 @@ impl Subscriber {
             news.cloned().into_iter().for_each(|it| self.tell_of_other_format(it));
         }
         match (slot, &body) {
-            (Some(slot), Body::Heartbeat(beat)) => self.hear_of_others(now, slot, beat, wire::is_copy(bytes)),
+            (Some(slot), Body::Heartbeat(beat)) => {
+                self.hear_of_others(now, slot, beat, wire::is_copy(bytes));
+                self.hear_forwarded(now, slot, beat.forwarded.clone());
+            }
             (Some(slot), Body::Ends(ends)) => self.tell_of_ends(now, slot, ends),
             _ => {}
         }

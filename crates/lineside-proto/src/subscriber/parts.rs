@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::catch_up::Controller;
 use super::desk::Desk;
 use super::dormancy::Dormancy;
+use super::forwarded::Awaited;
 use super::freshness::{Hearing, Monitor, Orphans};
 use super::guard::Guard;
 use super::live::Ring;
@@ -68,6 +69,7 @@ pub struct Subscriber {
     pub(super) standby: Standby,
     pub(super) hearsay: Hearsay,
     pub(super) hush: Hush,
+    pub(super) awaited: Vec<Awaited>,
     pub(super) blackouts: Blackouts,
     pub(super) is_hurried: bool,
     /// Events may wait for this long, or for their publishers' windows if those are longer.
@@ -117,6 +119,7 @@ impl Subscriber {
             standby: Standby::new(now),
             hearsay: Hearsay::default(),
             hush: Hush::new(now),
+            awaited: Vec::new(),
             blackouts: Blackouts::new(now),
             is_hurried: false,
             window: settings.window,

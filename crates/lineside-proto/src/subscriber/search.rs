@@ -55,7 +55,7 @@ impl Subscriber {
 
     /// Whether a publisher may simply not have been heard yet.
     pub fn is_discovering(&self) -> bool {
-        self.listened < DISCOVERY || self.peers.is_knocking()
+        self.listened < DISCOVERY || self.awaits_a_forwarded_publisher() || self.peers.is_knocking()
     }
 
     /// Whether it hears no publisher, and has had traffic under another key since it last did.

@@ -6,9 +6,10 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::{
-    Digest, Field, Foreigner, LastEnd, Layout, LingerStep, List, Malformed, Opening, Pledge, Quote, Reader, Sighting,
-    Speed, StateSummary, Tag, Turnover, Writer, layout,
+    Digest, Field, Foreigner, Forwarded, LastEnd, Layout, LingerStep, List, Malformed, Opening, Pledge, Quote, Reader,
+    Sighting, Speed, StateSummary, Tag, Turnover, Writer, layout,
 };
+use crate::settings::HEARTBEAT_INTERVAL;
 use crate::{Group, StreamId};
 
 layout! {
@@ -96,6 +97,10 @@ layout! {
         28 => pub others_on_host: u16,
         /// Present in a beat that has no list: how far the streams have got.
         40 => pub digest: Option<Digest<'a>>,
+        /// It may leave out every other beat, and asks for its heartbeats to be forwarded.
+        41 => pub skips_beats: bool,
+        /// The latest heartbeats of other publishers that skip beats.
+        42 => pub forwarded: List<'a, Forwarded<'a>>,
         /// Present in its first seconds on a bus of many publishers.
         44 => pub opening: Option<Opening>,
         /// Heartbeats that it has heard, if its opening has a crowd. Each heartbeat has the next few.
@@ -132,6 +137,11 @@ impl Heartbeat<'_> {
         self.closed_at.is_some() || self.leaving_in.is_some()
     }
 
+    /// How much longer than usual the wait for the next heartbeat may be.
+    pub fn extra_interval(&self) -> Duration {
+        if self.skips_beats { HEARTBEAT_INTERVAL } else { Duration::ZERO }
+    }
+
     /// If it is from a member of a feed: the run, and what the member has read of it.
     pub fn member_pledge(&self) -> Option<(u64, lineside_merge::Pledge)> {
         let Pledge { alive_until, member, .. } = self.pledge?;
@@ -144,11 +154,12 @@ impl Heartbeat<'_> {
     }
 
     /// Leaves out sections until the packet fits in `room` bytes. Only the longest names, in a greeting or in the shortest
-    /// datagrams, call for this. The opening goes first, which only saves requests, then scopes, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
+    /// datagrams, call for this. Forwarded heartbeats go first, then the opening, which only saves requests, then scopes, which can only add to a doubt, then tuning hints, and then news of other publishers that later heartbeats repeat.
     /// A member's older spans go last.
     #[must_use]
     pub fn within(mut self, room: usize) -> Self {
-        let cuts: [fn(&mut Self); 7] = [
+        let cuts: [fn(&mut Self); 8] = [
+            |it| it.forwarded = List::default(),
             |it| (it.opening, it.quotes) = Default::default(),
             |it| it.sighting_scope = None,
             |it| it.scope = None,

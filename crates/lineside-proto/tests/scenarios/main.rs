@@ -47,6 +47,7 @@ mod routed;
 mod scopes;
 mod short_rewinds;
 mod silence;
+mod skipped_beats;
 mod sleepers;
 mod subscriptions;
 mod tunnels;

@@ -27,6 +27,8 @@ pub struct Digest {
     stirred: StreamSet,
     next_stream: usize,
     pages_left: u8,
+    /// The length of the moves in the last page, if that had them all.
+    pub whole_len: Option<usize>,
 }
 
 impl Digest {
@@ -78,6 +80,7 @@ impl Digest {
         calmed.into_iter().for_each(|stream| _ = self.stirred.remove(stream));
         self.pages_left = if self.next_stream == 0 { 0 } else { self.pages_left - 1 };
         let len = writer.finish();
+        self.whole_len = (first_stream.0 == 0 && self.next_stream == 0).then_some(len);
         wire::Digest { since, until: sent_until, forgotten, first_stream, moves: List::new(&buffer[..len]) }
     }
 }

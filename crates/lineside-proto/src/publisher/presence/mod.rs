@@ -3,6 +3,7 @@
 mod announcer;
 mod catalog;
 mod digest;
+pub(super) mod forwarder;
 mod heartbeat_timer;
 mod newcomers;
 mod opening;
@@ -15,6 +16,7 @@ mod witness;
 pub(super) use self::announcer::Announcer;
 pub(super) use self::catalog::{Catalog, LiveTopic};
 pub(super) use self::digest::Digest;
+pub(super) use self::forwarder::Forwarder;
 pub(super) use self::heartbeat_timer::HeartbeatTimer;
 pub(super) use self::newcomers::Newcomers;
 pub(super) use self::opening::Opening;

@@ -64,7 +64,6 @@ const NEWBORN_FOR: Duration = ms(1000);
 struct Life {
     name: CompactString,
     scope: Scope,
-    is_member: bool,
     address: SocketAddrV4,
     /// Where it is heard from on each of two LANs. A subscriber may be on either alone.
     aliases: Option<[SocketAddrV4; 2]>,
@@ -79,6 +78,9 @@ struct Life {
     state_topics: u32,
     /// By its latest heartbeat, as desks count it.
     keeps_state: bool,
+    /// As in its latest heartbeat.
+    extra_interval: Duration,
+    is_member: bool,
     asked_at: Option<Instant>,
     /// That hello has yet to be sent.
     is_hello_due: bool,
@@ -164,7 +166,7 @@ impl Witness {
         life.is_member = beat.member_pledge().is_some();
         life.state_topics = life.state_topics.max(beat.state_topics());
         if beat.uptime >= life.uptime {
-            life.keeps_state = beat.state_topics() > 0;
+            (life.keeps_state, life.extra_interval) = (beat.state_topics() > 0, beat.extra_interval());
         }
         if beat.uptime > life.uptime {
             life.hear(now, beat.uptime);
@@ -202,7 +204,7 @@ impl Witness {
             if life.is_hello_due {
                 return true;
             }
-            let is_heard = now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS;
+            let is_heard = now - life.alive_at < ASK_AFTER + life.extra_interval || life.missed_beats < ASK_AFTER_BEATS;
             if is_heard {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
@@ -341,7 +343,6 @@ impl Witness {
             let life = Life {
                 name: beat.name.into(),
                 scope: Scope::default(),
-                is_member: false,
                 address,
                 nonce: Tag(self.rng.random()),
                 aliases: None,
@@ -351,6 +352,8 @@ impl Witness {
                 closing: None,
                 state_topics: 0,
                 keeps_state: false,
+                extra_interval: Duration::ZERO,
+                is_member: false,
                 asked_at: None,
                 is_hello_due: false,
                 unanswered: 0,
@@ -385,7 +388,7 @@ impl Life {
     }
 
     fn end(&self, epoch: Epoch, born_at: Instant) -> Ended {
-        let unheard = HEARTBEAT_INTERVAL * 2;
+        let unheard = (HEARTBEAT_INTERVAL + self.extra_interval) * 2;
         let lived = self.uptime + unheard;
         let lingered = self.closing.map_or(Duration::ZERO, |(closed_at, _)| lived.saturating_sub(closed_at));
         let gone_by = self.alive_at + unheard - born_at;

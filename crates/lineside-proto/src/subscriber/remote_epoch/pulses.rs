@@ -12,7 +12,7 @@ use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
 use crate::subscriber::streams::Clocks;
 use crate::time::ms;
 use crate::tuning::GENTLE_WAIT;
-use crate::wire::{Catalog, Digest, Heartbeat, Record, Welcome};
+use crate::wire::{Catalog, Digest, Forwarded, Heartbeat, Record, Welcome};
 
 /// The lanes that are wanted are worked out afresh this often, since a stream can cease to be wanted at any time.
 const RETUNE_INTERVAL: Duration = ms(200);
@@ -25,7 +25,7 @@ impl RemoteEpoch {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
         let was_silent = self.liveness.is_silent();
         let begins_beat = beat.first_stream.index() == 0 || beat.uptime > self.liveness.beat_uptime + ONE_BEAT;
-        if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
+        if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 + beat.extra_interval() {
             self.life.steady_since = now;
         }
         if self.contact.token().is_none()
@@ -80,6 +80,7 @@ impl RemoteEpoch {
             return;
         }
         self.life.closed_at = self.life.closed_at.or(beat.closed_at);
+        self.contact.extra_interval = beat.extra_interval();
         self.streams.lateness.hear(beat);
         if !self.is_over() {
             self.live.lanes.linger = beat.linger.min(ms(100));
@@ -141,14 +142,35 @@ impl RemoteEpoch {
 
     /// All that is known of a silent publisher expires together, so a digest must add nothing younger to that.
     pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>, desk: &Desk) {
-        if self.liveness.is_silent() {
-            return;
+        if !self.liveness.is_silent() {
+            self.take_digest(now, digest, self.liveness.beat_uptime, desk);
         }
+    }
+
+    fn take_digest(&mut self, now: Instant, digest: &Digest<'_>, beat_uptime: Duration, desk: &Desk) {
         self.liveness.note_records(now, desk.came_at);
-        if self.streams.hear_digest(digest, self.liveness.beat_uptime, false) {
+        if self.streams.hear_digest(digest, beat_uptime, false) {
             self.discovery.lookup.ask_for_list(now);
         }
         (self.needs_follow_up, self.wake_at) = (true, now);
+    }
+
+    /// Whether the heartbeats that it forwards are believed.
+    pub fn may_forward(&self) -> bool {
+        self.contact.token().is_some() && self.is_live() && !self.is_barred()
+    }
+
+    /// It stands in for a heartbeat that was lost, and for nothing more: it neither ends a silence nor moves a clock.
+    /// Says whether it was news.
+    pub fn handle_forwarded(&mut self, now: Instant, beat: &Forwarded<'_>, desk: &Desk) -> bool {
+        let is_news = self.liveness.may_take_forwarded(beat.uptime)
+            && self.is_live()
+            && beat.uptime <= self.contact.uptime_at(now) + ONE_BEAT;
+        let Some(digest) = is_news.then(|| beat.digest()).flatten() else { return false };
+        self.liveness.hear_forwarded(beat.uptime);
+        self.survey.note_open(beat.uptime, beat.topics, &self.streams);
+        self.take_digest(now, &digest, beat.uptime, desk);
+        true
     }
 
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.

@@ -43,6 +43,6 @@ impl RemoteEpoch {
             && !(is_asking || is_changing || self.survey.is_merged)
             && self.bytes_per_second() < LEAST_FEED
             && !(self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way());
-        is_well.then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3)
+        is_well.then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3 + self.contact.extra_interval)
     }
 }

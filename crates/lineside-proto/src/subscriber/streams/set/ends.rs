@@ -139,5 +139,5 @@ impl Streams {
 
 /// An uptime that a publisher did not reach, if it has died.
 pub fn gone_by(contact: &Contact) -> Duration {
-    contact.uptime() + HEARTBEAT_INTERVAL * 2
+    contact.uptime() + (HEARTBEAT_INTERVAL + contact.extra_interval) * 2
 }
