@@ -155,6 +155,7 @@ impl Subscriber {
                 rest: Duration::ZERO,
                 has_two_lans: false,
                 naps: false,
+                hears_heartbeats: false,
                 idle_wait: Duration::ZERO,
                 topic_room: MAX_KNOWN_TOPICS,
                 rng: ChaCha12Rng::from_seed(seed),

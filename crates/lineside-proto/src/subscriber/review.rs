@@ -99,6 +99,7 @@ impl Subscriber {
         self.desk.hold.review();
         self.desk.ring.review();
         self.listened += read.length;
+        self.desk.hears_heartbeats = read.until - self.beat_heard_at < HEARTBEAT_INTERVAL;
         self.other_formats.review(read.length);
         self.review_width(now, elapsed, read);
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));

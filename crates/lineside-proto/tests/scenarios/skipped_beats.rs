@@ -114,6 +114,14 @@ fn forwarded_heartbeats_do_not_hide_a_publisher_that_is_cut_off_from_the_desk() 
 }
 
 #[test]
+fn a_desk_that_loses_multicast_gets_copies_before_any_silence() {
+    let (mut bus, feeds, desk) = crowded_bus();
+    bus.net.lose(move |it| it.is_multicast && it.to == desk);
+    bus.run(ms(1000));
+    feeds.iter().for_each(|&feed| assert_eq!(bus.story_of(desk, feed), [NewEpoch(feed), Unicast(feed)]));
+}
+
+#[test]
 fn a_publisher_that_does_not_hear_its_heartbeats_forwarded_sends_them_all() {
     let (mut bus, feeds, desk) = crowded_bus();
     let feed = feeds[0];

@@ -25,6 +25,9 @@ impl RemoteEpoch {
 
     pub(super) fn review_path(&mut self, now: Instant, listened: Duration, desk: &mut Desk) {
         let before = self.path.needs();
+        // One lost heartbeat must draw no knock. If all have stopped, copies must still come before silence is told.
+        self.path.reception.extra_interval =
+            if desk.hears_heartbeats { self.contact.extra_interval } else { Duration::ZERO };
         if self.path.review(listened, self.liveness.window()) {
             let needs = self.path.needs();
             if needs.lacks_multicast && !before.lacks_multicast && self.contact.token().is_some() && !self.is_over() {
