@@ -33,6 +33,8 @@ pub struct Reader {
     behind: BTreeSet<String>,
     /// By name, where an open notice began, if nothing has been told since. It stands if the run then closes.
     tails: Vec<Option<Position>>,
+    /// The same for the open notices for `>`, which may overtake the events of a name.
+    tails_of_others: Vec<Position>,
     /// A notice in the queue has said that whole runs may have been missed, from this one on.
     missed_from: Option<u64>,
     /// The notices of the call to `unsubscribe` that is being read.
@@ -83,6 +85,7 @@ impl Reader {
             main: None,
             behind: BTreeSet::new(),
             tails: vec![None; SCALE.names.len()],
+            tails_of_others: Vec::new(),
             missed_from: None,
             parting: Vec::new(),
             kept_through: vec![Position::ORIGIN; SCALE.names.len()],
@@ -143,6 +146,7 @@ impl Reader {
         SHOWS_ALL.then(|| println!("{ms} desk {} ends {id:?}", self.node));
         assert!(bus.desk(self.node).subscriber.unsubscribe(now, id));
         self.kept_through.fill(Position::ORIGIN);
+        self.parting.clear();
         for event in bus.desk(self.node).subscriber.events(now) {
             let (from, topic, number) = match event {
                 Event::Retired(it) => (it.source, it.topic, it.seq.0),
@@ -247,15 +251,13 @@ impl Reader {
             Event::Blackout(_) => self.miss_runs(source, 0),
             Event::NewEpoch(it) if it.publisher == "feed" && it.epoch.0 < 1 << 32 => {
                 (self.epochs, self.met_at) = (self.epochs + 1, self.met_at.min(ms));
+                self.settle_tails(source, it.epoch.0 - 1);
                 self.settle_missed_runs(source, Position::start_of(it.epoch.0));
                 self.judge.read(&source.truth, Item::NewRun(it.epoch.0))?;
                 self.judge.accounts.names.iter_mut().for_each(|it| it.is_open = false);
             }
             Event::Closed(it) if it.publisher == "feed" && it.epoch.0 < 1 << 32 => {
-                for (name, tail) in self.tails.iter_mut().enumerate() {
-                    let after = tail.take().unwrap_or(Position::end_of(it.epoch.0));
-                    self.judge.accounts.settle(&source.truth, name, after, Position::end_of(it.epoch.0));
-                }
+                self.settle_tails(source, it.epoch.0);
                 self.judge.read(&source.truth, Item::Closed(it.epoch.0))?;
             }
             Event::Behind(it) => {
@@ -297,7 +299,10 @@ impl Reader {
             name.is_some_and(|it| accounts.wanting(it).any(|sub| sub.request.pattern == SCALE.names[it]));
         let about = name.map_or(About::Unknown(None), About::Topic);
         match (loss.cause, loss.last) {
-            (Cause::Unsubscribed, _) => self.parting.push((name, after)),
+            (Cause::Unsubscribed, _) => {
+                self.parting.push((name, after));
+                name.into_iter().for_each(|name| self.tails[name] = Some(after));
+            }
             (Cause::Overtaken, _) => {
                 let about = if has_own_pattern { About::Unknown(name) } else { about };
                 self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;
@@ -322,11 +327,12 @@ impl Reader {
             (cause, None) => {
                 let is_of_runs = name.is_none() && after.number == 0 && cause == Cause::PublisherGone;
                 let about = if is_of_runs && run != accounts.run { About::Feed } else { about };
-                for name in
-                    accounts.names_of(about).into_iter().filter(|_| cause != Cause::Overdue && run == accounts.run)
-                {
-                    self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after)));
+                match name {
+                    _ if cause == Cause::Overdue => {}
+                    Some(name) => self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after))),
+                    None => self.tails_of_others.push(after),
                 }
+                self.parting.extend((is_of_runs && run > accounts.run).then_some((None, after)));
                 let after = if name.is_none() && after.number == 0 { Position::ORIGIN } else { after };
                 self.judge.read(truth, Item::OpenLoss { about, after, cause: Why::Stalled })?;
                 if is_of_runs {
@@ -335,6 +341,18 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// The runs up to this one are over, so an open notice after which nothing was told stands for the rest of its run.
+    fn settle_tails(&mut self, source: &Source, run: u64) {
+        let of_others = Vec::from_iter(self.tails_of_others.extract_if(.., |it| it.run <= run));
+        for (name, tail) in self.tails.iter_mut().enumerate() {
+            let (is_open, told) = (self.judge.accounts.names[name].is_open, self.judge.accounts.names[name].told);
+            let of_others = of_others.iter().copied().filter(|&after| !is_open && after >= told);
+            for after in of_others.chain(tail.take_if(|it| it.run <= run)) {
+                self.judge.accounts.settle(&source.truth, name, after, Position::end_of(after.run));
+            }
+        }
     }
 
     /// Such a notice overtakes the queue, so it may be for runs that lie between the events which wait.
