@@ -40,6 +40,7 @@ local layouts = {
             [19] = "typical_loss_ppm number", [20] = "askers number", [21] = "replayed number",
             [22] = "shadow_speed number", [23] = "linger_step number", [24] = "is_merged flag", [25] = "is_hurried flag",
             [26] = "scope text", [27] = "other_scope text", [28] = "others_on_host number",
+            [30] = "request_delay time", [31] = "report_delay time", [32] = "complaint_delay time",
             [40] = "digest Digest", [41] = "skips_beats flag", [42] = "forwarded *Forwarded",
             [44] = "opening Opening", [45] = "quotes Quotes",
             [50] = "is_stalling flag",
@@ -119,7 +120,8 @@ local layouts = {
     Position = { "seq number", "piece number" },
     Want = { "stream number", "from Position", "messages number", "until_piece number" },
     Fetch = { "token tag", "speed number", "feed number", "interval time", "echo time",
-              "can_share flag", "is_on_shadows flag", "is_congested flag", "want *Want" },
+              "can_share flag", "is_on_shadows flag", "is_congested flag", "want *Want",
+              sections = { [1] = "is_slight flag" } },
     Replay = { "sent_at time", "number number", "is_apart flag", "record *record" },
 
     Inquiry = { "token tag", "nonce tag" },

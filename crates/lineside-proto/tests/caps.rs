@@ -68,6 +68,7 @@ impl Bench {
             can_share,
             is_on_shadows,
             is_congested,
+            is_slight: false,
             wants: List::default(),
         };
         let want =

@@ -108,6 +108,7 @@ impl Publisher {
         if !self.rate_limiter.admits(now, token, &request) {
             return self.counters.dropped_too_frequent += 1;
         }
+        self.request_pace.note_wait(waited);
         let had_room = match request {
             Body::Hello(mut hello) => {
                 let believed = &self.settings.congestion_reporters;
@@ -123,6 +124,7 @@ impl Publisher {
                     self.roster.note_other_token(from, hello.token);
                 }
                 if hello.token == token {
+                    self.request_pace.count_report(now, hello.report.verdict);
                     self.audience.take_report(now, from, &hello);
                     if self.lanes.count_vote(now, self.audience.voter(from), &hello.report) {
                         self.heartbeat_timer.hurry();

@@ -129,7 +129,10 @@ impl Publisher {
         self.forget_topics(remembered_from);
         self.snapshots.expire(now - window::GRACE, &mut self.window);
         self.lanes.forget_old_packets(now);
-        self.audience.take_census(now);
+        self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
+        self.request_pace.review(self.audience.size_with_newcomers());
+        let [report_delay, complaint_delay] = self.request_pace.report_delays(now);
+        self.audience.take_census(now, report_delay.max(complaint_delay));
         self.is_all_unicast = self
             .audience
             .listeners()
@@ -244,6 +247,9 @@ impl Publisher {
 
     /// Without its list.
     pub(super) fn heartbeat(&self, now: Instant) -> Heartbeat<'_> {
+        // A publisher that has closed is waiting for reports.
+        let [report_delay, complaint_delay] =
+            if self.life == Life::Open { self.request_pace.report_delays(now) } else { Default::default() };
         Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,
@@ -260,6 +266,9 @@ impl Publisher {
             askers: self.catch_up.askers,
             replayed: self.catch_up.sharers,
             audience: self.audience.size_with_newcomers(),
+            request_delay: self.request_pace.request_delay(),
+            report_delay,
+            complaint_delay,
             shadow_speed: self.catch_up.speed,
             linger_step: self.lanes.linger_step(),
             is_merged: self.map.is_merged,

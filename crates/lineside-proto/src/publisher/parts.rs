@@ -12,8 +12,8 @@ use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::member::Member;
 use super::presence::{
-    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache,
-    Witness,
+    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, RequestPace,
+    StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
 use super::receipts::Receipts;
@@ -70,6 +70,7 @@ pub struct Publisher {
     pub(super) receipts: Receipts,
     pub(super) status: StatusCache,
     pub(super) rate_limiter: RateLimiter,
+    pub(super) request_pace: RequestPace,
     pub(super) replies: Replies,
     pub(super) catch_up: CatchUp,
     pub(super) roster: Roster,
@@ -145,6 +146,7 @@ impl Publisher {
             receipts: Receipts::default(),
             status: StatusCache::new(),
             rate_limiter: RateLimiter::new(),
+            request_pace: RequestPace::default(),
             replies: Replies::new(),
             catch_up: CatchUp::new(now, epoch, &settings),
             roster: Roster::new(&settings),

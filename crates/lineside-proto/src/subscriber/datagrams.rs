@@ -99,7 +99,6 @@ impl Subscriber {
             self.monitor.note_news();
         }
         if matches!(body, Body::Data(_) | Body::Replay(_)) {
-            self.desk.ration.note_datagram(bytes.len());
             self.data_heard_at = now;
         }
         self.dormancy.wake(slot);

@@ -151,7 +151,6 @@ impl Subscriber {
                 swamp: Default::default(),
                 unread: Default::default(),
                 ration: Ration::default(),
-                awaits_many: false,
                 rest: Duration::ZERO,
                 has_two_lans: false,
                 naps: false,

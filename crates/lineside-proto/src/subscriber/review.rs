@@ -167,14 +167,13 @@ impl Subscriber {
         }
     }
 
-    /// Works out the sums over all epochs: the gauges, and this desk's share of the bus's limit on repeated requests.
+    /// Works out the sums over all epochs: the gauges, and this desk's share of the bus's limit on knocks and reminders.
     fn take_stock(&mut self, now: Instant) {
         let live = || self.dormancy.active(&self.feeds).filter(|it| it.is_live());
         let awaited =
             || self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.has_expired(now));
         let audience = awaited().map(RemoteEpoch::proven_audience).max().unwrap_or(0);
-        self.desk.ration.share_among(audience, awaited().map(|feed| feed.contact.pulse.strength()));
-        self.desk.awaits_many = awaited().filter(|it| it.contact.token().is_none()).count() >= MANY_PUBLISHERS;
+        self.desk.ration.share_among(audience, awaited().count() as u32);
         self.is_hurried = live().any(|feed| feed.live.is_hurried);
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.recovery.backlog).fold(0, u64::saturating_add);

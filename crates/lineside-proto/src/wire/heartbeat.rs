@@ -95,6 +95,12 @@ layout! {
         27 => pub sighting_scope: Option<&'a str>,
         /// How many other lives on its own host have answered it, and are open. Some may have ports that nobody knocks at.
         28 => pub others_on_host: u16,
+        /// About the longest that requests have lately waited for it. Subscribers leave twice this before a repeat.
+        30 => pub request_delay: Duration,
+        /// More reports are coming than it wants. Subscribers hold each back for a random part of this.
+        31 => pub report_delay: Duration,
+        /// The same for reports whose verdict is not `Content`, which have a rate of their own.
+        32 => pub complaint_delay: Duration,
         /// Present in a beat that has no list: how far the streams have got.
         40 => pub digest: Option<Digest<'a>>,
         /// It may leave out every other beat, and asks for its heartbeats to be forwarded.
@@ -158,13 +164,14 @@ impl Heartbeat<'_> {
     /// A member's older spans go last.
     #[must_use]
     pub fn within(mut self, room: usize) -> Self {
-        let cuts: [fn(&mut Self); 8] = [
+        let cuts: [fn(&mut Self); 9] = [
             |it| it.forwarded = List::default(),
             |it| (it.opening, it.quotes) = Default::default(),
             |it| it.sighting_scope = None,
             |it| it.scope = None,
             |it| (it.typical_loss_ppm, it.message_bytes, it.linger) = Default::default(),
             |it| (it.audience, it.askers, it.replayed, it.shadow_speed) = Default::default(),
+            |it| (it.request_delay, it.report_delay, it.complaint_delay) = Default::default(),
             |it| it.neighbour = None,
             |it| it.sighting = None,
         ];

@@ -40,6 +40,7 @@ mod probes;
 mod queue;
 mod receipts;
 mod recordings;
+mod request_pace;
 mod retiring;
 mod right_of_way;
 mod rights;

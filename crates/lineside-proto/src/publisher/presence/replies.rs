@@ -163,6 +163,11 @@ impl Replies {
         (self.first_lacked, self.beat_at, self.is_hushed) = (u32::MAX, now, false);
     }
 
+    /// For how long the next has waited.
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        self.waiting.front().map_or(Duration::ZERO, |(since, ..)| now - *since)
+    }
+
     /// Whether the next is for the control group.
     pub fn has_names_for_all(&self) -> bool {
         self.for_all.1 > 0

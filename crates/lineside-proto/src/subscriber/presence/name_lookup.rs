@@ -40,10 +40,6 @@ impl NameLookup {
         }
     }
 
-    pub fn is_overdue(&self, now: Instant) -> bool {
-        self.request.is_overdue(now)
-    }
-
     pub fn is_waiting(&self) -> bool {
         self.request.is_waiting()
     }
@@ -76,12 +72,12 @@ impl NameLookup {
     pub fn poll(&mut self, now: Instant, token: Tag, contact: &Contact) -> Option<Lookup> {
         (now >= self.deadline()).then(|| {
             self.list_due_at = Instant::NEVER;
-            self.next_list_at = now + LIST_AGAIN_AFTER.max(contact.way_back.spacing());
+            self.next_list_at = now + LIST_AGAIN_AFTER.max(contact.spacing());
             if now < self.request.due_at() {
                 return Lookup { token, first_topic: u32::MAX };
             }
             self.request.sent_in_haste(now, contact.answer_time());
-            self.request.put_off(now + contact.way_back.spacing());
+            contact.space(now, &mut self.request);
             Lookup { token, first_topic: self.first_topic }
         })
     }

@@ -8,8 +8,13 @@ use crate::tuning::WIDEST_SPACING;
 
 const SHORTEST_WAIT: Duration = ms(6);
 
-/// Retries never slow down further than this, so recovery is prompt however long an outage lasted.
+/// On a small bus retries never slow down further than this, so recovery is prompt however long an outage lasted.
 const LONGEST_WAIT: Duration = ms(100);
+
+/// The wait after so many attempts. It doubles from the third on.
+pub(super) fn backoff(attempts: u32) -> Duration {
+    SHORTEST_WAIT * (1 << attempts.saturating_sub(2).min(16))
+}
 
 #[derive(Debug, Clone, Copy)]
 pub struct Retry {
@@ -63,7 +68,7 @@ impl Retry {
 
     /// The request has gone, and its answer should take about so long.
     pub fn sent(&mut self, now: Instant, expected: Duration) {
-        let wait = (SHORTEST_WAIT * (1 << self.attempts.saturating_sub(1).min(5))).min(LONGEST_WAIT);
+        let wait = backoff(self.attempts.saturating_add(1)).min(LONGEST_WAIT);
         self.due_at = now + expected * 2 + wait;
         (self.attempts, self.sent_at) = (self.attempts.saturating_add(1), now);
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::time::ms;
-use crate::tuning::WIDEST_SPACING;
+use crate::tuning::{TRIES_IN_WINDOW, WIDEST_SPACING};
 
 /// Any less is no ration at all.
 const LEAST_SPACING: Duration = ms(10);
@@ -38,9 +38,6 @@ const LEVEL: Duration = Duration::from_micros(300);
 
 /// Any line carries so many requests a second, which is about 250 kbit/s.
 const ALWAYS_CARRIED: u32 = 200;
-
-/// A hole can be asked for so many times before it expires, whatever the line.
-const TRIES_IN_WINDOW: u32 = 5;
 
 /// The requests of so long may go at once.
 const BURST: Duration = ms(100);
@@ -74,7 +71,7 @@ pub struct WayBack {
     /// The publisher's clock at a hello's arrival less ours at its sending, in nanoseconds: at best, and when that was known.
     base: Option<(i128, Instant)>,
     queue: Duration,
-    /// How late the publisher's packets can be without any queue. Hellos are allowed as much.
+    /// How late the publisher or its packets can be without any queue. Hellos are allowed as much.
     disorder: Duration,
     /// What the next prompt answer leaves of the spacing.
     kept: f64,
@@ -140,7 +137,7 @@ impl WayBack {
         self.back_off();
     }
 
-    /// If reordering has just set in, it was that which kept the last hellos.
+    /// If reordering or the publisher's lateness has just set in, it was that which kept the last hellos.
     pub fn allow_for(&mut self, disorder: Duration) {
         if disorder > (std::mem::replace(&mut self.disorder, disorder) * 5 / 4).max(self.spacing / 2) {
             self.spacing = Duration::ZERO;

@@ -8,7 +8,7 @@ use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
 use crate::tuning::{LANES_FIRST, LEAST_FEED, ROUND_TRIPS_IN_HOLD, STEP};
-use crate::wire::{Body, Tag};
+use crate::wire::{BASE_DATAGRAM, Body, Tag, Verdict};
 use crate::{Instant, Position, TopicId, TopicKind};
 
 /// A debt of this part of the window would begin to expire during a slow start.
@@ -58,7 +58,7 @@ impl RemoteEpoch {
         }
         self.live.calm.jitter = self.recovery.catch_up.delay.disorder.max(self.recovery.catch_up.delay.jitter());
         self.live.backoff.reorders = self.recovery.catch_up.delay.disorder > STEP / 2;
-        self.contact.way_back.allow_for(self.live.calm.jitter);
+        self.contact.way_back.allow_for(self.live.calm.jitter.max(self.contact.pace.request_delay()));
         if (self.recovery.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
             || (desk.controller.has_widened() && self.contact.way_back.is_full())
         {
@@ -125,7 +125,9 @@ impl RemoteEpoch {
     }
 
     pub(super) fn review_catch_up(&mut self, now: Instant, desk: &mut Desk) {
-        self.recovery.catch_up.review(now, &desk.controller);
+        if !self.recovery.is_slight {
+            self.recovery.catch_up.review(now, &desk.controller);
+        }
         self.live.lanes.is_hopeless = desk.controller.loss.is_hopeless(now);
         self.live.lanes.are_holes_fetched = desk.controller.runs_in_fits() && self.recovery.catch_up.has_large_debt;
         if !self.recovery.catch_up.is_on_shadows() {
@@ -133,6 +135,7 @@ impl RemoteEpoch {
         }
         self.live.shadows.leave_by(now, &mut desk.groups);
         let has_verdict = self.live.review_price(now, &self.recovery, desk);
+        self.contact.pace.is_complaining = self.live.vote.get() != Verdict::Content;
         let has_news = self.live.lanes.leave_by(now, &mut desk.groups)
             || (self.live.is_cheapest() && desk.width.get() != self.live.width);
         if has_verdict || (has_news && !self.contact.reports_seldom() && !self.contact.is_unreported()) {
@@ -150,6 +153,24 @@ impl RemoteEpoch {
         writer.finish()
     }
 
+    /// Whether one packet of a thin feed would pay it, over a path that shows no want of room. Delay alone shows none, since
+    /// it may be a wait for a core at either end.
+    fn is_debt_slight(&mut self, now: Instant, desk: &Desk) -> bool {
+        let is_full = desk.controller.loss.is_heavy()
+            || desk.width.bottleneck.room().is_some()
+            || self.contact.way_back.is_full();
+        if is_full || self.bytes_per_second() >= LEAST_FEED || self.recovery.catch_up.is_on_shadows() {
+            return false;
+        }
+        self.reckon_debt(now);
+        self.recovery.backlog_bytes() <= BASE_DATAGRAM as f64
+    }
+
+    pub(super) fn space_fetches(&mut self) {
+        let least = if self.recovery.is_slight { STEP } else { Duration::ZERO };
+        self.recovery.catch_up.asked_spacing = self.contact.pace.spacing().max(least);
+    }
+
     pub(super) fn poll_fetch(&mut self, now: Instant, token: Tag, desk: &mut Desk, buffer: &mut [u8]) -> Option<usize> {
         if now < self.recovery.catch_up.deadline() {
             return None;
@@ -159,7 +180,7 @@ impl RemoteEpoch {
         let patience =
             answer_time + self.live.lanes.longest_backoff().filter(|_| !self.live.backoff.reorders).unwrap_or_default();
         // A repair that was multicast may be waiting behind other datagrams.
-        let patience = patience + desk.unread.wait();
+        let patience = patience + desk.unread.wait() + self.contact.pace.spacing();
         let was_fetching = self.recovery.catch_up.is_fetching();
         let was_answered = self.recovery.catch_up.unanswered_since().is_none_or(|at| at > self.recovery.fetched_at);
         let mut lacking = self.recovery.catch_up.poll(
@@ -199,12 +220,15 @@ impl RemoteEpoch {
         let has_shadows = !shadows.is_empty();
         shadows.retain(|_| self.recovery.catch_up.is_on_shadows());
         self.live.shadows.tune_to(now, shadows, true, &mut desk.groups);
-        // A last, empty fetch gives its share to the others.
-        if lacking.is_empty() && !was_fetching {
+        // A last, empty fetch gives its share to the others. A slight debt has taken none.
+        if lacking.is_empty() && (std::mem::take(&mut self.recovery.is_slight) || !was_fetching) {
             return None;
         }
+        self.recovery.is_slight = !lacking.is_empty() && self.is_debt_slight(now, desk);
+        self.space_fetches();
         let mut fetch = self.recovery.catch_up.fetch(now, token, &desk.controller, &mut desk.rng);
-        fetch.can_share &= has_shadows;
+        fetch.is_slight = self.recovery.is_slight;
+        fetch.can_share &= has_shadows && !fetch.is_slight;
         // A replay comes through another socket, so it does not show that what was sent on a shadow before it is lost.
         if fetch.is_on_shadows && desk.unread.may_be_any() {
             fetch.echo = fetch.echo.min(self.live.multicast_echo);

@@ -120,12 +120,11 @@ impl RemoteEpoch {
         desk: &mut Desk,
         buffer: &mut [u8],
     ) -> Option<usize> {
-        let request = self.discovery.questions;
-        if now < request.due_at() || (request.is_waiting() && !request.is_overdue(now) && !self.may_repeat(now, desk)) {
+        if now < self.discovery.questions.due_at() {
             return None;
         }
         self.discovery.questions.sent_in_haste(now, self.contact.answer_time());
-        self.discovery.questions.put_off(now + self.contact.way_back.spacing());
+        self.contact.space(now, &mut self.discovery.questions);
         let mut uptimes = Vec::from_iter(self.questions(desk).into_iter().map(|it| it.1));
         uptimes.sort_unstable();
         uptimes.dedup_by(|later, earlier| *later - *earlier <= SAME_MOMENT);

@@ -51,8 +51,6 @@ pub(in crate::subscriber) struct RemoteEpoch {
     pub(super) streams: Streams,
     pub(super) receipt: ReceiptState,
     pub(super) request_timeout: RequestTimeout,
-    /// The desk's ration has had no room for one of its repeats, and the next try is then.
-    pub(super) repeats_from: Instant,
     pub(super) wake_at: Instant,
 }
 
@@ -96,7 +94,6 @@ impl RemoteEpoch {
             streams,
             receipt: ReceiptState::default(),
             request_timeout: RequestTimeout::default(),
-            repeats_from: now,
             wake_at: now,
         }
     }

@@ -35,6 +35,7 @@ impl RemoteEpoch {
             self.discovery.locator.early.note_heartbeat();
         }
         (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on), self.life.boot.or(beat.boot));
+        self.hear_pace(beat, desk);
         self.contact.hear_from(from, beat.uptime, &mut desk.rng);
         let is_recent = self.liveness.hear(now, desk.came_at, beat, &mut self.contact);
         self.contact.allow_for_wait(now, desk.came_at, beat.uptime);
@@ -90,7 +91,6 @@ impl RemoteEpoch {
             self.live.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
             if begins_beat {
                 self.recovery.catch_up.hear_heartbeat(now, beat);
-                self.contact.pulse.hear_beat(beat.stopped_for);
                 let publishers = desk.counters.publishers.clamp(1, u16::MAX.into()) as u32;
                 self.contact.pace_reports(
                     beat.linger_step.is_longest(),

@@ -14,6 +14,8 @@ pub(in crate::subscriber) struct Recovery {
     pub(super) message_bytes: f64,
     /// By its last heartbeat, it hears no desk's fetches.
     pub(super) is_deaf: bool,
+    /// Its last fetch was for a slight debt, which needs neither shadows nor a share of any speed.
+    pub(super) is_slight: bool,
     pub(super) fetch_ahead: Retry,
     pub(super) is_fetch_ahead_due: bool,
     pub(super) fetched_at: Instant,
@@ -29,6 +31,7 @@ impl Recovery {
             backlog: 0,
             message_bytes: 0.0,
             is_deaf: false,
+            is_slight: false,
             fetch_ahead: Retry::at(now),
             is_fetch_ahead_due: false,
             fetched_at: now,

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use super::parts::RemoteEpoch;
-use crate::settings::MANY_PUBLISHERS;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::live::Workbench;
 use crate::subscriber::presence::{Standing, Urgency};
 use crate::time::ms;
 use crate::tuning::STEP;
-use crate::wire::{Body, Recall, Report, SizeProbe, Verdict};
+use crate::wire::{Body, Heartbeat, Recall, Report, SizeProbe, Verdict};
 use crate::{Instant, Purpose, Transmit, peers};
 
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
@@ -19,6 +18,14 @@ impl RemoteEpoch {
     pub(super) fn report_needs(&mut self, now: Instant) {
         if self.path.needs().call_for_service() {
             self.report_soon(now);
+        }
+    }
+
+    pub(super) fn hear_pace(&mut self, beat: &Heartbeat<'_>, desk: &Desk) {
+        if beat.uptime >= self.contact.uptime() {
+            self.contact.pace.hear(beat, desk.counters.publishers.min(u16::MAX.into()) as u32);
+            self.live.backoff.least_patience = self.contact.pace.spacing();
+            self.space_fetches();
         }
     }
 
@@ -32,7 +39,9 @@ impl RemoteEpoch {
             self.follow_up(now, desk);
         }
         if self.path.reception.is_knock_due() {
-            if !self.is_worth_a_knock(now) {
+            // The heartbeats of a publisher that says it is late are late too.
+            let is_only_late = now - self.liveness.beat_came_at < self.contact.pace.spacing() * 2;
+            if is_only_late || !self.is_worth_a_knock(now) {
                 self.path.reception.poll_knock();
             } else if desk.ration.try_spend(now, Urgency::Needed) && self.path.reception.poll_knock() {
                 return Some(peers::knock(self.bus, self.contact.address, buffer));
@@ -96,16 +105,15 @@ impl RemoteEpoch {
             return request.map(|len| Transmit::unicast(self.contact.address, len, Purpose::Control));
         }
         let request = self.next_request(now, desk, buffer).inspect(|_| self.contact.way_back.charge(now));
-        let rationed = |at: Instant, is_repeat: bool| if is_repeat { at.max(self.repeats_from) } else { at };
-        self.wake_at = rationed(self.contact.hello_due_at(), self.urgency_of_hello(now, desk) == Urgency::Needed);
+        self.wake_at = self.contact.hello_due_at();
         if self.contact.token().is_some() && !self.is_over() {
             let deadlines = [
                 self.live.lanes.deadline(),
                 self.live.shadows.deadline(),
-                rationed(self.recovery.catch_up.deadline(), self.would_repeat_fetch(desk)),
-                rationed(self.discovery.lookup.deadline(), self.discovery.lookup.is_waiting()),
-                rationed(self.discovery.locator.deadline(), self.discovery.locator.is_waiting()),
-                rationed(self.discovery.questions.due_at(), self.discovery.questions.is_waiting()),
+                self.recovery.catch_up.deadline(),
+                self.discovery.lookup.deadline(),
+                self.discovery.locator.deadline(),
+                self.discovery.questions.due_at(),
                 self.discovery.snapshots.deadline(),
             ];
             self.wake_at = deadlines.into_iter().fold(self.wake_at, Instant::min);
@@ -128,13 +136,11 @@ impl RemoteEpoch {
             }
         }
         if now >= self.contact.hello_due_at() {
-            match self.urgency_of_hello(now, desk) {
-                Urgency::Needed if !self.may_repeat(now, desk) => {}
-                Urgency::Optional if !desk.ration.try_spend(now, Urgency::Optional) => {
-                    self.contact.put_off_hello(desk.ration.next_try(now, &mut desk.rng));
-                }
-                _ => return Some((self.write_hello(now, desk, buffer), Purpose::Control)),
+            // An epoch that has never answered may be forged, and so may the pace that it asks for.
+            if self.contact.token().is_some() || desk.ration.try_spend(now, self.urgency_of_hello(now, desk)) {
+                return Some((self.write_hello(now, desk, buffer), Purpose::Control));
             }
+            self.contact.put_off_hello(desk.ration.next_try(now, &mut desk.rng));
         }
         if self.contact.token().is_none() && !self.contact.way_back.is_rationed() && !self.is_member() {
             let (whom, subscriptions) = ((self.epoch, self.discovery.lookup.declared), &desk.subscriptions);
@@ -168,20 +174,11 @@ impl RemoteEpoch {
         if self.live.lanes.have_given_up() | self.live.shadows.have_given_up() {
             self.recovery.catch_up.give_up_on_lanes(now, &self.streams);
         }
-        if now >= self.discovery.lookup.deadline()
-            && (!self.discovery.lookup.is_waiting()
-                || self.discovery.lookup.is_overdue(now)
-                || self.may_repeat(now, desk))
-            && let Some(lookup) = self.discovery.lookup.poll(now, token, &self.contact)
-        {
+        if let Some(lookup) = self.discovery.lookup.poll(now, token, &self.contact) {
             return Some((Body::Lookup(lookup).start(epoch, buffer).finish(), Purpose::Control));
         }
-        if now >= self.discovery.locator.deadline()
-            && (!self.discovery.locator.is_waiting()
-                || self.discovery.locator.is_overdue(now)
-                || self.may_repeat(now, desk))
-            && let Some(len) =
-                self.discovery.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
+        if let Some(len) =
+            self.discovery.locator.poll(now, epoch, &self.contact, &self.streams, (desk.topic_room, None), buffer)
         {
             return Some((len, Purpose::Control));
         }
@@ -197,34 +194,17 @@ impl RemoteEpoch {
         if std::mem::take(&mut self.recovery.is_fetch_ahead_due) {
             return Some((self.write_fetch_ahead(now, token, desk, buffer), Purpose::Fetch));
         }
-        if now >= self.recovery.catch_up.deadline() && self.would_repeat_fetch(desk) && !self.may_repeat(now, desk) {
-            return None;
-        }
         let len = self.poll_fetch(now, token, desk, buffer)?;
         self.recovery.fetched_at = now;
         Some((len, Purpose::Fetch))
     }
 
-    /// Whether the last fetch has brought nothing yet. Each publisher bounds those that it gets, but not their sum at a desk of many.
-    fn would_repeat_fetch(&self, desk: &Desk) -> bool {
-        desk.counters.publishers >= MANY_PUBLISHERS as u64
-            && self.recovery.catch_up.unanswered_since().is_some_and(|at| at <= self.recovery.fetched_at)
-            && self.streams.have_holes()
-    }
-
-    pub(super) fn may_repeat(&mut self, now: Instant, desk: &mut Desk) -> bool {
-        if now >= self.repeats_from && !desk.ration.try_spend(now, Urgency::Needed) {
-            self.repeats_from = desk.ration.next_try(now, &mut desk.rng);
-        }
-        now >= self.repeats_from
-    }
-
     fn urgency_of_hello(&self, now: Instant, desk: &Desk) -> Urgency {
         match self.contact.unanswered_hellos() {
             0 if self.must_keep_reporting(desk) => Urgency::Owed,
-            // Fetches from the others can use up the ration for good.
+            // Forged epochs can use up the ration for good.
             _ if self.contact.is_first_hello_overdue(now) => Urgency::Owed,
-            1.. if desk.awaits_many && self.contact.token().is_none() => Urgency::Optional,
+            1.. if self.contact.token().is_none() => Urgency::Optional,
             _ => self.contact.urgency(),
         }
     }
