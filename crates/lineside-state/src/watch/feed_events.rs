@@ -303,7 +303,7 @@ impl Watches {
         } else if let Some(slot) = self.attach(now, names, topic) {
             // The end of a run is no number that an application knows, and a load may be later than the last change.
             let known = summary.map_or(0, |it| it.last).max(last);
-            let seq = if known > 0 { known } else { number.min(MAX_NUMBER) }.max(before.map_or(0, |it| it.1));
+            let seq = if known > 0 { known } else { number }.min(MAX_NUMBER).max(before.map_or(0, |it| it.1));
             (changes.version, changes.through) = ((topic.run, seq), Some(seq));
             let stream = &mut self.table.streams[slot];
             stream.born_at = members.iter().map(|it| it.born_by()).min().unwrap_or_default();

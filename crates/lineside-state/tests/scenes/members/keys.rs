@@ -1,8 +1,9 @@
 //! The keys of a feed's topic: a wrong load, a member that fails in mid-snapshot, and a backlog that is not worth fetching.
 
-use lineside_state::{Pace, Update, WatchId};
+use lineside_state::{Pace, Update, WatchId, Watches};
 
 use crate::bus::Bus;
+use crate::screen::{Keys, apply};
 
 const TOPIC: &str = "pos.north";
 
@@ -187,4 +188,76 @@ fn a_small_map_on_a_thin_line_is_fresh_within_a_second_of_a_long_cut() {
     let took = it.millis_until_sound();
     assert!(took < 1000, "{took} ms");
     it.assert_ends_right();
+}
+
+#[test]
+fn keys_beyond_a_desks_cap_leave_a_feeds_topic_out_of_date_until_they_fit() {
+    let mut it = Scene::new(Pace::Latest, 500);
+    it.bus.unwatch(it.desk, it.watch);
+    it.bus.desk(it.desk).watches = Watches::with_cap(Pace::Latest, 64 << 10);
+    it.watch = it.bus.watch(it.desk, "pos.>", &["box"]);
+    it.start("box/a", false);
+    it.rate = 1;
+    it.run(7000);
+    let watches = &it.bus.desk(it.desk).watches;
+    assert!(watches.has_run_out() && watches.bytes() <= 64 << 10 && !it.is_sound());
+    it.bus.desk(it.desk).watches.set_cap(1 << 20);
+    let took = it.millis_until_sound();
+    assert!(took < 6000, "{took} ms");
+    it.assert_ends_right();
+}
+
+/// Each snapshot takes many milliseconds to write, and one member trails the other. The first to be asked may die.
+fn follow_keys_that_come_and_go(seed: u64) {
+    let mut bus = Bus::new(seed);
+    let members = ["box/a", "box/b"].map(|name| bus.start_member(name, 1, 300));
+    let (mut log, mut truth) = (Vec::new(), Keys::from_iter((0..10_000).map(|n| (n.to_string(), b"free".to_vec()))));
+    for member in members {
+        truth.iter().for_each(|(key, value)| bus.change_numbered(member, TOPIC, 0, key, Some(value)));
+        bus.complete(member);
+    }
+    let (desk, lags) = (bus.start_desk(Pace::Every), [bus.dice.usize(..100), bus.dice.usize(..100)]);
+    let dies_at = bus.dice.usize(500..1500);
+    bus.desk(desk).leave_unread();
+    bus.loss = 0.02;
+    let (mut shown, mut reached, mut numbered) = (Keys::new(), 0, 0);
+    for ms in 0..3000 {
+        log.push((bus.dice.u32(..12_000).to_string(), bus.dice.bool().then(|| ms.to_string().into_bytes())));
+        for (index, member) in members.into_iter().enumerate().filter(|it| it.0 > 0 || ms < dies_at) {
+            let Some(place) = ms.checked_sub(lags[index]) else { continue };
+            bus.change_numbered(member, TOPIC, place as u64 + 1, &log[place].0, log[place].1.as_deref());
+            let now = bus.now();
+            bus.feed(member).publisher.note_alive(now);
+        }
+        (ms == 500).then(|| bus.watch(desk, "pos.>", &["box"]));
+        (ms == dies_at).then(|| bus.kill(members[0]));
+        bus.run(1);
+        let (now, desk) = (bus.now(), bus.desk(desk));
+        desk.watches.take_events(now, &mut desk.subscriber, usize::MAX);
+        for update in desk.watches.updates() {
+            let seq = match update {
+                Update::Put { key, value, seq, .. } => (apply(&mut shown, key, Some(value)), seq).1,
+                Update::Delete { key, seq, .. } => (apply(&mut shown, key, None), seq).1,
+                Update::InStep { seq, .. } => Some(seq),
+                Update::MemberDiffers { .. } => panic!("honest members differ: {update:?}"),
+                _ => None,
+            };
+            let Some(seq) = seq.map(|it| it.0 as usize) else { continue };
+            log[reached..seq].iter().for_each(|(key, value)| apply(&mut truth, key, value.as_deref()));
+            if matches!(update, Update::InStep { .. }) {
+                assert!(shown == truth, "a map that never was: {update:?}");
+            } else {
+                assert_eq!(seq, reached + 1);
+                numbered += 1;
+            }
+            reached = seq;
+        }
+        desk.watches.consume_updates(usize::MAX);
+    }
+    assert!(shown == truth && numbered > 1000 && reached > 2700, "{numbered} numbered changes, up to {reached}");
+}
+
+#[test]
+fn a_large_state_is_exact_though_its_keys_come_and_go_while_members_write_their_snapshots() {
+    super::for_seeds(0..24, follow_keys_that_come_and_go);
 }
