@@ -47,6 +47,11 @@ fn a_long_cut_that_leaves_a_bad_cable_behind_is_soon_made_up() {
 }
 
 #[test]
+fn the_small_debts_of_a_crowd_on_stalling_paths_do_not_wait_seconds_for_their_turns() {
+    assert_of("stalling-crowd", "they froze", |report| report.freeze_ms.is_some_and(|it| it < 1300.0));
+}
+
+#[test]
 fn a_long_cut_on_a_path_that_keeps_stalling_is_soon_made_up() {
     assert_made_up("stalling-cut", 3.0);
 }

@@ -21,6 +21,8 @@ pub struct Signs {
     /// The publisher has had time to pay, and has not finished.
     pub is_unmet: bool,
     pub has_large_debt: bool,
+    /// Some hole has been asked for in vain for several steps, so however small the debt, its share of the speed is too little.
+    pub has_waited_long: bool,
     pub queue: Duration,
     pub round_trip: Duration,
     pub mean_wait: Duration,
