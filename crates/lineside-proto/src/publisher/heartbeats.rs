@@ -122,6 +122,7 @@ impl Publisher {
             self.life = Life::Lingering { until: now + self.settings.close_linger.unwrap_or(by_default) };
             self.heartbeat_timer.hurry();
         }
+        self.review_arrears(now);
         self.note_unsent(now);
         self.expire_records(now);
         self.window.expire(now);

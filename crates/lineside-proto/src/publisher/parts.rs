@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::arrears::Arrears;
 use super::audience::Audience;
 use super::catch_up::CatchUp;
 use super::live::Lanes;
@@ -76,6 +77,7 @@ pub struct Publisher {
     pub(super) roster: Roster,
     pub(super) copies: Copies,
     pub(super) scheduler: Scheduler,
+    pub(super) arrears: Arrears,
     /// Whether every listener was sent copies, at the last heartbeat.
     pub(super) is_all_unicast: bool,
     /// One of its two LANs has ceased to reach any desk.
@@ -152,6 +154,7 @@ impl Publisher {
             roster: Roster::new(&settings),
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::new(settings.window),
+            arrears: Arrears::default(),
             is_all_unicast: true,
             has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),

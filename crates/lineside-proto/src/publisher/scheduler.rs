@@ -3,6 +3,7 @@
 //! Once it is never idle, everything takes turns, and lanes make room by filling their packets. If they are late even so,
 //! they go first again, so a feed that fits its link waits for no desk. If they stay late, the application is *outrunning*
 //! the link, and waits for it anyway. All then share: a message's window begins only when it is sent, and sent ones expire.
+//! The time that a feed spends on its `arrears` does not count towards that.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::settings::HEARTBEAT_INTERVAL;
 
 /// Longer than any burst of a publisher that is keeping up: in packets, and in time.
 const LONGEST_RUN: usize = 256;
-const LONGEST_BURST: Duration = Duration::from_millis(100);
+pub(super) const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// How many of the lanes' packets go before one that is fetched: while they are on time, and while they are late.
 /// Copies that wait for late lanes get the first share, so that the heartbeats among them come often enough.
@@ -49,8 +50,20 @@ pub(super) struct LaneState {
     pub are_unheard: bool,
 }
 
+/// What a feed that has fallen behind may ask for.
+#[derive(Debug, Default, Clone, Copy)]
+pub(super) struct Claim {
+    /// It fits its link, and has not made up for the time that it lost.
+    pub is_owed: bool,
+    /// It has just been seen to be catching up.
+    pub has_gained: bool,
+    /// It fits only without its copies, so they would wait in vain.
+    pub excludes_copies: bool,
+}
+
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Scheduler {
+    claim: Claim,
     /// The packets sent since the lanes last had nothing to send, and since nothing had.
     lanes_run: usize,
     run: usize,
@@ -77,6 +90,13 @@ impl Scheduler {
         (self.lanes_run, self.run) = (self.lanes_run.max(LONGEST_RUN), self.run.max(LONGEST_RUN));
     }
 
+    pub fn note_claim(&mut self, claim: Claim) {
+        self.claim = claim;
+        if claim.has_gained && !self.is_outrun() {
+            self.late_for = self.late_for.min(LONGEST_BURST);
+        }
+    }
+
     pub fn is_never_idle(&self) -> bool {
         self.run >= LONGEST_RUN
     }
@@ -90,7 +110,8 @@ impl Scheduler {
     pub fn offer<T>(&mut self, now: Instant, lanes: LaneState, mut take: impl FnMut(Turn) -> Option<T>) -> Option<T> {
         let elapsed = (now - std::mem::replace(&mut self.offered_at, now)).min(HEARTBEAT_INTERVAL);
         self.busy_for = if self.are_lanes_busy() { self.busy_for + elapsed } else { Duration::ZERO };
-        self.late_for = if lanes.are_late { self.late_for + elapsed } else { Duration::ZERO };
+        let unexcused = if self.claim.is_owed && self.late_for > LONGEST_BURST { Duration::ZERO } else { elapsed };
+        self.late_for = if lanes.are_late { self.late_for + unexcused } else { Duration::ZERO };
         self.run_for += elapsed;
         self.lanes = lanes;
         let takes_turns = self.is_never_idle();
@@ -121,12 +142,17 @@ impl Scheduler {
 
     /// A link that was idle lately may soon be so again, as between batches.
     fn can_copies_wait(&self) -> bool {
-        self.run_for <= self.window / PART_OF_WINDOW
+        self.run_for <= self.window / PART_OF_WINDOW && !self.claim.excludes_copies
+    }
+
+    #[inline]
+    fn is_outrun(&self) -> bool {
+        self.late_for > self.window / PART_OF_WINDOW
     }
 
     #[inline]
     fn is_rationing(&self) -> bool {
-        self.are_lanes_busy() && !self.lanes.are_unheard && self.late_for <= self.window / PART_OF_WINDOW
+        self.are_lanes_busy() && !self.lanes.are_unheard && !self.is_outrun()
     }
 
     /// What busy lanes leave of another's turn.

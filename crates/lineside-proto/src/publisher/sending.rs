@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use super::arrears::Sent;
 use super::parts::{Life, Publisher};
-use super::scheduler::{LaneState, Turn};
+use super::scheduler::{Claim, LaneState, Turn};
 use crate::lans::Reach;
 use crate::time::ms;
+use crate::tuning::CHEAPEST_ROUND;
 use crate::wire::LingerStep;
 use crate::{Destination, Instant, Transmit};
 
@@ -110,7 +112,23 @@ impl Publisher {
     pub(super) fn notice_stop(&mut self, now: Instant) {
         let stopped_at = self.heartbeat_timer.deadline();
         if now - stopped_at > STOPPED {
+            self.arrears.note_stop(now, now - stopped_at);
             self.lanes.playhead.pacer.note_stop(now, now - stopped_at);
+        }
+    }
+
+    pub(super) fn review_arrears(&mut self, now: Instant) {
+        let (pacer, data, copies) = (&self.lanes.playhead.pacer, self.counters.data_sent, self.counters.copies_sent);
+        let sent = Sent { message_bytes: pacer.sent(), data, copies, copies_due: self.copies.due };
+        let lag = now - self.lanes.unsent_from(&self.window).unwrap_or(now);
+        if lag > CHEAPEST_ROUND || self.lanes.are_late(now) {
+            if !self.lanes.may_hold_publish() {
+                self.arrears.note_unhindered(now, lag, pacer.feed_at(now));
+            }
+            self.scheduler.note_claim(self.arrears.review(now, sent, lag));
+        } else {
+            self.arrears.note_on_time(now, sent, pacer.feed_at(now));
+            self.scheduler.note_claim(Claim::default());
         }
     }
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use lineside_proto::lans::Reach;
-use lineside_seeds::KnownBug;
 
 use crate::harness::Told::Silent;
 use crate::harness::{Bus, Node, ms};
@@ -175,12 +174,37 @@ fn lacking_long_after_a_pause(desks_with_peers: usize) -> u64 {
 
 #[test]
 fn copies_do_not_keep_a_desk_with_multicast_behind_after_its_publishers_long_pause() {
-    let bug = KnownBug::new("Unicast fallback keeps a multicast desk behind after its publisher's long pause");
-    bug.breaks("beside copies it lacks", 1).in_script(|| {
-        let [alone, beside_copies] = [0, 3].map(lacking_long_after_a_pause);
-        assert!(alone < 1400 / 4, "alone it lacks {alone}");
-        assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
-    });
+    let [alone, beside_copies] = [0, 3].map(lacking_long_after_a_pause);
+    assert!(alone < 1400 / 4, "alone it lacks {alone}");
+    assert!(beside_copies < 1400 / 4, "beside copies it lacks {beside_copies}");
+}
+
+#[test]
+fn copies_do_not_keep_a_desk_with_multicast_behind_after_a_short_pause_or_a_burst() {
+    for pause in [ms(0), ms(500)] {
+        let (mut bus, feed, desk) = Bus::pair();
+        start_desks_with_peers(&mut bus, (feed, desk), 3);
+        bus.keep_publishing(feed, "a", 1000, ms(1000) / 1400);
+        bus.run(ms(2000));
+        bus.narrow_own_link(feed, 2000);
+        bus.pause(feed);
+        bus.run(pause);
+        bus.resume(feed);
+        (0..700).for_each(|_| _ = bus.try_publish(feed, "a", 1000).unwrap());
+        bus.run(ms(6000));
+        let lacking = bus.published(feed, "a").end() - bus.subscriber(desk).0.counters().messages_delivered;
+        assert!(lacking < 1400 / 4, "it lacks {lacking} after a pause of {pause:?}");
+    }
+}
+
+#[test]
+fn copies_do_not_hold_back_a_feed_that_begins_at_four_fifths_of_its_link() {
+    let (mut bus, feed, desk) = Bus::pair();
+    start_desks_with_peers(&mut bus, (feed, desk), 3);
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(1000) / 1600);
+    bus.run(ms(8000));
+    assert!(bus.worst_latency(desk) < ms(250), "{:?}", bus.worst_latency(desk));
 }
 
 /// The feed takes 45% of the link, and so do its copies.

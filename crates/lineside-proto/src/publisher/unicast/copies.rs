@@ -20,16 +20,19 @@ pub struct Copies {
     waiting: VecDeque<(Group, Box<[u8]>)>,
     /// How many takers have had the first.
     sent: usize,
+    /// How many it has ever been asked for, whether or not it sent them.
+    pub due: u64,
 }
 
 impl Copies {
     pub fn new(bytes_per_second: usize) -> Self {
         let (allowance, waiting) = Default::default();
-        Self { bytes_per_second: bytes_per_second as f32, allowance, waiting, sent: 0 }
+        Self { bytes_per_second: bytes_per_second as f32, allowance, waiting, sent: 0, due: 0 }
     }
 
     /// Says whether there was room. Heartbeats need no allowance: the price covers them, and they show what was lost.
     pub fn push(&mut self, now: Instant, group: Group, datagram: &[u8], takers: usize) -> bool {
+        self.due += takers as u64;
         let (cost, rate) = ((cost_of(datagram.len()) * takers) as f32, self.bytes_per_second);
         let has_room = if group == Group::CONTROL {
             self.waiting.len() < 2 * MAX_WAITING
