@@ -143,6 +143,9 @@ impl Publisher {
         let load = [self.published.per_second(), self.window.snapshot_bytes() as f64];
         let is_maps_turn = self.quiet_start.is_some() || self.map.take_turn(now, load);
         let room = is_maps_turn.then(|| self.tend_map(now));
+        if self.catch_up.askers > 0 && self.scheduler.is_filled_by_lanes() {
+            self.lanes.note_never_idle(now);
+        }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.lanes.take_census(&self.audience);
         self.lanes.playhead.pacer.publishers = self.map.group_range.publishers();

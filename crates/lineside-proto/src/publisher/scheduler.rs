@@ -67,6 +67,8 @@ pub(super) struct Scheduler {
     /// The packets sent since the lanes last had nothing to send, and since nothing had.
     lanes_run: usize,
     run: usize,
+    /// How many of the second were the lanes'.
+    lanes_in_run: usize,
     next_in_rota: usize,
     lanes_since_fetched: usize,
     lanes_since_copied: usize,
@@ -105,6 +107,11 @@ impl Scheduler {
         self.lanes_run >= LONGEST_RUN
     }
 
+    /// Whether it has not been idle for longer than any burst explains, and lanes have had most of the turns.
+    pub fn is_filled_by_lanes(&self) -> bool {
+        self.run_for > LONGEST_BURST && self.lanes_in_run * 2 > self.run
+    }
+
     /// Offers turns until one is taken. Lanes count as late only while the publisher is never idle.
     #[inline]
     pub fn offer<T>(&mut self, now: Instant, lanes: LaneState, mut take: impl FnMut(Turn) -> Option<T>) -> Option<T> {
@@ -131,7 +138,10 @@ impl Scheduler {
             self.count(turn, taken.is_some());
             taken
         });
-        (self.run, self.run_for) = if taken.is_some() { (self.run + 1, self.run_for) } else { (0, Duration::ZERO) };
+        match taken {
+            Some(_) => self.run += 1,
+            None => (self.run, self.lanes_in_run, self.run_for) = (0, 0, Duration::ZERO),
+        }
         taken
     }
 
@@ -176,6 +186,7 @@ impl Scheduler {
         match turn {
             Turn::Lanes if is_taken => {
                 self.lanes_run += 1;
+                self.lanes_in_run += 1;
                 self.lanes_since_fetched += 1;
                 self.lanes_since_copied += 1;
             }
