@@ -147,7 +147,7 @@ impl Scheduler {
 
     /// Whether copies wait for late lanes, or are dropped. Their takers must then not be sent the same as repairs.
     pub fn withholds_copies(&self) -> bool {
-        self.is_rationing() && self.lanes.are_late && self.busy_for > LONGEST_BURST
+        self.is_rationing() && (self.lanes.are_late || self.claim.excludes_copies) && self.busy_for > LONGEST_BURST
     }
 
     /// A link that was idle lately may soon be so again, as between batches.
