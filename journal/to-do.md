@@ -6,8 +6,7 @@ Any change to which packets go when gives the simulator's tests new draws. `lab/
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first table of the known issues. Members come first: the worlds that still fail are not traced, and some of [the searches' allowances](changed-tests-after-9a082615.md) are too wide. That page also lists the promises that fixes have narrowed.
-2. **A feed that has fallen behind** [stays behind beside copies](bugs/a-feed-that-falls-behind-stays-behind.md). e21b98bc has a mend, which needs a tester and a trace of its one bad run in 28.
-   Publishers that flood one slow queue together [lose a few messages](bugs/a-shared-queue-reports-success-and-drops.md).
+2. **Publishers that flood one slow queue together** [lose a few messages](bugs/a-shared-queue-reports-success-and-drops.md).
 3. **Recovery:** the third and fourth tables. [Catch-up crawls after heavy loss](bugs/catch-up-crawls-after-heavy-loss.md), for three known causes, which is most of what `swarm --retiring` finds (15 worlds of 71,233).
    9db83fd2 and 2f667dc5 have [mends for `peak`'s freezes](quick-lanes.md) that are still to be judged.
 4. **Size and overload.** The losses on 240 machines [have been measured](where-the-time-goes.md), but not reproduced on one machine. Nor have those of ten stalled applications. No simulated run at full size and rate has been as long as a window. Three ratios of the benchmark `queue` are 2 to 10, where 1.5 is wanted.

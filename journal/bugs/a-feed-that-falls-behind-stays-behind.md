@@ -1,8 +1,8 @@
 # A feed that has fallen behind stays behind
 
-Status: open
+Status: partly fixed
 
-**The fixes and tests below are in e21b98bc, and do not ship.** No outside test has tried them, and one bad run is not traced.
+**The fix for copies [now ships](../what-starves-catch-up.md#copies).** Its one bad run was never traced. The fix for fits is only in e21b98bc, since [its cause has been cured](../stalls-and-bad-cables.md).
 
 **Found by:** an outside test of [an earlier fix](backlogs-and-copies-hold-back-a-feed.md), and a scenario with a starved publisher.
 
