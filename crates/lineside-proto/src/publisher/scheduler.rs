@@ -3,6 +3,7 @@
 //! Once it is never idle, everything takes turns, and lanes make room by filling their packets. If they are late even so,
 //! they go first again, so a feed that fits its link waits for no desk. If they stay late, the application is *outrunning*
 //! the link, and waits for it anyway. All then share: a message's window begins only when it is sent, and sent ones expire.
+//! The time that a feed spends on its `arrears` does not count towards that.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::settings::HEARTBEAT_INTERVAL;
 
 /// Longer than any burst of a publisher that is keeping up: in packets, and in time.
 const LONGEST_RUN: usize = 256;
-const LONGEST_BURST: Duration = Duration::from_millis(100);
+pub(super) const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// How many of the lanes' packets go before one that is fetched: while they are on time, and while they are late.
 /// Copies that wait for late lanes get the first share, so that the heartbeats among them come often enough.
@@ -49,11 +50,25 @@ pub(super) struct LaneState {
     pub are_unheard: bool,
 }
 
+/// What a feed that has fallen behind may ask for.
+#[derive(Debug, Default, Clone, Copy)]
+pub(super) struct Claim {
+    /// It fits its link, and has not made up for the time that it lost.
+    pub is_owed: bool,
+    /// It has just been seen to be catching up.
+    pub has_gained: bool,
+    /// It fits only without its copies, so they would wait in vain.
+    pub excludes_copies: bool,
+}
+
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Scheduler {
+    claim: Claim,
     /// The packets sent since the lanes last had nothing to send, and since nothing had.
     lanes_run: usize,
     run: usize,
+    /// How many of the second were the lanes'.
+    lanes_in_run: usize,
     next_in_rota: usize,
     lanes_since_fetched: usize,
     lanes_since_copied: usize,
@@ -77,6 +92,13 @@ impl Scheduler {
         (self.lanes_run, self.run) = (self.lanes_run.max(LONGEST_RUN), self.run.max(LONGEST_RUN));
     }
 
+    pub fn note_claim(&mut self, claim: Claim) {
+        self.claim = claim;
+        if claim.has_gained && !self.is_outrun() {
+            self.late_for = self.late_for.min(LONGEST_BURST);
+        }
+    }
+
     pub fn is_never_idle(&self) -> bool {
         self.run >= LONGEST_RUN
     }
@@ -85,12 +107,18 @@ impl Scheduler {
         self.lanes_run >= LONGEST_RUN
     }
 
+    /// Whether it has not been idle for longer than any burst explains, and lanes have had most of the turns.
+    pub fn is_filled_by_lanes(&self) -> bool {
+        self.run_for > LONGEST_BURST && self.lanes_in_run * 2 > self.run
+    }
+
     /// Offers turns until one is taken. Lanes count as late only while the publisher is never idle.
     #[inline]
     pub fn offer<T>(&mut self, now: Instant, lanes: LaneState, mut take: impl FnMut(Turn) -> Option<T>) -> Option<T> {
         let elapsed = (now - std::mem::replace(&mut self.offered_at, now)).min(HEARTBEAT_INTERVAL);
         self.busy_for = if self.are_lanes_busy() { self.busy_for + elapsed } else { Duration::ZERO };
-        self.late_for = if lanes.are_late { self.late_for + elapsed } else { Duration::ZERO };
+        let unexcused = if self.claim.is_owed && self.late_for > LONGEST_BURST { Duration::ZERO } else { elapsed };
+        self.late_for = if lanes.are_late { self.late_for + unexcused } else { Duration::ZERO };
         self.run_for += elapsed;
         self.lanes = lanes;
         let takes_turns = self.is_never_idle();
@@ -110,23 +138,31 @@ impl Scheduler {
             self.count(turn, taken.is_some());
             taken
         });
-        (self.run, self.run_for) = if taken.is_some() { (self.run + 1, self.run_for) } else { (0, Duration::ZERO) };
+        match taken {
+            Some(_) => self.run += 1,
+            None => (self.run, self.lanes_in_run, self.run_for) = (0, 0, Duration::ZERO),
+        }
         taken
     }
 
     /// Whether copies wait for late lanes, or are dropped. Their takers must then not be sent the same as repairs.
     pub fn withholds_copies(&self) -> bool {
-        self.is_rationing() && self.lanes.are_late && self.busy_for > LONGEST_BURST
+        self.is_rationing() && (self.lanes.are_late || self.claim.excludes_copies) && self.busy_for > LONGEST_BURST
     }
 
     /// A link that was idle lately may soon be so again, as between batches.
     fn can_copies_wait(&self) -> bool {
-        self.run_for <= self.window / PART_OF_WINDOW
+        self.run_for <= self.window / PART_OF_WINDOW && !self.claim.excludes_copies
+    }
+
+    #[inline]
+    fn is_outrun(&self) -> bool {
+        self.late_for > self.window / PART_OF_WINDOW
     }
 
     #[inline]
     fn is_rationing(&self) -> bool {
-        self.are_lanes_busy() && !self.lanes.are_unheard && self.late_for <= self.window / PART_OF_WINDOW
+        self.are_lanes_busy() && !self.lanes.are_unheard && !self.is_outrun()
     }
 
     /// What busy lanes leave of another's turn.
@@ -150,6 +186,7 @@ impl Scheduler {
         match turn {
             Turn::Lanes if is_taken => {
                 self.lanes_run += 1;
+                self.lanes_in_run += 1;
                 self.lanes_since_fetched += 1;
                 self.lanes_since_copied += 1;
             }
