@@ -143,7 +143,7 @@ impl World {
     }
 
     fn trouble_the_desks(&mut self) {
-        let choice = self.railway.bus.dice.u8(..14);
+        let choice = self.railway.bus.dice.u8(..16);
         self.tell(format_args!("the desks have trouble {choice}"));
         let (desks, Railway { bus, source, readers, viewers, .. }) = (self.railway.desks(), &mut self.railway);
         let (until, reader) = (bus.ms + bus.dice.u64(..3000), &mut readers[0]);
@@ -170,6 +170,14 @@ impl World {
                 .for_each(|id| reader.end_subscription(bus, source, id)),
             10 => desks.into_iter().for_each(|node| bus.nodes[node].is_paused = true),
             11 => viewers.iter_mut().for_each(|it| it.watch_again(bus, rewind_ms < 1000)),
+            // All its subscriptions end, and one begins at once, perhaps while it is cut off.
+            12 | 13 => {
+                bus.nodes[reader.node].is_cut |= choice == 13;
+                reader.unsubscribe(bus, source);
+                reader.other_subscriptions().into_iter().for_each(|id| reader.end_subscription(bus, source, id));
+                let prefix = bus.dice.choice(["m.", "m.t0", "m.t1"]).unwrap();
+                reader.add_subscription(bus, source, prefix, (0, None));
+            }
             _ if readers.len() < 2 => {
                 self.railway.open_desks();
                 self.list_rights(desks.len(), false);
@@ -266,7 +274,9 @@ fn fail_anything(seed: u64) {
             _ => world.mend(index),
         }
         world.pass_some_time();
-        were_away.into_iter().for_each(|node| world.railway.bus.heal(node));
+        if world.railway.bus.dice.u8(..3) > 0 {
+            were_away.into_iter().for_each(|node| world.railway.bus.heal(node));
+        }
     }
     (0..world.railway.bus.nodes.len()).for_each(|node| world.railway.bus.heal(node));
     (0..count).for_each(|index| world.mend(index));
