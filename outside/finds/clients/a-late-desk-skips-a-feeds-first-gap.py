@@ -26,6 +26,7 @@ def scene(rig):
     rig.cut("b")
     order([b], "publish", "train.1A01", "run", 10, 12)
     time.sleep(1)
+    order([a], "after", 12)
     order([a], "has_source", True)
     time.sleep(0.5)
     order([a, b], "publish", "train.1A01", "run", 13, 14)

@@ -16,17 +16,17 @@ def scene(rig):
         it.expect("ready")
     publish([a, b], "train.early 1 1 100")
     trains = [f"train.1A0{index}" for index in range(5)]
-    for train in trains:
+    for train, base in zip(trains, range(1, 200, 22)):
         time.sleep(2)
         cut_at = time.monotonic()
         rig.cut("desk")
-        for number in range(1, 21):
+        for number in range(base + 1, base + 21):
             publish([a, b], f"{train} {number} {number} 100")
             time.sleep(0.05)
         if not CONTROL:
             b.kill()
-            b = start(rig, "b")
-        publish([a, b], f"{train} 21 21 100 retire")
+            b = start(rig, "b", base + 20)
+        publish([a, b], f"{train} {base + 21} {base + 21} 100 retire")
         time.sleep(1.5)
         rig.mend("desk")
         need(time.monotonic() - cut_at < 6, "a cut lasted too long")

@@ -13,7 +13,7 @@ MESSAGES = 8
 
 def current_too_soon_for(screen):
     events = [it for it in screen.lines if it.get("topic") == "train.1A01"]
-    need(ends := [it["time"] for it in events if it["seq"] == MESSAGES], "the burst did not come")
+    need(ends := [it["time"] for it in events if it["seq"] == 1 + MESSAGES], "the burst did not come")
     early = itertools.pairwise(it for it in events if it["time"] <= ends[0])
     return round(sum(after["time"] - it["time"] for it, after in early if it["what"] == "Current"), 2)
 
@@ -29,11 +29,11 @@ def scene(rig):
     for host in screens:
         rig.cut(host)
     time.sleep(9)
-    publish([a, b], f"train.1A01 1 {MESSAGES} 60000")
+    publish([a, b], f"train.1A01 2 {1 + MESSAGES} 60000")
     time.sleep(0.5)
     if not CONTROL:
         b.kill()
-        b = start(rig, "b")
+        b = start(rig, "b", 1 + MESSAGES)
     time.sleep(1.5)
     for host in screens:
         rig.mend(host)

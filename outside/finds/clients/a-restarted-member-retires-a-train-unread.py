@@ -16,19 +16,19 @@ def scene(rig):
         it.expect("ready")
     publish([a, b], "train.early 1 1 100")
     trains = [f"train.1A0{index}" for index in range(4)]
-    for train in trains:
+    for train, base in zip(trains, range(1, 200, 21)):
         time.sleep(2)
         cut_at = time.monotonic()
         rig.cut("desk")
-        for number in range(1, 21):
+        for number in range(base + 1, base + 21):
             publish([a, b], f"{train} {number} {number} 100")
             time.sleep(0.05)
         if not CONTROL:
             b.kill()
-            b = start(rig, "b")
+            b = start(rig, "b", base + 20)
             publish([b], f"{train} 1 0 0")
         time.sleep(0.6)
-        publish([a, b], f"{train} 1 0 0 retire")
+        publish([a, b], f"{train} {base + 21} {base + 20} 0 retire")
         time.sleep(1.5)
         rig.mend("desk")
         need(time.monotonic() - cut_at < 6, "a cut lasted too long")

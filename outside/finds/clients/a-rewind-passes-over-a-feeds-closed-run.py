@@ -17,7 +17,7 @@ def scene(rig):
     time.sleep(0.5)
     order(members, "close")
     time.sleep(0.5)
-    successors = [start(rig, member, "a"), start(rig, member, "b")]
+    successors = [start(rig, member, name, "2") for name in "ab"]
     time.sleep(0.5)
     order(successors, "publish", "train.1A01", "new", first, first + 2)
     time.sleep(1)

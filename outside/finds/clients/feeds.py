@@ -1,4 +1,4 @@
-"""A member of the feed `trains` and a desk, which both obey the script. Each message says which run it is of."""
+"""A member of the feed `trains` and a desk, which both obey the script. Each message has a label and its number."""
 
 import json
 import os
@@ -10,26 +10,30 @@ import time
 from rig import hear, say
 
 
-def member(name):
+def member(name, run=1):
     import lineside
 
-    publisher, is_level = lineside.Publisher("trains", member=name, alive_within=0.5), True
+    publisher, is_level = lineside.Publisher("trains", member=name, run=int(run), alive_within=0.5), True
+    publisher.resume_after(0)
     while True:
         say("ready")
         while not select.select([sys.stdin], [], [], 0.02)[0]:
             if is_level:
                 publisher.alive()
         match json.loads(hear() or os._exit(0)):
-            case "publish", topic, run, first, last:
+            case "publish", topic, label, first, last:
                 for number in range(first, last + 1):
-                    publisher.publish(topic, f"{run} {number}".encode(), number=number)
-            case "retire", topic:
-                publisher.retire(topic)
+                    publisher.publish(topic, f"{label} {number}".encode(), number=number)
+            case "retire", topic, number:
+                publisher.retire(topic, number=number)
+            case "after", number:
+                publisher.resume_after(number)
             case "has_source", is_level:
                 if not is_level:
                     publisher.source_gone()
             case ["close"]:
                 is_level = False
+                publisher.finish()
                 threading.Thread(target=publisher.close).start()
 
 
@@ -66,7 +70,7 @@ def story(screen):
     return [it["text"] for it in screen.all("Message")], losses
 
 
-def untold(screen, run, numbers):
-    """Those of a run's numbers that were not delivered, and that no notice of any run names."""
+def untold(screen, label, numbers):
+    """Those of these numbers that were not delivered, and that no notice of any run names."""
     texts, losses = story(screen)
-    return [n for n in numbers if f"{run} {n}" not in texts and not any(a <= n <= (b or n) for a, b, _ in losses)]
+    return [n for n in numbers if f"{label} {n}" not in texts and not any(a <= n <= (b or n) for a, b, _ in losses)]

@@ -8,13 +8,14 @@ import time
 from rig import hear, say
 
 
-def member(name):
+def member(name, after):
     """Takes lines like `TOPIC FIRST LAST BYTES`, and then retires the topic if the line ends in `retire`.
 
-    A line with no numbers in its range only declares the topic."""
+    A line with no numbers in its range only declares the topic. The retirement has the number after the last."""
     import lineside
 
-    publisher = lineside.Publisher("trains", member=name, alive_within=0.5)
+    publisher = lineside.Publisher("trains", member=name, run=1, alive_within=0.5)
+    publisher.resume_after(int(after))
     while True:
         publisher.alive()
         say("ready")
@@ -26,11 +27,11 @@ def member(name):
         for number in range(int(first), int(last) + 1):
             publisher.publish(topic, bytes(int(size)), number=number)
         if retires:
-            publisher.retire(topic)
+            publisher.retire(topic, number=int(last) + 1)
 
 
-def start(rig, name):
-    process = rig.role(name, member, name)
+def start(rig, name, after=0):
+    process = rig.role(name, member, name, str(after))
     process.expect("ready")
     return process
 

@@ -27,8 +27,13 @@ class Source:
         self.role, self.host = role, Host()
         self.start()
 
-    def start(self):
-        self.node, self.numbers = Node(self.host, "pub", *self.role, 500, 0, wait=False, window="2s"), {}
+    def start(self, run=None):
+        self.node = Node(self.host, "pub", *self.role, 500, 0, run or dice.choice([1, 1, 2]), wait=False, window="2s")
+        self.topics, self.number, self.is_complete = set(), 0 if run else dice.choice([0, 0, 0, 20]), False
+        self.tell_position("after")
+
+    def tell_position(self, how):
+        self.node(*[f"{how} {self.number}"] * (self.role[1] != "-"))
 
     def act(self):
         topic, node, draw = dice.choice(TOPICS), self.node, dice.random()
@@ -41,17 +46,22 @@ class Source:
         elif draw < 0.16:
             node.pause() if draw < 0.07 else node.resume()
         elif draw < 0.3:
-            node(*dice.choice([["alive 0", "gone"], ["alive 0"]] + [["alive 1", "complete"]] * 8))
-        elif topic not in self.numbers:
+            node(*(commands := dice.choice([["alive 0", "gone"], ["alive 0"]] + [["alive 1", "complete"]] * 8)))
+            self.is_complete |= "complete" in commands
+        elif topic not in self.topics:
             node(f"{'state' if topic[0] == 's' else 'declare'} {topic}")
-            self.numbers[topic] = dice.choice([0, 0, 0, 20])
+            self.topics.add(topic)
         elif draw < 0.42:
             node(f"retire {topic}")
-            del self.numbers[topic]
+            self.topics.remove(topic)
+            self.number += 1
+        elif topic[0] == "s" and not self.is_complete:
+            node(f"pub {topic} {self.number}")
         else:
-            first = self.numbers[topic] + dice.choice([1, 1, 1, 1, 3])
-            self.numbers[topic] = first + dice.choice([0, 0, 5])
-            node(f"pub {topic} {first} {self.numbers[topic]}")
+            self.number += dice.choice([0, 0, 0, 0, 2])
+            self.tell_position("unused")
+            first, self.number = self.number + 1, self.number + dice.choice([1, 1, 6])
+            node(f"pub {topic} {first} {self.number}")
 
 
 class Desk:
@@ -83,7 +93,7 @@ class Desk:
             with open(work(self.node.id + ".err")) as file:
                 return ["died: " + file.read()[-500:]]
         if self.kind == "sub":
-            got = [(it[5], int(it[6])) for it in self.node.lines("M") if it[8] == "1"]
+            got = [(it[5], int(it[7])) for it in self.node.lines("M") if it[8] == "1"]
             missing = [topic for topic in TOPICS[:2] if [n for it, n in got if it == topic] != [1, 2, 3]]
             return [f"lacks {missing}"] * bool(missing) + ["is behind"] * (self.node.lines("fresh")[-1][3] != "1")
         values, status = [it[4:6] for it in self.node.lines("get")[-2:]], self.node.lines("status")[-1][3:]
@@ -119,11 +129,11 @@ def scene():
             it.node("close")
         time.sleep(4)
         for it in sources[:2]:
-            it.start()
-            it.node("life 1", "declare m.a", "declare m.b", "state s.a", "put s.a 1 k 77", "complete", "pub m.a 1 3")
+            it.start(run=3)
+            it.node("life 1", "declare m.a", "declare m.b", "state s.a", "put s.a 0 k 77", "complete", "pub m.a 1 3")
         time.sleep(3)
         for it in sources[:2]:
-            it.node("pub m.b 1 3")
+            it.node("shift 3", "pub m.b 1 3")
         time.sleep(5)
     except BrokenPipeError:
         desks = [it for it in desks if it.node.process.poll() is not None]

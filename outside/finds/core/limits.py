@@ -80,7 +80,7 @@ def check_sizes():
     count = next(it for it in range(70000) if fails(many.publish, f"t.{it}", b""))
     expect(86, count == 65536, count)
     many.close()
-    command("pub b.m --name feed --member a --alive-within 1s --set close_linger=1s", "\ufeff17 x\r\n\n18 y\n")
+    command("pub b.m --name feed --member a --run 1 --alive-within 1s --set close_linger=1s", "\ufeff17 x\r\n\n18 y\n")
     got = [(it.seq, it.payload) for it in take(desk, 0.5)]
     for promise in (103, 124):
         expect(promise, got == [(17, b"x"), (18, b"y")], got)

@@ -1,9 +1,10 @@
 /* One client of the public C interface. It takes commands on standard input, and records every call and event as a line
  * in a mapped file, so that the record outlives SIGKILL. Each line begins with CLOCK_BOOTTIME in microseconds.
  *
- *   node LOG pub NAME MEMBER|- ALIVE_MS LIFE      node LOG sub      node LOG watch      node LOG map
+ *   node LOG pub NAME MEMBER|- ALIVE_MS LIFE [RUN]      node LOG sub      node LOG watch      node LOG map
  *
- * A payload follows from its topic, number and life (0 for members), and has 80 to 400 bytes. */
+ * A payload follows from its topic, number and life (0 for members), and has 80 to 400 bytes.
+ * A member's number in its source is the same number, unless `shift` or `weave` has said otherwise. */
 #define _GNU_SOURCE
 #define LINESIDE_ALL_EVENTS
 #include <fcntl.h>
@@ -85,9 +86,10 @@ static void must(int status) {
     if (status) say(now(), "FAIL %d %s", status, lineside_last_error()), exit(8);
 }
 
-static struct topic { char name[64]; uint32_t id; int is_state; double rate; u64 origin, n, last, life; } topics[8192];
+static struct topic { char name[64]; uint32_t id; int is_state; double rate; u64 origin, n, place, last, life; } topics[8192];
 static int topic_count, is_member;
-static u64 life;
+static u64 life, shift, weave = 1, flows, through;
+static int has_position;
 static lineside_publisher *publisher;
 
 static struct topic *find(const char *name) {
@@ -95,12 +97,17 @@ static struct topic *find(const char *name) {
     strcpy(topics[topic_count].name, name);
     return topics + topic_count++;
 }
+static u64 position(struct topic *t, u64 n) { return shift + n * weave - (weave - 1 - t->place); }
+static int reach(int status, u64 number) {
+    if (!status) through = number, has_position = 1;
+    return status;
+}
 static int key_of(u64 n) { return mix(n) % KEYS; }
 static int deletes(u64 n) { return mix(n) / KEYS % 6 == 0; }
 static int change(struct topic *t, u64 number, const char *key, u64 value, u64 *seq) {
     size_t size = fill(t->name, strlen(t->name), value, t->life ?: life);
-    if (!value) return is_member ? lineside_delete_numbered(publisher, t->id, number, key) : lineside_delete(publisher, t->id, key, seq);
-    return is_member ? lineside_put_numbered(publisher, t->id, number, key, buffer, size) : lineside_put(publisher, t->id, key, buffer, size, seq);
+    if (!value) return is_member ? reach(lineside_delete_numbered(publisher, t->id, number, key), number) : lineside_delete(publisher, t->id, key, seq);
+    return is_member ? reach(lineside_put_numbered(publisher, t->id, number, key, buffer, size), number) : lineside_put(publisher, t->id, key, buffer, size, seq);
 }
 static void emit(struct topic *t, u64 n) {
     u64 seq = 0, before = now();
@@ -110,7 +117,7 @@ static void emit(struct topic *t, u64 n) {
     if (t->is_state) sprintf(key, "k%d", key_of(n)), status = change(t, n, key, deletes(n) ? 0 : n, &seq);
     else {
         size_t size = fill(t->name, strlen(t->name), n, t->life ?: life);
-        status = is_member ? lineside_publish_numbered(publisher, t->id, n, buffer, size) : lineside_publish(publisher, t->id, buffer, size, &seq);
+        status = is_member ? reach(lineside_publish_numbered(publisher, t->id, position(t, n), buffer, size), position(t, n)) : lineside_publish(publisher, t->id, buffer, size, &seq);
     }
     say(now(), "p %d %lu", status, seq);
     t->n = n;
@@ -120,7 +127,8 @@ static void publish(char **v) {
     int alive = within > 0, count;
     is_member = strcmp(v[1], "-") != 0, life = atol(v[3]);
     say(now(), "opening");
-    must(within ? lineside_publisher_open_as(0, v[0], is_member ? v[1] : 0, within, &publisher) : lineside_publisher_open(0, v[0], &publisher));
+    must(is_member ? lineside_publisher_open_member(0, v[0], v[1], v[4] ? atol(v[4]) : 1, within, &publisher)
+         : within ? lineside_publisher_open_as(0, v[0], 0, within, &publisher) : lineside_publisher_open(0, v[0], &publisher));
     lineside_publisher_epoch(publisher, &epoch), say(now(), "open %016lx", epoch);
     for (;;) {
         for (int wait = 1; (count = command(wait)); wait = 0) {
@@ -132,10 +140,10 @@ static void publish(char **v) {
                 must(lineside_declare_stream(publisher, w[1], (const char *const *)w + 2, count - 2, ids));
                 for (int i = 2; i < count; i++) find(w[i])->id = ids[i - 2], say(t0, "declare %s %s", w[i], w[1]);
             }
-            if (IS("many")) for (u64 i = 0; i < N(2); i++) { /* PREFIX COUNT IS_STATE: each gets number 1. */
+            if (IS("many")) for (u64 i = 0; i < N(2); i++) { /* PREFIX COUNT IS_STATE: each gets one message or key. */
                 struct topic t = {.is_state = N(3)};
                 sprintf(t.name, "%s.%lu", w[1], i);
-                must((t.is_state ? lineside_declare_state : lineside_declare)(publisher, t.name, &t.id)), emit(&t, 1);
+                must((t.is_state ? lineside_declare_state : lineside_declare)(publisher, t.name, &t.id)), emit(&t, is_member && !t.is_state ? through + 1 : 1);
             }
             if (IS("pub")) for (u64 n = N(2); n <= (w[3] ? N(3) : N(2)); n++) emit(find(w[1]), n);
             if (IS("put")) must(change(find(w[1]), N(2), w[3], N(4), 0)), say(t0, "put %s %s %s %s", w[1], w[2], w[3], w[4]);
@@ -143,6 +151,9 @@ static void publish(char **v) {
                 struct topic *t = find(w[1]);
                 t->rate = atof(w[2]) / 1e6, t->origin = N(3), t->last = w[5] ? N(5) : -1, t->life = N(6);
                 t->n = t0 > t->origin + lag + N(4) ? (t0 - lag - N(4) - t->origin) * t->rate : 0;
+                t->place = flows++ % weave;
+                if (t->place) t->n = t[-1].n;
+                else if (is_member) must(reach(lineside_resume_after(publisher, t->n * weave), t->n * weave));
                 u64 values[KEYS] = {0}, seq = 0;
                 char key[16];
                 for (u64 n = 1; t->is_state && n <= t->n; n++) values[key_of(n)] = deletes(n) ? 0 : n;
@@ -157,12 +168,17 @@ static void publish(char **v) {
             if (IS("retire")) { /* TOPIC [LAST] */
                 struct topic *t = find(w[1]);
                 while (t->n < N(2)) emit(t, t->n + 1);
-                t->rate = 0, t0 = now(), must(lineside_retire(publisher, t->id));
-                say(t0, "retire %s %lu %d", w[1], t->n, is_member ? lineside_publish_numbered(publisher, t->id, t->n + 1, "", 0) : lineside_publish(publisher, t->id, "", 0, 0));
+                t->rate = 0, t0 = now(), must(is_member ? reach(lineside_retire_numbered(publisher, t->id, through + 1), through + 1) : lineside_retire(publisher, t->id));
+                say(t0, "retire %s %lu %d", w[1], t->n, is_member ? lineside_publish_numbered(publisher, t->id, through + 1, "", 0) : lineside_publish(publisher, t->id, "", 0, 0));
             }
             if (IS("skip")) for (int i = 0; i < topic_count; i++) if (!topics[i].is_state) topics[i].n += topics[i].rate * N(1) * 1000;
             if (IS("stop")) { for (int i = 0; i < topic_count; i++) topics[i].rate = 0; say(t0, "stop"); }
             if (IS("complete")) must(lineside_mark_complete(publisher)), say(t0, "complete");
+            if (IS("after")) must(reach(lineside_resume_after(publisher, N(1)), N(1)));
+            if (IS("unused")) must(reach(lineside_skip_to(publisher, N(1)), N(1)));
+            if (IS("finish")) must(lineside_finish(publisher));
+            if (IS("shift")) shift = N(1);
+            if (IS("weave") && is_member) weave = N(1); /* So many flows, of one rate and origin, take the source's numbers in turn. */
             if (IS("lag")) lag = N(1) * 1000;
             if (IS("life")) life = N(1);
             if (IS("alive")) alive = N(1);
@@ -171,8 +187,13 @@ static void publish(char **v) {
             if (IS("close")) say(t0, "close"), count = lineside_publisher_close(publisher), say(now(), "closed %d", count), exit(0);
         }
         u64 t0 = now() - lag;
-        for (struct topic *t = topics; t < topics + topic_count; t++)
-            while (t->rate && t->n < t->last && t0 > t->origin && t->n + 1 <= (t0 - t->origin) * t->rate) emit(t, t->n + 1);
+        for (int has_more = 1; has_more;) {
+            has_more = 0;
+            for (struct topic *t = topics; t < topics + topic_count; t++)
+                if (t->rate && t->n < t->last && t0 > t->origin && t->n + 1 <= (t0 - t->origin) * t->rate) emit(t, t->n + 1), has_more = 1;
+        }
+        /* One that has been given no position is at the start of its source. */
+        if (is_member && alive && topic_count && !has_position) reach(lineside_resume_after(publisher, 0), 0);
         if (alive && topic_count && now() - lag - t0 < 20000 && now() - said > 10000) say(said = now(), "alive"), lineside_alive(publisher);
     }
 }

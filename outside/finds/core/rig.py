@@ -209,8 +209,8 @@ class Node:
         self.process.send_signal(signal.SIGCONT)
 
 
-def member(host, name, feed="feed", within=500, **settings):
-    return Node(host, "pub", feed, name, within, 0, **settings)
+def member(host, name, feed="feed", within=500, run=1, **settings):
+    return Node(host, "pub", feed, name, within, 0, run, **settings)
 
 
 def ranges(numbers):

@@ -30,19 +30,21 @@ static void publish(char **v) {
     lineside_publisher *p;
     char name[64];
     origin = atol(v[4]);
-    must(is_member ? lineside_publisher_open_as(0, v[0], v[1], 500000000, &p) : lineside_publisher_open(0, v[0], &p));
+    /* A feed's topics take its numbers in turn. Its run is their count, so that desks can tell which are whose. */
+    must(is_member ? lineside_publisher_open_member(0, v[0], v[1], topics, 500000000, &p) : lineside_publisher_open(0, v[0], &p));
     for (int i = 0; i < topics; i++) sprintf(name, "%s.%d", v[0], i), must(lineside_declare(p, name, ids + i));
     for (long i = now() > origin ? (now() - origin) * rate / 1000000 : 0, all = rate * atol(v[5]), said = 0, t; i < all; i++) {
         long due = origin + i * 1000000 / rate / tick * tick, bytes = size ? size : 80 + i * 7919 % 321;
         for (;; usleep(1000)) {
-            if ((t = now()) - said > 10000 && t < due + 100000 && is_member) said = t, lineside_alive(p);
+            if ((t = now()) - said > 10000 && t < due + 100000 && is_member) said = t, lineside_resume_after(p, i), lineside_alive(p);
             if (t >= due) break;
         }
         words[0] = i / topics + 1, words[1] = is_member ? due : t, words[2] = bytes, words[bytes / 8 - 1] = ~words[0];
-        must(is_member ? lineside_publish_numbered(p, ids[i % topics], words[0], words, bytes) : lineside_publish(p, ids[i % topics], words, bytes, 0));
+        must(is_member ? lineside_publish_numbered(p, ids[i % topics], i + 1, words, bytes) : lineside_publish(p, ids[i % topics], words, bytes, 0));
         words[bytes / 8 - 1] = 0;
         if (now() - t > 100000) SAY("waited %ld", (now() - t) / 1000);
     }
+    if (is_member) must(lineside_finish(p));
     SAY("closing %s", v[0]), must(lineside_publisher_close(p)), SAY("closed %s", v[0]);
 }
 static struct topic { char name[32]; long next, is_behind; } *find(lineside_text name) {
@@ -72,6 +74,12 @@ static void subscribe(char **v) {
         must(lineside_next(s, &e, 20000000, &count));
         if (!count) continue;
         struct topic *t = e.topic.size ? find(e.topic) : e.stream.size ? find(e.stream) : unnamed;
+        if (e.epoch <= 8192 && (e.kind == LINESIDE_MESSAGE || (e.kind == LINESIDE_LOSS && (long)e.last_seq != -1))) {
+            if (t == unnamed) continue;
+            long others = e.epoch - 1 - atol(strrchr(t->name, '.') + 1);
+            e.seq = (e.seq - 1 + others) / e.epoch + 1, e.last_seq = (e.last_seq + others) / e.epoch;
+            if (e.kind == LINESIDE_LOSS && e.last_seq < e.seq) continue;
+        }
 #define CHECK(is_right, rule) if (!(is_right) && wrong++ < 50) SAY("WRONG " rule " %.*s %lu, expected %ld", T(e.topic), e.seq, t->next)
         if (e.kind == LINESIDE_MESSAGE) {
             memcpy(head, e.payload, 24), memcpy(&tail, e.payload + e.payload_size / 8 * 8 - 8, 8);
