@@ -25,8 +25,8 @@ const MOST_DOUBLINGS: u32 = 5;
 #[derive(Debug, Default)]
 pub(super) struct Feed {
     pub topics: IndexMap<CompactString, FeedTopic>,
-    /// The names and hosts of its last members, for a list that comes when the subscriber has forgotten them.
-    pub hosts: Vec<(CompactString, [Ipv4Addr; 2])>,
+    /// The names and hosts of its latest members, for a list that comes when the subscriber has forgotten them.
+    pub hosts: IndexMap<Epoch, (CompactString, [Ipv4Addr; 2])>,
     /// How many topics each member had declared when its whole list was first known since the last watch began.
     pub first_lists: Vec<(Epoch, u32)>,
     /// Some topic is waiting for a member that can answer.
@@ -140,9 +140,11 @@ impl FeedTopic {
         std::mem::replace(&mut self.progress, progress)
     }
 
-    /// Whether a member has it open that is level, or has at least read as far as its last event.
-    pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>]) -> bool {
-        let mut holders = members.iter().filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
+    /// Whether a member has it open that is level, or has at least read as far as its last event. One whose catalog is
+    /// only partly known may have retired it, so that counts only for a topic that `is_shown` already.
+    pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>], is_shown: bool) -> bool {
+        let known = members.iter().filter(|it| is_shown || !it.lacks_names());
+        let mut holders = known.filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
         holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
     }
 
