@@ -62,6 +62,8 @@ fn section_layout(kind: u8, number: u64) -> &'static str {
         (16 | 25 | 31, 11) => "tann?(bn)n",
         (16 | 25 | 31, 12) => "ntn?(bn)",
         (16 | 25 | 31, 14) => "a",
+        (16 | 25 | 31, 44) => "nnn",
+        (16 | 25 | 31, 45) => "*(tnn)",
         (16 | 25 | 31, 1..=22) | (18, 1) | (20, 1 | 2) => "n",
         (20, 3) => "w",
         (21, 1) => "*(nn)",
@@ -538,7 +540,7 @@ fn act_as_member(now: Instant, publisher: &mut Publisher, keeper: &mut Keeper, d
     let (value, mut change) = (vec![7; [10, 300, 5000][dice.usize(..3)]], Vec::new());
     Change { key: &key, value: (dice.u8(..5) > 0).then_some(&value) }.write(&mut change);
     // Only one without state may jump.
-    let keeps_state = publisher.epoch().0 % 4 > 0 && dice.bool();
+    let keeps_state = !publisher.epoch().0.is_multiple_of(4) && dice.bool();
     let name = format!("{}.{name}", if keeps_state { "s" } else { "a" });
     let topic = if keeps_state { keeper.declare(now, publisher, &name) } else { publisher.declare(now, &name) }?;
     match dice.u16(..6000) {

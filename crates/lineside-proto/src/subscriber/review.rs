@@ -28,6 +28,10 @@ impl Subscriber {
     pub fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         if now >= self.reviewed_at + STEP + self.desk.rest || self.reading.is_due() {
             self.review(now);
+            self.may_greet |= self.holds_hellos;
+        }
+        if std::mem::take(&mut self.may_greet) {
+            self.pace_greetings(now);
         }
         self.check_freshness(now);
         while let Some(slot) = self.timers.due(now) {
@@ -95,6 +99,7 @@ impl Subscriber {
         self.desk.hold.review();
         self.desk.ring.review();
         self.listened += read.length;
+        self.desk.hears_heartbeats = read.until - self.beat_heard_at < HEARTBEAT_INTERVAL;
         self.other_formats.review(read.length);
         self.review_width(now, elapsed, read);
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
@@ -106,7 +111,7 @@ impl Subscriber {
         let own_queue = self.desk.unread.review();
         if !self.desk.controller.has_just_stopped() {
             let is_at_edge = self.desk.swamp.is_at_edge(now, self.desk.counters.messages_lost);
-            signs.queue = signs.queue.max(if is_at_edge { own_queue.0 } else { own_queue.if_long() });
+            signs.queue = signs.queue.max(if is_at_edge { own_queue.wait } else { own_queue.if_lasting() });
         }
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);

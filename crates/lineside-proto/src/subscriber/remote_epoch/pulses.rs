@@ -12,7 +12,7 @@ use crate::subscriber::presence::{HELD_UP, MEET_ALL_WITHIN, Standing};
 use crate::subscriber::streams::Clocks;
 use crate::time::ms;
 use crate::tuning::GENTLE_WAIT;
-use crate::wire::{Catalog, Digest, Heartbeat, Record, Welcome};
+use crate::wire::{Catalog, Digest, Forwarded, Heartbeat, Record, Welcome};
 
 /// The lanes that are wanted are worked out afresh this often, since a stream can cease to be wanted at any time.
 const RETUNE_INTERVAL: Duration = ms(200);
@@ -25,10 +25,13 @@ impl RemoteEpoch {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
         let was_silent = self.liveness.is_silent();
         let begins_beat = beat.first_stream.index() == 0 || beat.uptime > self.liveness.beat_uptime + ONE_BEAT;
-        if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 {
+        if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 + beat.extra_interval() {
             self.life.steady_since = now;
         }
-        if self.contact.token().is_none() && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2 {
+        if self.contact.token().is_none()
+            && self.is_greeted()
+            && beat.uptime > self.contact.uptime() + HEARTBEAT_INTERVAL / 2
+        {
             self.discovery.locator.early.note_heartbeat();
         }
         (self.life.born_on, self.life.boot) = (self.life.born_on.or(beat.born_on), self.life.boot.or(beat.boot));
@@ -77,6 +80,7 @@ impl RemoteEpoch {
             return;
         }
         self.life.closed_at = self.life.closed_at.or(beat.closed_at);
+        self.contact.extra_interval = beat.extra_interval();
         self.streams.lateness.hear(beat);
         if !self.is_over() {
             self.live.lanes.linger = beat.linger.min(ms(100));
@@ -138,14 +142,35 @@ impl RemoteEpoch {
 
     /// All that is known of a silent publisher expires together, so a digest must add nothing younger to that.
     pub(super) fn handle_digest(&mut self, now: Instant, digest: &Digest<'_>, desk: &Desk) {
-        if self.liveness.is_silent() {
-            return;
+        if !self.liveness.is_silent() {
+            self.take_digest(now, digest, self.liveness.beat_uptime, desk);
         }
+    }
+
+    fn take_digest(&mut self, now: Instant, digest: &Digest<'_>, beat_uptime: Duration, desk: &Desk) {
         self.liveness.note_records(now, desk.came_at);
-        if self.streams.hear_digest(digest, self.liveness.beat_uptime, false) {
+        if self.streams.hear_digest(digest, beat_uptime, false) {
             self.discovery.lookup.ask_for_list(now);
         }
         (self.needs_follow_up, self.wake_at) = (true, now);
+    }
+
+    /// Whether the heartbeats that it forwards are believed.
+    pub fn may_forward(&self) -> bool {
+        self.contact.token().is_some() && self.is_live() && !self.is_barred()
+    }
+
+    /// It stands in for a heartbeat that was lost, and for nothing more: it neither ends a silence nor moves a clock.
+    /// Says whether it was news.
+    pub fn handle_forwarded(&mut self, now: Instant, beat: &Forwarded<'_>, desk: &Desk) -> bool {
+        let is_news = self.liveness.may_take_forwarded(beat.uptime)
+            && self.is_live()
+            && beat.uptime <= self.contact.uptime_at(now) + ONE_BEAT;
+        let Some(digest) = is_news.then(|| beat.digest()).flatten() else { return false };
+        self.liveness.hear_forwarded(beat.uptime);
+        self.survey.note_open(beat.uptime, beat.topics, &self.streams);
+        self.take_digest(now, &digest, beat.uptime, desk);
+        true
     }
 
     /// A welcome does not end a silence: a publisher that answers, but whose multicast is lost, is still stale.
@@ -157,17 +182,10 @@ impl RemoteEpoch {
         let token = self.contact.token();
         if self.contact.accept(now, welcome, &mut desk.rng) {
             self.receipt.note_welcome(welcome, token);
+            self.discovery.introduction.has_welcomed_a_crowd |= welcome.has_crowd;
             self.contact.hear(now, welcome.uptime);
             self.contact.allow_for_wait(now, desk.came_at, welcome.uptime);
-            self.liveness.note_welcome(welcome.uptime);
-            if let Some(after) = self.contact.was_misled_after.take() {
-                self.begin_again(after, desk);
-            }
-            if is_first {
-                self.life.answered_at = now;
-                desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
-                self.await_elders(now, desk);
-            }
+            self.note_proof(now, welcome.uptime, is_first, desk);
             let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.unwrap_or_default();
             self.survey.clock.learn(now, read_after.min(now), welcome.uptime);
             if self.survey.clock.is_loose() {
@@ -175,18 +193,34 @@ impl RemoteEpoch {
             }
             self.path.hear_service(welcome.service);
             self.path.size_check.note_welcome(self.may_get_only_short_packets());
-            self.live.backoff.round_trip = self.contact.round_trip();
             self.recovery.catch_up.spacing = self.contact.way_back.spacing();
-            self.judge_if_moved(now, desk);
-            std::mem::take(&mut self.discovery.early_names)
-                .pages()
-                .for_each(|page| self.handle_catalog(now, &page, desk));
+            self.act_on_proof(now, desk);
             if was_slow && self.contact.round_trip() < HELD_UP {
                 self.discovery.lookup.ask_again(now);
                 self.discovery.locator.ask_again(now);
             }
-            self.follow_up(now, desk);
         }
+    }
+
+    /// A welcome or a quote has shown that it was alive at this uptime.
+    pub(super) fn note_proof(&mut self, now: Instant, uptime: Duration, is_first: bool, desk: &mut Desk) {
+        self.liveness.note_welcome(uptime);
+        if let Some(after) = self.contact.was_misled_after.take() {
+            self.begin_again(after, desk);
+        }
+        if is_first {
+            self.life.answered_at = now;
+            desk.freeze.into_iter().for_each(|freeze| _ = self.contact.allow_for(freeze));
+            self.await_elders(now, desk);
+        }
+    }
+
+    /// Takes up what has waited for that, once its clock is known.
+    pub(super) fn act_on_proof(&mut self, now: Instant, desk: &mut Desk) {
+        self.live.backoff.round_trip = self.contact.round_trip();
+        self.judge_if_moved(now, desk);
+        std::mem::take(&mut self.discovery.early_names).pages().for_each(|page| self.handle_catalog(now, &page, desk));
+        self.follow_up(now, desk);
     }
 
     /// An elder that closed before the subscriptions began owes them nothing, and is not waited for.
@@ -244,7 +278,8 @@ impl RemoteEpoch {
         }
         let kept = self.directory().topic_count();
         let next_name = self.streams.name_scan.next_name(kept, desk.topic_room, self.discovery.lookup.declared);
-        self.discovery.lookup.ask_from(next_name, now.max(self.contact.named_by()));
+        let ask_at = if self.expects_names() { Instant::NEVER } else { now.max(self.contact.named_by()) };
+        self.discovery.lookup.ask_from(next_name, ask_at);
         if self.life.standing != Standing::Current {
             return;
         }
@@ -254,7 +289,7 @@ impl RemoteEpoch {
             self.discovery.locator.early.apply(&self.contact, &mut self.streams, &mut desk.sink());
             self.streams.let_go_of_finished(&mut desk.hold);
         }
-        self.discovery.locator.reconsider(now, &self.streams);
+        self.discovery.locator.reconsider(self.starts_due_at(now), &self.streams);
         if self.streams.have_holes() {
             self.recovery.catch_up.wake(now);
         }
