@@ -2,6 +2,7 @@
 //!
 //! `members [MESSAGES_PER_SECOND]` prints what a subscriber and a live map saw in each fault, and fails on a wrong result.
 //! With `AWAIT_SPARE=hang,cut` in the environment it causes only the faults named, each once the spare is back.
+//! With `SKEW_MS=40` the second member reads its source so much later than the first.
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -49,7 +50,9 @@ fn be_member(name: &str, rate: u64) {
     let config = Config { close_linger: Some(WITHIN), ..Config::default() };
     let publisher = Publisher::open_as(&config, "feed", Role::member(name, 1, WITHIN)).unwrap();
     let topics = Vec::from_iter((0..TOPICS).map(|n| publisher.declare(&format!("train.{n}")).unwrap()));
-    let (clock, due) = (publisher.declare_state("clock").unwrap(), || now_us() / 100 * (rate / 10_000));
+    let skew_ms = std::env::var("SKEW_MS").ok().filter(|_| name == "m1").map_or(0, |it| it.parse::<u64>().unwrap());
+    let (clock, due) =
+        (publisher.declare_state("clock").unwrap(), || (now_us() / 100 - skew_ms * 10) * (rate / 10_000));
     let mut next = due();
     let mut millis = next / (rate / 1000);
     publisher.numbered(number_of(next, rate) - 1).put(clock, "ms", &millis.to_le_bytes()).unwrap();

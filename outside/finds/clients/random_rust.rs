@@ -100,6 +100,16 @@ fn topic(kind: &str, feed: &str, tick: &Tick) -> String {
     if feed == "q" { format!("{kind}.q.{}.0", tick.life.0) } else { format!("{kind}.{feed}.{}", tick.name) }
 }
 
+/// The members' source has 32 numbers for each tick: first those of its retirements, then its message's and its change's.
+const NUMBERS: u64 = 32;
+
+/// What a number of the feed `f` would be at a plain publisher: how many events the topic has had by then.
+fn own_number(table: &[Tick], topic: &str, number: Seq) -> Seq {
+    let Some(name) = topic[1..].strip_prefix(".f.") else { return number };
+    let ticks = (number.0 + 1 + u64::from(topic.starts_with('m'))) / NUMBERS;
+    Seq(table[..ticks as usize].iter().rfind(|it| it.name == name).map_or(0, |it| it.number))
+}
+
 fn matches(pattern: &str, topic: &str) -> bool {
     pattern.split('.').zip(topic.split('.')).all(|(wanted, token)| ["*", ">", token].contains(&wanted))
 }
@@ -117,7 +127,7 @@ fn word(bytes: &[u8]) -> u64 {
 fn publish(feed: &str, member: Option<&str>) -> Result<()> {
     static CLOSES: AtomicBool = AtomicBool::new(false);
     std::thread::spawn(|| CLOSES.store(std::io::stdin().lines().next().is_some(), Relaxed));
-    let (table, role) = (timetable(), member.map_or(Role::default(), |it| Role::member(it, ms(300))));
+    let (table, role) = (timetable(), member.map_or(Role::default(), |it| Role::member(it, 1, ms(300))));
     let publisher = Publisher::open_as(&Config::load()?, feed, role)?;
     let bytes = |tick| {
         let mut bytes = payload(tick);
@@ -134,11 +144,13 @@ fn publish(feed: &str, member: Option<&str>) -> Result<()> {
         (publisher.declare(&topic("m", feed, it)).unwrap(), publisher.declare_state(&topic("s", feed, it)).unwrap())
     };
     let (first, mut open) = (now(), BTreeMap::new());
-    let living = table[..first as usize].iter().filter(|it| it.ends_at > first);
+    member.map_or(Ok(()), |_| publisher.resume_after(first * NUMBERS - 1))?;
+    let go_to = |number: u64| member.map_or(Ok(()), |_| publisher.skip_to(number - 1)).map(|()| number);
+    let living = table[..first as usize].iter().filter(|it| it.ends_at + u64::from(member.is_some()) > first);
     for it in BTreeMap::from_iter(living.map(|it| (it.life, it))).into_values() {
         let (_, state) = *open.entry((it.ends_at, it.life)).or_insert_with(|| declare(it));
         for (key, &value) in it.after.iter().enumerate().filter(|it| *it.1 > 0) {
-            change(state, it.number, key, value)?;
+            change(state, first * NUMBERS - 1, key, value)?;
         }
     }
     publisher.mark_complete();
@@ -148,15 +160,17 @@ fn publish(feed: &str, member: Option<&str>) -> Result<()> {
             sleep(ms(2));
         }
         while let Some(ended) = open.first_entry().filter(|it| it.key().0 <= tick) {
-            let (plain, state) = ended.remove();
-            publisher.retire(plain).and(publisher.retire(state))?;
+            let ((_, (line, _)), (plain, state)) = ended.remove_entry();
+            for (number, id) in (tick * NUMBERS + 2 * line..).zip([plain, state]) {
+                if member.is_some() { publisher.numbered(go_to(number)?).retire(id) } else { publisher.retire(id) }?;
+            }
         }
         let (plain, state) = *open.entry((it.ends_at, it.life)).or_insert_with(|| declare(it));
         match member {
             None => drop(publisher.publish(plain, &payload(tick))?),
-            _ => publisher.numbered(it.number).publish(plain, &bytes(tick))?,
+            _ => publisher.numbered(go_to((tick + 1) * NUMBERS - 2)?).publish(plain, &bytes(tick))?,
         }
-        change(state, it.number, it.key, it.after[it.key])?;
+        change(state, (tick + 1) * NUMBERS - 1, it.key, it.after[it.key])?;
     }
     publisher.close().map(drop)
 }
@@ -247,7 +261,8 @@ impl Messages {
             _ => format!("{event:?}"),
         });
         match event {
-            Event::Message(it) => {
+            Event::Message(mut it) => {
+                it.seq = own_number(&desk.table, it.topic, it.seq);
                 let (tick, sent) = (word(it.payload), word(&it.payload[8..]));
                 if topic("m", it.source.publisher, &desk.table[tick as usize]) != it.topic {
                     desk.wrong("wrong name", it.topic, String::new());
@@ -271,7 +286,9 @@ impl Messages {
                     _ => {}
                 }
             }
-            Event::Loss(it) => {
+            Event::Loss(mut it) => {
+                it.first = Seq(own_number(&desk.table, it.stream, Seq(it.first.0 - 1)).0 + 1);
+                it.last = it.last.map(|last| own_number(&desk.table, it.stream, last));
                 let range = it.first.0..=it.last.map_or(u64::MAX, |it| it.0);
                 self.losses.entry((it.source.epoch.0, it.stream.into())).or_default().push(range);
                 if let Some(last) =
@@ -438,6 +455,7 @@ impl Pictures {
             picture.live_at = now();
         }
         let mut change = |key: &str, value, seq: Option<Seq>| {
+            let seq = seq.map(|it| own_number(&desk.table, origin.topic, it));
             picture.keys[key.parse::<usize>().unwrap()] = value;
             if seq.is_some_and(|it| picture.seq != Some(it.0 - 1)) {
                 desk.wrong("change out of turn", &name, String::new());
@@ -447,7 +465,7 @@ impl Pictures {
         match update {
             Update::Put { key, value, seq, .. } => change(key, word(value), seq),
             Update::Delete { key, seq, .. } => change(key, 0, seq),
-            Update::InStep { seq, .. } => picture.seq = Some(seq.0),
+            Update::InStep { seq, .. } => picture.seq = Some(own_number(&desk.table, origin.topic, seq).0),
             Update::OutOfDate { .. } => picture.seq = None,
             Update::Removed { .. } => {
                 if picture.keys != Keys::default() {

@@ -1,6 +1,6 @@
 //! `lineside get`
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, BufWriter, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -45,6 +45,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let (watch, started) = (watcher.watch_expecting(&arguments.pattern, &expected)?, Instant::now());
     // A topic may have no keys, and a publisher that is expected no such topic.
     let (mut kept, mut unreadable) = (HashSet::new(), HashSet::new());
+    // The topics about which a feed's members differ, each with one of those members.
+    let mut disputed = BTreeMap::new();
     let is_wanted = |entry: &Entry<'_>| arguments.key.as_ref().is_none_or(|key| key == entry.key);
     let mut entries = loop {
         for update in watcher.poll(Duration::from_millis(10))? {
@@ -54,13 +56,18 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
                 }
                 Update::Removed { origin } => _ = kept.remove(&(origin.publisher.to_owned(), origin.topic.to_owned())),
                 Update::Unreadable { publisher, .. } => _ = unreadable.insert(publisher.to_owned()),
+                Update::MemberDiffers { member, topic, .. } => _ = disputed.insert(topic.to_owned(), member.to_owned()),
+                Update::Fresh { origin } => _ = disputed.remove(origin.topic),
                 _ => {}
             }
         }
         let is_kept = !kept.is_empty() || watcher.entries(&arguments.pattern).next().is_some();
         let is_late = started.elapsed() >= arguments.timeout;
         match watcher.status(watch).and_then(|status| shortfall(&status, is_kept, &unreadable)) {
-            Some(why) if is_late => bail!("{}: {why}", arguments.pattern),
+            Some(why) if is_late => match disputed.first_key_value() {
+                Some((topic, member)) => bail!("{member} and another member of its feed disagree about {topic}"),
+                None => bail!("{}: {why}", arguments.pattern),
+            },
             Some(_) => {}
             None => {
                 if expected.is_empty() {

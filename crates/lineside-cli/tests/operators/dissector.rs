@@ -241,3 +241,27 @@ fn tshark_reads_the_labels_and_the_supervision_of_two_lans() {
         (has("Data", 1) && has("Beacon", 1) && has("Question", 2) && has("Answer", 1)).then_some(())
     });
 }
+
+#[test]
+fn tshark_reads_a_members_pledge_and_answers() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let mut dumpcap = capture(network.host(0), "eth0", &file);
+    let mut member = start(network.host(0), "pub alarm --name feed --member a --run 7 --alive-within 10min");
+    feed(&mut member, "1 one\n5 five\n");
+    eventually("it is up", || (run(network.host(1), "ls --json").1.lines().count() == 1).then_some(()));
+    let mut desk = start(network.host(1), "sub alarm --json --timeout 60s");
+    let mut events = follow(&mut desk);
+    events.find(|it| it["event"] == "new_epoch" && it["publisher"] == "feed").unwrap();
+    feed(&mut member, "6 six\nend\n");
+    events.find(|it| it["event"] == "closed").unwrap();
+    let fields = ["lineside.malformed", "lineside.run", "lineside.after", "lineside.through", "lineside.was_level"];
+    let end = format!("1,{}", u64::MAX);
+    eventually("the capture has the end", || dissect(&file, fields).iter().any(|it| it[3] == end).then_some(()));
+    dumpcap.terminate().unwrap();
+    dumpcap.wait().unwrap();
+    let packets = dissect(&file, fields);
+    assert!(packets.iter().all(|it| it[0].is_empty()), "{packets:?}");
+    assert!(packets.iter().any(|it| it[1..4] == ["7", "0,4", "1,5"]), "{packets:?}");
+    assert!(packets.iter().any(|it| it[1].is_empty() && it[3] == "5" && !it[4].is_empty()), "{packets:?}");
+}

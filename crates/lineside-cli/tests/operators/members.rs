@@ -1,11 +1,12 @@
 //! `pub` and `put` as members of a feed, and what `sub`, `watch`, `record` and `replay` make of it.
 
 use std::fs;
+use std::process::Stdio;
 
 use lineside_testnet::{Link, Namespace, Network, Process};
 use serde_json::Value;
 
-use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start};
+use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start, start_with_log};
 
 fn member(host: &Namespace, command: &str, name: &str) -> Process {
     start(host, &format!("{command} --member {name} --run 1 --alive-within 10min"))
@@ -153,4 +154,16 @@ fn a_member_needs_a_run_and_its_lines_can_skip_numbers_and_end_that() {
     assert_eq!(all(&seen, "message", "seq"), [1, 1024, 1]);
     assert_eq!(all(&seen, "message", "epoch"), [1, 1, 2].map(|run| format!("{run:016x}")));
     assert_eq!((all(&seen, "closed", "publisher")[0].as_str(), all(&seen, "loss", "cause")), (Some("feed"), vec![]));
+}
+
+#[test]
+fn get_says_that_members_disagree() {
+    let host = Namespace::new().unwrap();
+    let _members =
+        ["a", "b"].map(|it| member(&host, &format!("put td X={it} --after 5 --name box --interface lo"), it));
+    eventually("it names the topic", || {
+        let mut get = start_with_log(&host, "get td --timeout 1s --interface lo", Stdio::piped());
+        let said = std::io::read_to_string(get.stderr.take().unwrap()).unwrap();
+        (finish(get).0 == 1 && said.contains("of its feed disagree about td")).then_some(())
+    });
 }
