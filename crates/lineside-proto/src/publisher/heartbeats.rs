@@ -122,6 +122,7 @@ impl Publisher {
             self.life = Life::Lingering { until: now + self.settings.close_linger.unwrap_or(by_default) };
             self.heartbeat_timer.hurry();
         }
+        self.review_arrears(now);
         self.note_unsent(now);
         self.expire_records(now);
         self.window.expire(now);
@@ -129,7 +130,10 @@ impl Publisher {
         self.forget_topics(remembered_from);
         self.snapshots.expire(now - window::GRACE, &mut self.window);
         self.lanes.forget_old_packets(now);
-        self.audience.take_census(now);
+        self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
+        self.request_pace.review(self.audience.size_with_newcomers());
+        let [report_delay, complaint_delay] = self.request_pace.report_delays(now);
+        self.audience.take_census(now, report_delay.max(complaint_delay));
         self.is_all_unicast = self
             .audience
             .listeners()
@@ -139,6 +143,9 @@ impl Publisher {
         let load = [self.published.per_second(), self.window.snapshot_bytes() as f64];
         let is_maps_turn = self.quiet_start.is_some() || self.map.take_turn(now, load);
         let room = is_maps_turn.then(|| self.tend_map(now));
+        if self.catch_up.askers > 0 && self.scheduler.is_filled_by_lanes() {
+            self.lanes.note_never_idle(now);
+        }
         // After the map, so that a lane it has just opened knows of those who joined when the move was announced.
         self.lanes.take_census(&self.audience);
         self.lanes.playhead.pacer.publishers = self.map.group_range.publishers();
@@ -244,6 +251,9 @@ impl Publisher {
 
     /// Without its list.
     pub(super) fn heartbeat(&self, now: Instant) -> Heartbeat<'_> {
+        // A publisher that has closed is waiting for reports.
+        let [report_delay, complaint_delay] =
+            if self.life == Life::Open { self.request_pace.report_delays(now) } else { Default::default() };
         Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,
@@ -260,6 +270,9 @@ impl Publisher {
             askers: self.catch_up.askers,
             replayed: self.catch_up.sharers,
             audience: self.audience.size_with_newcomers(),
+            request_delay: self.request_pace.request_delay(),
+            report_delay,
+            complaint_delay,
             shadow_speed: self.catch_up.speed,
             linger_step: self.lanes.linger_step(),
             is_merged: self.map.is_merged,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
+use super::arrears::Arrears;
 use super::audience::Audience;
 use super::catch_up::CatchUp;
 use super::live::Lanes;
@@ -12,8 +13,8 @@ use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::member::Member;
 use super::presence::{
-    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache,
-    Witness,
+    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, RequestPace,
+    StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
 use super::receipts::Receipts;
@@ -70,11 +71,13 @@ pub struct Publisher {
     pub(super) receipts: Receipts,
     pub(super) status: StatusCache,
     pub(super) rate_limiter: RateLimiter,
+    pub(super) request_pace: RequestPace,
     pub(super) replies: Replies,
     pub(super) catch_up: CatchUp,
     pub(super) roster: Roster,
     pub(super) copies: Copies,
     pub(super) scheduler: Scheduler,
+    pub(super) arrears: Arrears,
     /// Whether every listener was sent copies, at the last heartbeat.
     pub(super) is_all_unicast: bool,
     /// One of its two LANs has ceased to reach any desk.
@@ -145,11 +148,13 @@ impl Publisher {
             receipts: Receipts::default(),
             status: StatusCache::new(),
             rate_limiter: RateLimiter::new(),
+            request_pace: RequestPace::default(),
             replies: Replies::new(),
             catch_up: CatchUp::new(now, epoch, &settings),
             roster: Roster::new(&settings),
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::new(settings.window),
+            arrears: Arrears::default(),
             is_all_unicast: true,
             has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),
