@@ -43,7 +43,10 @@ impl Subscriber {
     pub fn check_freshness(&mut self, now: Instant) {
         // A `Behind` that has not been told may be of events that have been taken since.
         let is_in_doubt = self.has_moved_on && self.desk.inbox.notices.has_warning();
-        if is_in_doubt || self.monitor.needs_a_look(now, !self.desk.inbox.is_empty()) {
+        if self.desk.merger.take_old_news()
+            || is_in_doubt
+            || self.monitor.needs_a_look(now, !self.desk.inbox.is_empty())
+        {
             self.look(now, is_in_doubt);
         }
         self.promote(now);

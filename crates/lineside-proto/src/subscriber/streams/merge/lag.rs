@@ -5,8 +5,6 @@ use std::time::Duration;
 /// All its times are [`desk_time`](crate::subscriber::streams::name_table::desk_time)s.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Lag {
-    /// No subscription is owed anything from before this.
-    owed_from: Duration,
     /// Everything that the source gave before this has been told.
     fresh_at: Duration,
     /// A later such time, which holds once the application has read the inbox's event of this number.
@@ -14,8 +12,9 @@ pub(super) struct Lag {
 }
 
 impl Lag {
+    /// Until the merge says more, it is as old as the time from which it is owed anything.
     pub fn new(owed_from: Duration) -> Self {
-        Self { owed_from, fresh_at: owed_from, pending: None }
+        Self { fresh_at: owed_from, pending: None }
     }
 
     pub fn fresh_at(&self) -> Duration {
@@ -27,14 +26,9 @@ impl Lag {
         now.saturating_sub(self.fresh_at)
     }
 
-    /// Nothing is owed from before this time.
-    pub fn set_owed_from(&mut self, owed_from: Duration) {
-        (self.owed_from, self.fresh_at) = (owed_from, self.fresh_at.max(owed_from));
-    }
-
     /// A subscription that has yet to start may be owed what is this old.
     pub fn go_back(&mut self, since: Duration) {
-        (self.owed_from, self.fresh_at, self.pending) = (self.owed_from.min(since), self.fresh_at.min(since), None);
+        (self.fresh_at, self.pending) = (self.fresh_at.min(since), None);
     }
 
     /// Takes the merge's word, if it has one. `unread` is the last waiting event that the application must read first,
@@ -44,7 +38,7 @@ impl Lag {
         if let Some((_, read_to)) = self.pending.take_if(|it| it.0 < position) {
             self.fresh_at = read_to;
         }
-        let Some(fresh_at) = fresh_at.map(|it| it.max(self.owed_from)) else { return };
+        let Some(fresh_at) = fresh_at else { return };
         match unread.filter(|_| fresh_at > self.fresh_at) {
             Some(number) => _ = self.pending.get_or_insert((number, fresh_at)),
             None => (self.fresh_at, self.pending) = (fresh_at, None),

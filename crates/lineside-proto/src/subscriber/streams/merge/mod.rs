@@ -2,14 +2,17 @@
 //!
 //! The rules are in `lineside_merge`, and each `feed` has one [`Merge`](lineside_merge::Merge). This folder connects it.
 //! A `member` links one epoch's streams to the merge's topics, and `reading` tells the merge how far those have got. The
-//! feed's `voice` puts what comes out in the inbox, where the feed is an author with a slot of its own. `lag` says how
-//! fresh its topics are, and `spares` when it has lost a member.
+//! `teller` puts what comes out in the inbox, where the feed is an author with a slot of its own: its `voice`. `subscribing`
+//! begins and ends subscriptions. A `review` moves cursors and measures each `lag`, and `spares` tells of lost members.
 
 mod feed;
 mod lag;
 mod member;
 mod reading;
+mod review;
 mod spares;
+mod subscribing;
+mod teller;
 mod voice;
 
 use std::time::Duration;
@@ -163,6 +166,12 @@ impl Merger {
 
     pub fn has_reviewed_after(&self, at: Instant) -> bool {
         self.reviewed_at > at || self.is_empty()
+    }
+
+    /// Whether a message has been put in the inbox since the last call that may be older than its topic's lag.
+    #[inline]
+    pub fn take_old_news(&mut self) -> bool {
+        self.feeds_mut().fold(false, |any, it| std::mem::take(&mut it.voice.has_old_news) | any)
     }
 
     /// The lag of each wanted topic of each feed, and of `>`.

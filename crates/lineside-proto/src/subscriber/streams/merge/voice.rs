@@ -1,4 +1,4 @@
-//! Speaks to the application in a feed's name: turns a merge's events into the inbox's.
+//! A feed as an author of the inbox's events: its name, its present run and its topics.
 //!
 //! A run is an epoch, and each has an author of its own. A topic is a stream, and keeps its number from run to run.
 
@@ -7,24 +7,19 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
 use compact_str::CompactString;
-use lineside_merge::{Basis, Event, Kind, MemberId, Position, Sink, Subject, SubscriptionId, TopicKey};
+use lineside_merge::{MemberId, Position, SubscriptionId, TopicKey};
 use rustc_hash::FxHashMap;
 
 use super::lag::Lag;
-use crate::subscriber::freshness::Notice;
 use crate::subscriber::streams::authors::{Author, Names};
 use crate::subscriber::streams::chunk::{QueuedEvent, Scope, Spot, UNDATED};
 use crate::subscriber::streams::inbox::Inbox;
 use crate::subscriber::streams::name_table::{NameTable, TopicNames, desk_time};
 use crate::subscriber::streams::subscriptions::JoinPoint;
-use crate::wire::Stamp;
-use crate::{Cause, Epoch, Instant, Loss, Source, StepChange, StreamId, SubscriberCounters, TopicId, TopicKind, topic};
+use crate::{Cause, Epoch, Instant, Loss, Source, StreamId, SubscriberCounters, TopicId, TopicKind};
 
 /// Stands for `>` in every feed. The numbers of real topics begin after it.
 pub(super) const UNNAMED: TopicId = TopicId(0);
-
-/// No more disagreements than this wait for a review.
-const MAX_DISPUTES: usize = 64;
 
 /// Where a feed's events go.
 pub struct Output<'a> {
@@ -46,13 +41,15 @@ pub struct Voice {
     /// How many topics of each name are open. A name can have one of each kind.
     pub(super) open_names: FxHashMap<CompactString, u8>,
     /// The topics that have been dropped, each with a position that the inbox must reach before its name can go.
-    dropped: BinaryHeap<Reverse<(u64, TopicId)>>,
+    pub(super) dropped: BinaryHeap<Reverse<(u64, TopicId)>>,
     pub(super) subscriptions: BTreeMap<SubscriptionId, Subscription>,
     /// The authors of earlier runs whose events may still wait, each with their names and the number after their last.
     pub former_authors: Vec<(Author, u64, NameTable)>,
     /// These wait for a review, which knows the members.
     pub(super) disputes: Vec<(MemberId, Option<TopicKey>, u64)>,
     pub(super) has_lost: bool,
+    /// It has delivered a message that may be too old for the inbox to wait for its next look.
+    pub(super) has_old_news: bool,
     /// Why a topic would be a window behind, by how the members stand.
     pub stall_cause: Cause,
     /// The members in the merge, by which a watcher knows their snapshots.
@@ -62,7 +59,7 @@ pub struct Voice {
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
     /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
-    is_run_open: bool,
+    pub(super) is_run_open: bool,
     /// The authors of earlier runs, each with the number after its last event.
     earlier_runs: Vec<(Author, u64)>,
 }
@@ -90,18 +87,6 @@ pub(super) struct Subscription {
     pub has_started: bool,
 }
 
-/// A voice, with all that it needs for one call.
-pub(super) struct Teller<'a, 'b> {
-    pub voice: &'a mut Voice,
-    pub out: &'a mut Output<'b>,
-    /// The number for a topic that this call opens.
-    pub new_topic: TopicId,
-    /// For a subscription that is ending, the messages that have been taken back from the inbox.
-    pub withdrawn: &'a [(TopicKey, Position)],
-    /// What the application is told in place of the cause `Unsubscribed`, if anything.
-    pub parting_cause: Option<Cause>,
-}
-
 impl Voice {
     pub(super) fn new(slot: usize, source: Source<'_>, window: Duration) -> Self {
         let mut voice = Self {
@@ -116,6 +101,7 @@ impl Voice {
             former_authors: Vec::new(),
             disputes: Vec::new(),
             has_lost: false,
+            has_old_news: false,
             stall_cause: Cause::Overdue,
             epochs: Vec::new(),
             last_unnamed: None,
@@ -143,6 +129,11 @@ impl Voice {
     /// Whether a subscription selects only one name, and that has a topic of its own.
     pub(super) fn is_named(&self, subscription: &Subscription) -> bool {
         subscription.has_started && self.open_names.contains_key(&subscription.pattern)
+    }
+
+    /// The number of the last event of an earlier run, if that waits.
+    pub(super) fn last_of_earlier_runs(&self, inbox: &Inbox) -> Option<u64> {
+        Some(self.earlier_runs.last()?.1 - 1).filter(|&number| number >= inbox.position())
     }
 
     /// Frees the names of dropped topics that no waiting event needs.
@@ -184,274 +175,18 @@ impl Voice {
         spots
     }
 
-    fn enter(&mut self, run: u64, inbox: &mut Inbox) {
+    pub(super) fn enter(&mut self, run: u64, inbox: &mut Inbox) {
         if run != self.run() {
             self.end_author(inbox);
         }
         (self.names.epoch, self.is_announced, self.last_unnamed) = (Epoch(run), false, None);
     }
 
-    fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {
+    pub(super) fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {
         self.names
             .topics
             .push(id, TopicNames { name: name.into(), stream_name: None, stream: (StreamId(id.0), 0), kind });
         self.names.topic_count = id.0 + 1;
-    }
-}
-
-impl Sink for Teller<'_, '_> {
-    #[inline]
-    fn push(&mut self, event: Event<'_>) {
-        let Event::Delivered { topic, position, payload: Some(payload), published_at, .. } = event else {
-            return self.tell(event);
-        };
-        self.announce();
-        let Some(topic) = &mut self.voice.topics[topic.index()] else { return };
-        topic.is_retired = false;
-        let (topic, seq, stamp) = (topic.id, position.number, Stamp::at(published_at));
-        self.out.counters.messages_delivered += 1;
-        self.out.counters.bytes_delivered += payload.len() as u64;
-        self.out.inbox.push_payload(self.voice.slot, (topic, seq, stamp), payload);
-    }
-
-    /// The inbox dates what waits in it, so here an event counts as handed over unless it has been taken back.
-    fn unread_after(&self, topic: TopicKey) -> Option<Position> {
-        Some(self.withdrawn[self.withdrawn.binary_search_by_key(&topic, |it| it.0).ok()?].1)
-    }
-
-    fn withdraw(&mut self, _: TopicKey) {}
-}
-
-impl Teller<'_, '_> {
-    #[cold]
-    fn tell(&mut self, event: Event<'_>) {
-        match event {
-            Event::Started { subscription, after } => {
-                // A run that was finished before the first subscription is never announced.
-                if after.number == Position::END
-                    && !self.voice.is_run_open
-                    && !self.voice.subscriptions.values().any(|it| it.has_started)
-                    && !self.voice.is_announced
-                {
-                    self.voice.enter(after.run, self.out.inbox);
-                }
-                self.voice.subscriptions.entry(subscription).and_modify(|it| it.has_started = true);
-            }
-            Event::Opened { topic, name, kind } => self.open(topic, name, kind),
-            Event::Dropped(key) => self.drop_topic(key),
-            Event::Delivered { topic, position, published_at, .. } => {
-                self.voice.topic_mut(topic).into_iter().for_each(|it| it.is_retired = true);
-                self.push_event(QueuedEvent::Retired {
-                    topic: self.voice.topic(topic).id,
-                    seq: position.number,
-                    stamp: Stamp::at(published_at),
-                });
-            }
-            Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
-            Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
-            Event::NewRun(run) => {
-                self.voice.enter(run, self.out.inbox);
-                self.voice.is_run_open = true;
-                self.voice.topics.iter_mut().flatten().for_each(|it| it.entered_at = Some(Position::start_of(run)));
-                if !self.voice.keys.is_empty() {
-                    self.announce();
-                }
-            }
-            Event::Closed(_) => {
-                if self.voice.is_announced {
-                    self.push_event(QueuedEvent::Closed);
-                }
-                self.voice.is_run_open = false;
-            }
-            Event::Disagreement { member, topic, position } => {
-                let has_room = self.voice.disputes.len() < MAX_DISPUTES;
-                self.voice.disputes.extend(has_room.then_some((member, topic, position.number)));
-            }
-            Event::OutOfStep(topic) => self.step(topic, StepChange::OutOfStep),
-            Event::InStep { topic, basis, since } => {
-                let member = match basis {
-                    Basis::Empty => None,
-                    Basis::Snapshot(member) => self.voice.epochs.iter().find(|it| it.0 == member).map(|it| it.1),
-                };
-                self.step(topic, StepChange::InStep { member, since: since.number });
-            }
-        }
-    }
-
-    #[inline]
-    fn announce(&mut self) {
-        if !self.voice.is_announced && self.voice.is_run_open {
-            self.voice.is_announced = true;
-            self.out.inbox.push(self.voice.slot, QueuedEvent::NewEpoch);
-        }
-    }
-
-    fn push_event(&mut self, event: QueuedEvent) {
-        self.announce();
-        self.out.inbox.push(self.voice.slot, event);
-    }
-
-    fn open(&mut self, key: TopicKey, name: &str, kind: Kind) {
-        let (voice, id, is_state) = (&mut *self.voice, self.new_topic, kind == Kind::State);
-        voice.add_name(id, name, if is_state { TopicKind::State } else { TopicKind::Plain });
-        voice.topics.resize_with(voice.topics.len().max(key.index() + 1), || None);
-        voice.topics[key.index()] = Some(Topic {
-            key,
-            id,
-            is_state,
-            is_retired: false,
-            entered_at: None,
-            lag: Lag::default(),
-            refused_after: None,
-        });
-        voice.keys.insert(id, key);
-        *voice.open_names.entry(name.into()).or_default() += 1;
-        self.announce();
-        self.step(key, StepChange::Opened);
-    }
-
-    fn drop_topic(&mut self, key: TopicKey) {
-        self.step(key, StepChange::Dropped);
-        let (id, voice) = (self.voice.topic(key).id, &mut *self.voice);
-        voice.topics[key.index()] = None;
-        voice.keys.remove(&id);
-        voice.dropped.push(Reverse((0, id)));
-        let name = &voice.names.entry(id).name;
-        match voice.open_names.get_mut(name) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = voice.open_names.remove(name),
-        }
-    }
-
-    fn step(&mut self, key: TopicKey, change: StepChange) {
-        let Topic { id: topic, is_state, .. } = *self.voice.topic(key);
-        if is_state && self.out.has_watcher {
-            self.push_event(QueuedEvent::Step { topic, change });
-        }
-    }
-
-    fn tell_of_loss(
-        &mut self,
-        subject: Subject,
-        after: Position,
-        through: Option<Position>,
-        cause: lineside_merge::Cause,
-    ) {
-        let (subscription, run) = match subject {
-            Subject::Unnamed(id) | Subject::Pattern(id) => (self.voice.subscriptions.get(&id), self.voice.run()),
-            Subject::Topic(_) | Subject::Feed => (None, self.voice.run()),
-        };
-        if matches!(subject, Subject::Unnamed(_)) && subscription.is_some_and(|it| self.voice.is_named(it)) {
-            return;
-        }
-        let cause = match cause {
-            lineside_merge::Cause::Expired => Cause::Expired,
-            lineside_merge::Cause::NoMember => Cause::NoMember,
-            lineside_merge::Cause::TooOld => Cause::TooOld,
-            lineside_merge::Cause::Overtaken => Cause::Overtaken,
-            lineside_merge::Cause::Stalled => match subject {
-                Subject::Topic(key) if self.voice.topic(key).refused_after.is_some() => return,
-                _ => self.voice.stall_cause,
-            },
-            lineside_merge::Cause::Unsubscribed => match self.parting_cause {
-                Some(cause) => cause,
-                None => return,
-            },
-            lineside_merge::Cause::Unobserved => {
-                let unseen =
-                    subscription.map_or(Duration::ZERO, |it| self.voice.began_at.saturating_sub(owed_from(it.join)));
-                return self.tell_of_blackout(unseen);
-            }
-        };
-        // A notice is in its epoch's numbers. So what it has of any other run is told as a life that was missed.
-        if let Some(through) = through.filter(|it| after.run != run || it.run != run) {
-            let first_missed =
-                if after.number == Position::END || after.run == run { after.run + 1 } else { after.run };
-            self.tell_of_missed_run(first_missed.min(through.run));
-            if !(after.run..=through.run).contains(&run) {
-                return;
-            }
-        }
-        let first = match after {
-            _ if after == Position::end_of(run) && through.is_none() => {
-                return self.tell_of_missed_run(run.saturating_add(1));
-            }
-            _ if after == Position::end_of(run) || through == Some(Position::start_of(run)) => return,
-            _ if after.run == run => after.number + 1,
-            _ => 1,
-        };
-        let last = through.filter(|&it| it < Position::end_of(run)).map(|it| it.number);
-        // Nobody can say how long a run was whose end no member has stated.
-        let cause = if cause == Cause::NoMember && last.is_none() { Cause::PublisherGone } else { cause };
-        match subject {
-            Subject::Topic(key) if last.is_some() || !self.voice.topic(key).is_retired => {
-                self.tell_of_topic(key, (first, last), cause)
-            }
-            Subject::Pattern(id) if cause == Cause::Overtaken => self.tell_of_pattern(id, (first, last), cause),
-            _ => self.tell_of_unnamed_range((first, last), cause),
-        }
-    }
-
-    pub fn tell_of_topic(&mut self, key: TopicKey, (first, last): (u64, Option<u64>), cause: Cause) {
-        let Topic { id, ref lag, .. } = *self.voice.topic(key);
-        let is_dated = last.is_some() && cause != Cause::Overtaken;
-        let since = if is_dated { Stamp::at(lag.fresh_at()) } else { UNDATED };
-        // What has left the window would have been too old, had it come.
-        let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
-        let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
-        self.voice.topic_mut(key).into_iter().for_each(|it| it.is_retired &= !is_dated);
-        self.announce();
-        self.push_loss(id, (first, last), cause, since);
-    }
-
-    /// A pattern with no wildcard is its one topic, if that is open.
-    fn tell_of_pattern(&mut self, id: SubscriptionId, range: (u64, Option<u64>), cause: Cause) {
-        let pattern = self.voice.subscriptions.get(&id).map(|it| &it.pattern).filter(|it| !topic::has_wildcard(it));
-        let mut open = self.voice.topics.iter().flatten();
-        match pattern.and_then(|name| open.find(|it| self.voice.names.entry(it.id).name == name)) {
-            Some(topic) => self.tell_of_topic(topic.key, range, cause),
-            None => self.tell_of_unnamed_range(range, cause),
-        }
-    }
-
-    /// Gives the open notice for `>`.
-    pub fn tell_of_unnamed(&mut self, cause: Cause) {
-        self.tell_of_unnamed_range((1, None), cause);
-    }
-
-    fn tell_of_unnamed_range(&mut self, (first, last): (u64, Option<u64>), cause: Cause) {
-        let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
-            told_first <= first && told_last == last && told_cause == cause
-        };
-        if !self.voice.last_unnamed.is_some_and(is_told) {
-            self.voice.last_unnamed = Some((first, last, cause));
-            self.push_loss(UNNAMED, (first, last), cause, UNDATED);
-        }
-    }
-
-    /// Numbers belong to the whole feed, so a range does not say how many messages it held. It counts as one.
-    fn push_loss(&mut self, topic: TopicId, (first, last): (u64, Option<u64>), cause: Cause, since: Stamp) {
-        self.voice.has_lost |= !matches!(cause, Cause::Overdue | Cause::Unsubscribed);
-        self.out.counters.count_loss(cause, u64::from(last.is_some() && topic != UNNAMED));
-        self.out
-            .inbox
-            .push(self.voice.slot, QueuedEvent::Loss { topic, scope: Scope::Stream, first, last, cause, since });
-    }
-
-    fn tell_of_missed_run(&mut self, run: u64) {
-        let (publisher, epoch) = (&self.voice.names.publisher, Epoch(run));
-        let is_same = |it: &Notice| matches!(it, Notice::Missed { publisher: its_name, epoch: its } if (its_name, *its) == (publisher, epoch));
-        if !self.out.inbox.notices.iter().any(is_same) {
-            self.out.counters.loss_notices += 1;
-            self.out.inbox.notices.push_back(Notice::Missed { publisher: publisher.clone(), epoch });
-        }
-    }
-
-    fn tell_of_blackout(&mut self, length: Duration) {
-        let length = length.min(desk_time(self.out.now));
-        if !self.out.inbox.notices.iter().any(|it| matches!(it, Notice::Blackout(told) if *told >= length)) {
-            self.out.inbox.notices.push_back(Notice::Blackout(length));
-        }
     }
 }
 

@@ -1,0 +1,124 @@
+//! A feed's regular review: moves its cursors, and measures how fresh that makes its topics.
+
+use super::feed::Feed;
+use super::lag::Lag;
+use super::member::Member;
+use super::voice::{Output, UNNAMED, owed_from};
+use crate::subscriber::streams::chunk::QueuedEvent;
+use crate::subscriber::streams::name_table::desk_time;
+use crate::time::ms;
+use crate::{Cause, Instant, Loss, topic};
+use lineside_merge::{Merge, Position};
+use std::time::Duration;
+
+/// Members that are fed by different sources disagree about everything.
+const ALARMS_PER_SECOND: u32 = 64;
+
+/// A review goes through every topic, so with very many they are further apart, and leave time to read the socket.
+const FEW_TOPICS: usize = 1000;
+const REST_PER_TOPIC: Duration = Duration::from_micros(15);
+const LONGEST_REST: Duration = ms(100);
+
+impl Feed {
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.review_due_at || self.is_vouched != self.merge.due(desk_time(now)).is_some()
+    }
+
+    /// Acts on what the members' streams have shown since the last time. `members` is by slot.
+    pub fn advance(&mut self, members: &[Option<Box<Member>>], out: &mut Output<'_>) {
+        let now = out.now;
+        let (slots, run) = (self.members.clone(), self.voice.run());
+        let members = || slots.iter().filter_map(|&slot| members.get(slot)?.as_deref());
+        for key in std::mem::take(&mut self.refused) {
+            let cursor = self.merge.position(key).filter(|&it| it < Position::end_of(run));
+            if let Some(cursor) = cursor.filter(|_| self.merge.members_with(key).next().is_none())
+                && self.voice.topic_mut(key).is_some_and(|it| it.refused_after.replace(cursor).is_none())
+            {
+                self.teller(out).1.tell_of_topic(key, (cursor.number + 1, None), Cause::Refused);
+            }
+        }
+        let (merge, mut teller) = self.teller(out);
+        let review = if teller.out.has_watcher { Merge::review_for_watcher } else { Merge::review };
+        review(merge, desk_time(now), &mut teller);
+        // The next run of a feed that had finished gets as long to arrive as any new publisher.
+        let is_arriving = self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.behind_after);
+        self.has_closed =
+            self.merge.has_closed(desk_time(now)) || (is_arriving && self.merge.is_between_runs(desk_time(now)));
+        self.voice.last_unnamed = None;
+        if std::mem::take(&mut self.voice.has_lost) {
+            members().for_each(|member| out.inbox.note_loss(member.slot));
+        }
+        for (id, key, seq) in std::mem::take(&mut self.voice.disputes) {
+            self.alarms = if now - self.alarms.1 >= Duration::from_secs(1) { (0, now) } else { self.alarms };
+            if let Some(member) = members().find(|it| it.id == Some(id) && self.alarms.0 < ALARMS_PER_SECOND) {
+                self.alarms.0 += 1;
+                out.inbox.push(
+                    member.slot,
+                    QueuedEvent::Disagreement { topic: key.and_then(|it| member.topic_of(it)), seq },
+                );
+            }
+        }
+        self.voice.drop_unmentioned_names(out.inbox);
+    }
+
+    /// Brings every lag up to date, and sets the time of the next review.
+    pub fn measure(&mut self, out: &mut Output<'_>) {
+        let Self { merge, voice, behind_after, .. } = self;
+        let (now, read, slot) = (desk_time(out.now), out.inbox.position(), voice.slot);
+        // Quiet topics all have the same cursor.
+        let mut last = (Position::ORIGIN, None);
+        let mut fresh_at = |position: Position| {
+            last = if last.0 == position { last } else { (position, merge.lag(now, position)) };
+            last.1.map(|lag| now.saturating_sub(lag))
+        };
+        let (notice, mut unstarted, mut first_due) = (out.inbox.last_mention(slot, UNNAMED), Vec::new(), Duration::MAX);
+        // A backlog is dated by when a member published it, which can be long after the source gave it. So whatever has
+        // been behind stays so until the application has read all that ended that.
+        let earlier_run = voice.last_of_earlier_runs(out.inbox);
+        let last_unread = out.inbox.end_of(slot).map(|end| end - 1).or(earlier_run);
+        let mut note_due = |lag: &Lag| {
+            let due = lag.fresh_at() + *behind_after;
+            first_due = if due > now { first_due.min(due) } else { first_due };
+        };
+        for (id, position) in merge.subscriptions() {
+            let Some(subscription) = voice.subscriptions.get_mut(&id) else { continue };
+            if position.is_none() {
+                // Until its first topics are named, a new feed is in doubt for no longer than any new publisher.
+                subscription.lag = Lag::new(owed_from(subscription.join).max(voice.began_at.min(now)));
+            }
+            let unread = notice.or(earlier_run);
+            subscription.lag.update(position.and_then(&mut fresh_at), unread, read);
+            note_due(&subscription.lag);
+            unstarted.extend(position.is_none().then(|| (subscription.pattern.clone(), owed_from(subscription.join))));
+        }
+        for topic in voice.topics.iter_mut().flatten() {
+            let Some(position) = merge.position(topic.key) else { continue };
+            if let Some(start) = topic.entered_at.take() {
+                topic.lag.update(fresh_at(start), None, read);
+            }
+            topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
+            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after);
+            topic.lag.update(fresh_at(position), unread, read);
+            for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
+                topic.lag.go_back(*since);
+            }
+            note_due(&topic.lag);
+        }
+        let rest = (REST_PER_TOPIC * voice.keys.len().saturating_sub(FEW_TOPICS) as u32).min(LONGEST_REST);
+        (self.review_due_at, self.is_vouched) = (out.now + rest.min(first_due - now), merge.due(now).is_some());
+        self.is_tainted &= !self.is_vouched;
+    }
+
+    /// The lag of each wanted topic, and of `>`.
+    pub(super) fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
+        let (voice, now) = (&self.voice, desk_time(now));
+        let topics = voice.topics.iter().flatten().filter(|it| self.merge.position(it.key).is_some());
+        let named = topics
+            .clone()
+            .filter(|it| !it.is_retired)
+            .map(move |it| (voice.names.entry(it.id).name.as_str(), it.lag.at(now)));
+        let unnamed = voice.subscriptions.values().filter(|it| !voice.is_named(it)).map(|it| &it.lag);
+        let unnamed = unnamed.chain(topics.filter(|it| it.is_retired).map(|it| &it.lag)).map(|it| it.at(now)).max();
+        named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged())
+    }
+}
