@@ -510,12 +510,12 @@ fn a_refused_members_picture_gives_way_to_one_with_lower_numbers() {
     let now = world.bus.now();
     world.bus.feed(stray).publisher.note_alive(now);
     // The desk begins where the first to answer says, so that must be the stray.
-let rightful = world.node(0);
-world.bus.nodes[rightful].is_cut = true;
-world.run(400);
-world.bus.heal(rightful);
-world.run(600);
-assert!(world.bus.get(desk, STATE, "wrong").is_some());
+    let rightful = world.node(0);
+    world.bus.nodes[rightful].is_cut = true;
+    world.run(400);
+    world.bus.heal(rightful);
+    world.run(600);
+    assert!(world.bus.get(desk, STATE, "wrong").is_some());
     crate::rights::allow(&mut world.bus, desk, ">", &[0]);
     world.run(500);
     let (now, desk) = (world.bus.now(), world.bus.desk(desk));
