@@ -31,6 +31,8 @@ pub struct Reader {
     main: Option<SubscriptionId>,
     /// The topics that are behind, among them `>`.
     behind: BTreeSet<String>,
+    /// By name, the first look since which it has known the topic to exist.
+    known_at: Vec<u64>,
     /// By name, where an open notice began, if nothing has been told since. It stands if the run then closes.
     tails: Vec<Option<Position>>,
     /// The same for the open notices for `>`, which may overtake the events of a name.
@@ -84,6 +86,7 @@ impl Reader {
             judge: Judge::new(scale_of(bus), UNENTITLED),
             main: None,
             behind: BTreeSet::new(),
+            known_at: vec![u64::MAX; SCALE.names.len()],
             tails: vec![None; SCALE.names.len()],
             tails_of_others: Vec::new(),
             missed_from: None,
@@ -285,7 +288,10 @@ impl Reader {
         self.judge.accounts.names[name].stops_unread = if position <= self.kept_through[name] { 0 } else { stops };
         self.judge.read(&source.truth, Item::Delivered { name, position, body, member: MemberId(0) })?;
         self.judge.accounts.names[name].stops_unread = stops;
-        (self.judge.accounts.names[name].is_open, self.tails[name]) = (body.is_some(), None);
+        if !std::mem::replace(&mut self.judge.accounts.names[name].is_open, body.is_some()) {
+            self.known_at[name] = u64::MAX;
+        }
+        self.tails[name] = None;
         Ok(())
     }
 
@@ -410,7 +416,12 @@ impl Reader {
         }
         for (name, topic) in SCALE.names.iter().enumerate().filter(|it| source.truth.has_events(it.0)) {
             let Some(newest) = self.judge.accounts.wanting(name).map(|it| it.request.made_at).max() else { continue };
-            let is_behind = self.is_behind(topic) || self.is_behind(Loss::UNNAMED);
+            // A warning for `>` says nothing of a topic that the application knows to exist.
+            // Its own comes within the time that the promise allows.
+            let is_open = self.judge.accounts.names[name].is_open;
+            self.known_at[name] = if is_open { self.known_at[name].min(ms) } else { u64::MAX };
+            let is_known = ms.saturating_sub(self.known_at[name]) >= MOST_LAG_MS - SCALE.behind_after;
+            let is_behind = self.is_behind(topic) || (self.is_behind(Loss::UNNAMED) && !is_known);
             let is_current = !is_behind && !self.judge.accounts.is_closed && ms > newest + MOST_LAG_MS;
             let view = View { is_current, is_lag_small: is_current, is_blind: true, ..View::default() };
             let has_waited = ms >= self.met_at + self.judge.accounts.scale.window;
