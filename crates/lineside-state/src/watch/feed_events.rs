@@ -24,7 +24,10 @@ impl Watches {
     pub(super) fn handle_step(&mut self, now: Instant, subscriber: &Subscriber, step: &Step<'_>) {
         let (names, run) = ((step.source.publisher, step.topic), step.source.epoch);
         self.has_news = true;
-        if let StepChange::Opened = step.change {
+        // The merge keeps a topic for a while after its last watch, and then begins it again with a break.
+        let is_known =
+            self.feeds.get(names.0).and_then(|it| it.topics.get(names.1)).is_some_and(|it| it.id == step.topic_id);
+        if step.change == StepChange::Opened || (step.change == StepChange::OutOfStep && !is_known) {
             let topics = &mut self.feeds.entry(names.0.into()).or_default().topics;
             let former = topics.insert(names.1.into(), FeedTopic::new(step.topic_id, run));
             if let Some(mut former) = former {
@@ -33,20 +36,19 @@ impl Watches {
             return;
         }
         self.with_topic(names, |this, topic| match step.change {
-            StepChange::InStep { since, member } if topic.id == step.topic_id => {
+            StepChange::InStep { since, member } if is_known => {
                 this.finish_join(now, subscriber, (names, topic), (since, member.is_some()))
             }
             StepChange::OutOfStep => {
                 let cause = if std::mem::replace(&mut topic.run, run) == run { Lapse::Loss } else { Lapse::EpochEnded };
-                (topic.id, topic.number) = (step.topic_id, if cause == Lapse::Loss { topic.number } else { 0 });
+                topic.number = if cause == Lapse::Loss { topic.number } else { 0 };
                 topic.set_progress(Progress::Joining(FeedJoin::new(run)));
                 this.lapse_topic(now, topic, cause);
             }
             _ => {}
         });
         if let StepChange::Dropped = step.change
-            && let Some(feed) = self.feeds.get_mut(names.0)
-            && feed.topics.get(names.1).is_some_and(|it| it.id == step.topic_id)
+            && let Some(feed) = self.feeds.get_mut(names.0).filter(|_| is_known)
             && let Some(mut topic) = feed.topics.swap_remove(names.1)
         {
             if self.slot_of(&mut topic).is_some_and(|it| self.table.streams[it].replica.values().is_empty()) {

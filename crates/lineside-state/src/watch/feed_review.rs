@@ -27,7 +27,8 @@ struct Survey<'a, 'b> {
 }
 
 impl Watches {
-    /// Lets go of the feeds that the application has forgotten, that have ended, or whose names plain publishers have.
+    /// Lets go of the topics that the merge no longer follows, and of the feeds that the application has forgotten or
+    /// whose names plain publishers have.
     pub(super) fn follow_feeds(&mut self, now: Instant, subscriber: &mut Subscriber) {
         for name in &self.forgetting {
             let is_current = |feed: MergedFeed<'_>| {
@@ -43,11 +44,16 @@ impl Watches {
         }
         let mut feeds = std::mem::take(&mut self.feeds);
         feeds.retain(|name, feed| {
-            let is_merged = subscriber.merged_feeds().any(|it| it.source().publisher == name);
-            if !is_merged || self.roster.holder_of(name) == Some(Holder::Plain) {
-                feed.topics.values_mut().for_each(|topic| self.let_go_of(now, topic));
-            }
-            is_merged
+            let merged = subscriber.merged_feeds().find(|it| it.source().publisher == name);
+            let is_displaced = self.roster.holder_of(name) == Some(Holder::Plain);
+            feed.topics.retain(|_, topic| {
+                let is_wanted = merged.is_some_and(|it| it.cursor(topic.id).is_some());
+                if is_displaced || !is_wanted {
+                    self.let_go_of(now, topic);
+                }
+                is_wanted
+            });
+            merged.is_some()
         });
         self.feeds = feeds;
     }
@@ -136,13 +142,11 @@ impl Watches {
         refused
     }
 
-    /// The merge gives no more events of a topic that no subscription matches, and says when it begins again.
+    /// The merge gives no more events of a topic that no subscription matches, and may drop it without a word.
     pub(super) fn drop_unwatched_topics(&mut self, now: Instant, subscriber: &mut Subscriber) {
-        for (name, topic) in self.feeds.values_mut().flat_map(|it| &mut it.topics) {
-            if self.patterns.matching(name).next().is_none() {
+        for feed in self.feeds.values_mut() {
+            for (_, topic) in feed.topics.extract_if(.., |name, _| self.patterns.matching(name).next().is_none()) {
                 topic.fetch.iter().for_each(|it| subscriber.want_snapshot(now, it.member, it.topic, None));
-                *topic = FeedTopic::new(topic.id, topic.run);
-                topic.progress = Progress::Broken;
             }
         }
     }

@@ -3,7 +3,7 @@
 use super::feed::Feed;
 use super::lag::Lag;
 use super::member::Member;
-use super::voice::{Output, UNNAMED, owed_from};
+use super::voice::{Output, Topic, UNNAMED, owed_from};
 use crate::subscriber::streams::chunk::QueuedEvent;
 use crate::subscriber::streams::name_table::desk_time;
 use crate::time::ms;
@@ -96,6 +96,7 @@ impl Feed {
             if let Some(start) = topic.entered_at.take() {
                 topic.lag.update(fresh_at(start), None, read);
             }
+            topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
             let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after);
             topic.lag.update(fresh_at(position), unread, read);
@@ -113,12 +114,13 @@ impl Feed {
     pub(super) fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let (voice, now) = (&self.voice, desk_time(now));
         let topics = voice.topics.iter().flatten().filter(|it| self.merge.position(it.key).is_some());
+        let is_gone = |it: &&Topic| it.is_retired && it.retirement_end.is_none();
         let named = topics
             .clone()
-            .filter(|it| !it.is_retired)
+            .filter(move |it| !is_gone(it))
             .map(move |it| (voice.names.entry(it.id).name.as_str(), it.lag.at(now)));
         let unnamed = voice.subscriptions.values().filter(|it| !voice.is_named(it)).map(|it| &it.lag);
-        let unnamed = unnamed.chain(topics.filter(|it| it.is_retired).map(|it| &it.lag)).map(|it| it.at(now)).max();
+        let unnamed = unnamed.chain(topics.filter(is_gone).map(|it| &it.lag)).map(|it| it.at(now)).max();
         named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged())
     }
 }

@@ -75,12 +75,13 @@ impl Teller<'_, '_> {
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
             Event::Dropped(key) => self.drop_topic(key),
             Event::Delivered { topic, position, published_at, .. } => {
-                self.voice.topic_mut(topic).into_iter().for_each(|it| it.is_retired = true);
                 self.push_event(QueuedEvent::Retired {
                     topic: self.voice.topic(topic).id,
                     seq: position.number,
                     stamp: Stamp::at(published_at),
                 });
+                let end = self.out.inbox.end_of(self.voice.slot);
+                self.voice.topic_mut(topic).into_iter().for_each(|it| (it.is_retired, it.retirement_end) = (true, end));
             }
             Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
             Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
@@ -135,6 +136,7 @@ impl Teller<'_, '_> {
             id,
             is_state,
             is_retired: false,
+            retirement_end: None,
             entered_at: None,
             lag: Lag::default(),
             refused_after: None,

@@ -71,6 +71,8 @@ pub(super) struct Topic {
     pub is_state: bool,
     /// The last that was told of it is its retirement. Its name may be used again, so it counts among the unnamed.
     pub is_retired: bool,
+    /// While that retirement is unread, the number of the inbox's event after it. The topic's lag is its own until then.
+    pub retirement_end: Option<u64>,
     /// The start of a run that it has entered since its lag was last measured.
     pub entered_at: Option<Position>,
     pub lag: Lag,

@@ -1,6 +1,6 @@
 //! Trains that one member has done with, and a desk has yet to.
 
-use super::cases::{SEEDS, STATE};
+use super::cases::{MESSAGES, SEEDS, STATE, tell};
 use super::railway::Railway;
 
 /// Member 1 lies that the retirement's number was unused. Nothing shows which member is right.
@@ -62,4 +62,28 @@ fn a_backlog_that_retires_a_name_and_uses_it_again_brings_the_retirement() {
         it.assert_all_is_well();
         assert!(has_retired, "no retirement came");
     }
+}
+
+#[test]
+fn a_watch_does_not_wait_for_a_topic_that_was_dropped_between_it_and_an_earlier_watch() {
+    tell(2, |it| {
+        it.advance(3);
+        it.viewers.iter_mut().for_each(|viewer| viewer.watch_again(&mut it.bus, Some(6000)));
+        it.arrive();
+        it.make("s.next", 1);
+        it.run(6000);
+    });
+}
+
+#[test]
+fn a_topic_is_not_current_while_its_last_messages_and_its_retirement_wait_unread() {
+    tell(1, |it| {
+        it.advance(3);
+        it.member(0).is_hung = true;
+        it.make(MESSAGES, 300);
+        it.arrive();
+        it.run(1000);
+        it.readers[0].pace = 1;
+        it.heal(0);
+    });
 }

@@ -23,6 +23,8 @@ pub struct Viewer {
     pace: Pace,
     expected: &'static [&'static str],
     pub watch: WatchId,
+    /// Until then it has no watch.
+    resumes_at: Option<u64>,
     /// Until then its application reads only one update in each so many milliseconds.
     pub slow: (u64, u64),
     pub spoiler: Spoiler,
@@ -54,6 +56,7 @@ impl Viewer {
         let (watch, judge) = (bus.watch(node, "s.>", expected), Judge::new(scale_of(bus), UNENTITLED));
         let (slow, spoiler, panes, troubles, alarms, expects_disagreement, guards) = Default::default();
         Self {
+            resumes_at: None,
             node,
             pace,
             expected,
@@ -69,11 +72,13 @@ impl Viewer {
         }
     }
 
-    /// Begins another watch, before or after it ends this one.
-    pub fn watch_again(&mut self, bus: &mut Bus, overlaps: bool) {
-        let early = overlaps.then(|| bus.watch(self.node, "s.>", self.expected));
-        bus.unwatch(self.node, self.watch);
-        self.watch = early.unwrap_or_else(|| bus.watch(self.node, "s.>", self.expected));
+    /// Begins another watch. It ends this one so long before that, or else just after.
+    pub fn watch_again(&mut self, bus: &mut Bus, pause_ms: Option<u64>) {
+        let early = pause_ms.is_none().then(|| bus.watch(self.node, "s.>", self.expected));
+        if self.resumes_at.is_none() {
+            bus.unwatch(self.node, self.watch);
+        }
+        (self.watch, self.resumes_at) = (early.unwrap_or(self.watch), pause_ms.map(|it| bus.ms + it));
         (self.panes, self.judge) = (BTreeMap::new(), Judge::new(scale_of(bus), UNENTITLED));
     }
 
@@ -87,6 +92,9 @@ impl Viewer {
         let (now, ms, is_slow) = (bus.now(), bus.ms, bus.ms < self.slow.0 && self.pace == Pace::Every);
         if bus.nodes[self.node].is_paused || (is_slow && !ms.is_multiple_of(self.slow.1)) {
             return;
+        }
+        if self.resumes_at.take_if(|at| *at <= ms).is_some() {
+            self.watch = bus.watch(self.node, "s.>", self.expected);
         }
         let desk = bus.desk(self.node);
         desk.watches.take_events(now, &mut desk.subscriber, usize::MAX);
@@ -106,7 +114,7 @@ impl Viewer {
             }
             desk.watches.consume_updates(1);
         }
-        if ms.is_multiple_of(10) && !self.expects_disagreement {
+        if ms.is_multiple_of(10) && !self.expects_disagreement && self.resumes_at.is_none() {
             enforce(self.look(bus, source), self.node, ms);
         }
     }

@@ -169,7 +169,7 @@ impl World {
                 .into_iter()
                 .for_each(|id| reader.end_subscription(bus, source, id)),
             10 => desks.into_iter().for_each(|node| bus.nodes[node].is_paused = true),
-            11 => viewers.iter_mut().for_each(|it| it.watch_again(bus, rewind_ms < 1000)),
+            11 => viewers.iter_mut().for_each(|it| it.watch_again(bus, rewind_ms.checked_sub(100).map(|it| it / 2))),
             // All its subscriptions end, and one begins at once, perhaps while it is cut off.
             12 | 13 => {
                 bus.nodes[reader.node].is_cut |= choice == 13;
