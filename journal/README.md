@@ -54,7 +54,7 @@ the tests that they changed, for [members](changed-tests-members-and-queue.md), 
 [proving a member's lives](proving-lives.md) · [a floor for catch-up](a-floor-for-catch-up.md) · [young messages first](young-messages-first.md) · [recordings and slow clocks](recordings-and-slow-clocks.md) ·
 [the transport against the kernel](the-transport-against-the-kernel.md) · [unsteady tests](unsteady-tests.md) · [a check of every promise](promise-check-a3cc20fb.md) · [the tests that changed](changed-tests-after-a3cc20fb.md)
 
-**Catch-up and rate control.** [Stalls and bad cables](stalls-and-bad-cables.md) · [what starves catch-up](what-starves-catch-up.md)
+**Catch-up and rate control.** [Stalls and bad cables](stalls-and-bad-cables.md) · [what starves catch-up](what-starves-catch-up.md) · [giving up a backlog](giving-up-a-backlog.md)
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
 

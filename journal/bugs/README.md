@@ -6,15 +6,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
 - [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
-- [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
-- [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
 - [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
 - [A rewind after a rolling restart gives an open notice](a-rewind-after-a-rolling-restart-gives-an-open-notice.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
-- [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
 - [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
 - [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
@@ -30,6 +27,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Partly fixed
 
+- [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
+- [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
+- [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)

@@ -1,6 +1,6 @@
 # A desk that can never catch up stays a window behind for good
 
-Status: open
+Status: partly fixed by [a second attempt](../giving-up-a-backlog.md). What follows is the first.
 
 **Found by:** reasoning about narrow links, and then the real scene `tight-small-holds`.
 
@@ -16,6 +16,6 @@ Simulated, those desks were then current 4.5 s after the cut in 19 draws of 20, 
 It was undone, because a desk cannot know that it could *never* recover. Behind a bad port that was mended 4.5 to 6 s after the cut, it lost up to twice as much as without the skip. One that had never been away skipped too, behind a queue of 300 ms.
 The checker had to allow early notices, and could not tell a needless one.
 
-**Test.** `desks_that_could_never_catch_up_are_current_again_some_day`, in the simulator's `strained.rs`, is expected to fail.
+**Test.** `desks_that_could_never_catch_up_are_current_again_some_day`, in the simulator's `strained.rs`.
 
 **Attacked by someone else,** while the skip was in: Real processes, with small holds, in some 15 runs. The skip kept order and named every message, also with changing subscriptions and large messages. Slow applications did not skip, nor did mute desks, nor those behind 1.5 to 2.3 times the room. But desks that were never away, behind a port too slow for their feed with a queue of 300 ms, skipped in three runs of three, and were soon a window behind again.

@@ -1,6 +1,6 @@
 # Catch-up crawls after a spell of heavy loss
 
-Status: open
+Status: partly fixed by [measuring loss as a debt begins](../stalls-and-bad-cables.md)
 
 **Found by:** the simulator's search of small worlds.
 

@@ -113,6 +113,7 @@ impl EventMaker {
             Cause::TooOld => "too_old",
             Cause::Unsubscribed => "unsubscribed",
             Cause::Overdue => "overdue",
+            Cause::Overloaded => "overloaded",
             _ => "unknown",
         };
         let notice = self.about(py, "Loss", loss.source).with("stream", loss.stream).with("cause", cause);

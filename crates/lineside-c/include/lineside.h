@@ -497,6 +497,11 @@ typedef void (*lineside_warning_handler)(void *context, const char *warning);
 #define LINESIDE_CAUSE_OVERDUE 14
 
 /**
+ * The subscriber had lost messages for a whole window and could not catch up, so it has given up its backlog.
+ */
+#define LINESIDE_CAUSE_OVERLOADED 15
+
+/**
  * `key` has `value`. `seq` is the change's number, or 0 if this is one step of several to a whole state.
  */
 #define LINESIDE_PUT 1

@@ -276,6 +276,7 @@ impl Line<'_> {
             ("loss", Some("too_old")) => loss(Cause::TooOld),
             ("loss", Some("unsubscribed")) => loss(Cause::Unsubscribed),
             ("loss", Some("overdue")) => loss(Cause::Overdue),
+            ("loss", Some("overloaded")) => loss(Cause::Overloaded),
             ("refused", _) => Event::Refused(lineside::Offence::new(source, self.host, &self.topic)),
             ("spare_lost", _) => Event::SpareLost(source),
             ("spare_back", _) => Event::SpareBack(source),

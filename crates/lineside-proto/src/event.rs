@@ -279,6 +279,9 @@ pub enum Cause {
     /// The stream cannot be shown to be within a window of the present, though its publisher may be alive. The notice is
     /// open, and gives nothing up: the stream goes on from there, with messages and exact notices.
     Overdue,
+    /// The subscriber, or its link, has been too slow to catch up, and had lost messages for a whole window. It has given
+    /// up its backlog so as to be current again, though these were still within the window.
+    Overloaded,
 }
 
 /// A topic whose picture may be out of date.

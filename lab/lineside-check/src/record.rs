@@ -111,6 +111,9 @@ pub struct SubscriberRecord {
     /// The stream, epoch and first number of each notice with the cause `TooOld`.
     #[serde(default)]
     pub(crate) skips: BTreeSet<(usize, u64, u64)>,
+    /// The same for the cause `Overloaded`.
+    #[serde(default)]
+    pub(crate) sheds: BTreeSet<(usize, u64, u64)>,
     #[serde(default)]
     pub(crate) lifted: Vec<Lifted>,
     /// Each notice with the cause `Unsubscribed`.

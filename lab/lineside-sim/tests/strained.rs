@@ -560,14 +560,11 @@ fn after_a_cut_with(spare: f64, held_kib: usize) -> Report {
     report
 }
 
-/// They hold a ninth of a window. They stay a window behind, and lose three messages in four, for good.
+/// They hold a ninth of a window. They used to stay a window behind, and lose three messages in four, for good.
 #[test]
 fn desks_that_could_never_catch_up_are_current_again_some_day() {
-    let bug = KnownBug::new("Desks that cannot catch up after a cut stay a window behind for good");
-    bug.breaks("they stayed at the edge", 1).in_one_seed(|| {
-        let report = after_a_cut_with(0.25, 256);
-        assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
-    });
+    let report = after_a_cut_with(0.25, 256);
+    assert!(report.faults[0].catch_up_s.is_some_and(|time_s| time_s < 8.0), "they stayed at the edge: {report}");
 }
 
 /// Off the lanes they get nothing from their holds, and the link carries the lanes for their neighbours anyway.

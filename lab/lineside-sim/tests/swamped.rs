@@ -109,6 +109,27 @@ fn a_desk_that_is_overloaded_for_longer_than_the_window_names_what_it_cannot_tak
     }
 }
 
+/// It has lost at the window's edge for a whole window by the 7th second, and the overload ends at the 10th.
+#[test]
+fn a_desk_that_was_overloaded_for_long_is_current_within_two_seconds_of_the_end() {
+    let text = r#"
+        duration_s = 14
+        window_s = 2
+        warmup_s = 12
+        feed = [{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 200000, profile = [[10, 1], [10, 0.25]] }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 200 }]
+    "#;
+    for (seed, socket_kib) in [(1, 416), (2, 4096)] {
+        let mut counts = Vec::new();
+        let note = |moment: Moment| counts.push((moment.at, moment.delivered()));
+        let report = judged_with_socket(socket_kib, (seed, RECEIVE_NS), text, note);
+        let [first, last] = [7, 10].map(|second| counts.iter().find(|it| it.0 >= second * SECOND).unwrap().1);
+        assert!((last - first) / 3 > 90_000, "it delivered {} a second", (last - first) / 3);
+        assert!(report.kept_promises(), "{report}");
+        assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "it was not current: {report}");
+    }
+}
+
 /// Each tick is spread over 100 ms, and takes 120 to read.
 fn assert_ticks_freeze_for_under(seed: u64, limit_ms: f64) {
     let text = r#"

@@ -164,6 +164,7 @@ impl BatchWriter {
             Cause::TooOld => b"TOO_OLD",
             Cause::Unsubscribed => b"UNSUBSCRIBED",
             Cause::Overdue => b"OVERDUE",
+            Cause::Overloaded => b"OVERLOADED",
             _ => b"UNKNOWN",
         });
         self.sized(loss.topic.unwrap_or_default().as_bytes());

@@ -44,7 +44,7 @@ class Loss(PublisherNotice):
     feed has published them. With "too_old", they were not shown to be young. With "refused", `publishers_file` has
     changed, and does not or did not let the publisher publish them. With "unsubscribed", the topic was dropped while it
     was behind. With "overdue", the stream cannot be shown to be within a window of the present, and may yet go on.
-    Later versions add causes."""
+    With "overloaded", the subscriber could not catch up, and has given up its backlog. Later versions add causes."""
     topic: str | None = None
     """If present, only this topic's messages in the range are meant. Only "overtaken", "refused" and "unsubscribed"
     can have one."""

@@ -120,6 +120,10 @@ impl Ledger {
         self.record.skips.insert((stream, notice.epoch, notice.first));
     }
 
+    pub(super) fn note_shed(&mut self, stream: usize, notice: Notice) {
+        self.record.sheds.insert((stream, notice.epoch, notice.first));
+    }
+
     pub(super) fn note_drop(&mut self, at: Nanos, notice: Notice) {
         let has_ended = |stream: usize| {
             self.record.holdings.iter().any(|it| it.topic == self.plan.streams[stream].topic && it.span.until <= at)

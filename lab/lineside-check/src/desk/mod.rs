@@ -134,6 +134,11 @@ impl Checker {
         self.loss_of_stream(now, notice).into_iter().for_each(|stream| self.ledger.note_skip(stream, notice));
     }
 
+    /// The same, for one with the cause `Overloaded`.
+    pub fn overloaded(&mut self, now: Nanos, notice: Notice) {
+        self.loss_of_stream(now, notice).into_iter().for_each(|stream| self.ledger.note_shed(stream, notice));
+    }
+
     /// The same, for one with the cause `Unsubscribed`.
     pub fn dropped(&mut self, now: Nanos, notice: Notice) {
         self.ledger.note_drop(now, notice);

@@ -33,6 +33,8 @@ pub(super) struct Audit<'a> {
     pub(super) waited: Vec<Spans>,
     /// By stream.
     lag_notices: HashMap<usize, Vec<&'a LagNotice>>,
+    /// When it had been getting notices for a whole window, and so might give up its backlog.
+    stuck: Vec<Span>,
     pub(super) violations: Violations,
 }
 
@@ -96,6 +98,14 @@ impl Debt<'_> {
     }
 }
 
+/// From a window after a run of exact notices began, until its last. A run may pause for half a window, or for a second.
+fn times_stuck(record: &SubscriberRecord, window: Nanos) -> Vec<Span> {
+    let mut times = Vec::from_iter(record.holes.iter().filter(|it| it.noticed && it.last.is_some()).map(|it| it.at));
+    times.sort_unstable();
+    let runs = times.chunk_by(|earlier, later| later - earlier <= (window / 2).max(SECOND) + MARGIN);
+    runs.map(|run| Span { from: run[0] + window, until: run[run.len() - 1] + 1 }).filter(|it| !it.is_empty()).collect()
+}
+
 impl<'a> Audit<'a> {
     pub(super) fn new(world: &'a World<'a>, record: &'a SubscriberRecord) -> Audit<'a> {
         let (plan, process) = (world.plan, Process::Subscriber(record.subscriber));
@@ -112,6 +122,7 @@ impl<'a> Audit<'a> {
             losses: Vec::new(),
             waited: vec![Spans::default(); plan.publishers.len()],
             lag_notices: HashMap::new(),
+            stuck: times_stuck(record, plan.window),
             violations: record.violations.clone(),
         };
         for notice in &record.lag_notices {
@@ -333,6 +344,9 @@ impl<'a> Audit<'a> {
                     .any(|it| it.first <= notice.first && it.stood.from <= due && notice.at <= it.stood.until + SECOND)
         };
 
+        let is_shed = self.record.sheds.contains(&(debt.stream, debt.life.epoch, notice.first));
+        let may_be_early = is_skip || (is_shed && self.stuck.iter().any(|it| it.contains(notice.at)));
+
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
         } else if is_skip && !self.may_be_too_old(debt, notice) {
@@ -340,7 +354,7 @@ impl<'a> Audit<'a> {
         } else if publisher_lives && newest.is_none() && !self.was_unheard(debt.publisher, notice.at) {
             (Breach::EarlyNotice, "is open-ended, but that life had not ended".to_owned())
         } else if let Some(newest) =
-            newest.filter(|newest| !is_skip && publisher_lives && notice.at + error < newest + self.plan().window)
+            newest.filter(|newest| !may_be_early && publisher_lives && notice.at + error < newest + self.plan().window)
         {
             (Breach::EarlyNotice, format!("came {:.6} s after the last was scheduled", seconds(notice.at - newest)))
         } else if self.world.published_by(debt.publisher, oldest) < subscribing.from - error

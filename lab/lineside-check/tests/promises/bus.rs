@@ -85,6 +85,8 @@ pub struct Bus {
     /// No message is said to be older than this.
     pub oldest_age: Nanos,
     pub are_losses_too_old: bool,
+    /// Notices from then on have the cause `Overloaded`.
+    pub overloaded_from: Nanos,
 }
 
 pub fn epoch_of(publisher: usize, life: u16) -> u64 {
@@ -123,6 +125,7 @@ impl Bus {
             clock_error: 0,
             oldest_age: FOREVER,
             are_losses_too_old: false,
+            overloaded_from: FOREVER,
         };
         bus.events = bus.faultless(0);
         bus
@@ -278,6 +281,7 @@ impl Bus {
                 Event::Loss { stream, epoch, first, last } => {
                     let (publisher, stream) = names(stream);
                     let tell = if self.are_losses_too_old { Checker::too_old } else { Checker::loss };
+                    let tell = if now >= self.overloaded_from { Checker::overloaded } else { tell };
                     tell(&mut checker, now, Notice { publisher, epoch, stream, first, last });
                 }
             }

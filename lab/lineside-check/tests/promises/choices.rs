@@ -1,7 +1,7 @@
 //! The rules for what a desk chooses to go without: publishers that it refuses, and messages over its `max_age`.
 
 use lineside_check::Breach::*;
-use lineside_workload::Workload;
+use lineside_workload::{FOREVER, Workload, nanos};
 
 use crate::assert_breaches;
 use crate::bus::{Bus, Event};
@@ -95,5 +95,21 @@ fn the_notice_of_a_maps_backlog_must_come_in_time_and_name_only_what_was_publish
         assert_breaches(&bus, breaches);
         *bus.notice().1 = last.map(|seq| seq + 1000);
         assert_breaches(&bus, &[WrongRange]);
+    }
+}
+
+#[test]
+fn a_backlog_may_be_given_up_only_after_a_whole_window_of_notices() {
+    for (first_s, is_overloaded, is_allowed) in [(2, true, true), (6, true, false), (2, false, false)] {
+        let mut bus = choosing("refuses = []");
+        let expired = (first_s..7).map(f64::from).map(|second| (second, second + 1.0, second + 3.0));
+        for (from_s, until_s, noticed_s) in expired.chain([(7.0, 9.4, 9.5)]) {
+            let lost = bus.withhold(0, from_s, until_s);
+            let (first, last) = (lost[0], lost.last().map(|it| it.seq));
+            bus.add(noticed_s, Event::Loss { stream: 0, epoch: first.epoch, first: first.seq, last });
+        }
+        bus.withhold(0, 9.4, 99.0);
+        bus.overloaded_from = if is_overloaded { nanos(9.5) } else { FOREVER };
+        assert_eq!(!bus.report().violations_by_kind.contains_key(&EarlyNotice), is_allowed, "{}", bus.report());
     }
 }

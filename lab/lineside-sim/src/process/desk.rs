@@ -122,6 +122,7 @@ impl Desk {
                         Cause::TooOld => Checker::too_old,
                         Cause::Unsubscribed => Checker::dropped,
                         Cause::Overdue => Checker::overdue,
+                        Cause::Overloaded => Checker::overloaded,
                         _ => Checker::loss,
                     };
                     tell(&mut self.checker, io.cpu.now, Notice { publisher, epoch, stream: loss.stream, first, last });

@@ -8,10 +8,13 @@ use std::time::Duration;
 
 use super::OwnQueue;
 use crate::Instant;
-use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, USUAL_AFTER};
+use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
 
 /// A desk that is this far behind in its own sockets, and still losing ground, leaves its lanes before anything overflows.
 const LONGEST_OWN_QUEUE: Duration = Duration::from_secs(1);
+
+/// A desk that is still overloaded has a large debt again this long after it has given one up.
+const SHED_FOR: Duration = Duration::from_millis(400);
 
 /// While a queue stands, a desk that is off its lanes asks for this part of what it handles.
 const DRAINING_SHARE: f64 = 0.9;
@@ -64,10 +67,14 @@ pub struct Swamp {
     lasts_until: Instant,
     /// Present while it is off its lanes: the bytes a second that it had been reading.
     read_on_lanes: Option<f64>,
+    /// The bytes a second that it has read in the last few steps off them.
+    fetched: f64,
     /// It has left its lanes with a long queue. Its debt shows only after that has been handled, and by this time.
     empties_until: Instant,
     /// How many messages it has lost in all, and until when the last of them counts as recent.
     losses: (u64, Instant),
+    /// It has given up its debt, so until then neither a small one nor a lull shows that it should rejoin its lanes.
+    shed_until: Instant,
     /// Fetching brought far less than that, so until then it stays on them.
     stays_until: Instant,
 }
@@ -86,6 +93,10 @@ impl Swamp {
     /// The process was not running, which is all that this step's overflow shows.
     pub fn note_stop(&mut self) {
         (self.step, self.spell, self.queued) = Default::default();
+    }
+
+    pub fn note_shedding(&mut self, now: Instant) {
+        self.shed_until = now + SHED_FOR;
     }
 
     pub fn keeps_off_lanes(&self) -> bool {
@@ -130,6 +141,10 @@ impl Swamp {
                 self.empties_until = now;
                 Some(Room::AtLeast(on_lanes))
             }
+            Some(_) if now < self.shed_until => {
+                self.spell = Tally::default();
+                (!step.had_queue).then_some(Room::AtLeast(self.fetched))
+            }
             Some(on_lanes) if has_large_debt => self.review_off_lanes(now, step, on_lanes),
             Some(_) => {
                 (self.read_on_lanes, self.spell) = Default::default();
@@ -155,6 +170,7 @@ impl Swamp {
     }
 
     fn review_off_lanes(&mut self, now: Instant, step: Tally, on_lanes: f64) -> Option<Room> {
+        self.fetched += (step.bytes_per_second() - self.fetched) * STEP.div_duration_f64(USUAL_AFTER);
         let spell = std::mem::take(&mut self.spell).followed_by(step);
         if spell.time < USUAL_AFTER * 2 {
             self.spell = spell;

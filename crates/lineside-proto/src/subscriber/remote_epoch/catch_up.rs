@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::parts::RemoteEpoch;
-use crate::subscriber::catch_up::{self, Signs};
+use crate::subscriber::catch_up::{self, Plight, Signs};
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
 use crate::time::ms;
@@ -124,7 +124,23 @@ impl RemoteEpoch {
         }
     }
 
+    /// Names the backlog as lost if it can never be paid, so that the desk is current again.
+    fn review_hopeless_debt(&mut self, now: Instant, desk: &mut Desk) {
+        // A member's feed may come from another member, and a silent publisher has nothing newer.
+        let may_shed = self.recovery.catch_up.has_large_debt && !self.liveness.is_silent() && !self.survey.is_merged;
+        let lag = if may_shed { self.streams.lag_of_backlogs(self.contact.uptime_at(now)) } else { Duration::ZERO };
+        let (lost, unheld) = (desk.counters.messages_lost, desk.counters.records_unheld);
+        let plight =
+            Plight { lag, window: self.liveness.window(), lost, unheld, is_off_lanes: desk.swamp.keeps_off_lanes() };
+        if self.recovery.shedding.review(now, plight) {
+            self.streams.shed_backlogs(&mut desk.sink());
+            desk.swamp.note_shedding(now);
+            self.recovery.catch_up.hurry(now);
+        }
+    }
+
     pub(super) fn review_catch_up(&mut self, now: Instant, desk: &mut Desk) {
+        self.review_hopeless_debt(now, desk);
         if !self.recovery.is_slight {
             self.recovery.catch_up.review(now, &desk.controller);
         }

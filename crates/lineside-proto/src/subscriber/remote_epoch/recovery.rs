@@ -1,7 +1,7 @@
 //! What a desk lacks of an epoch, and the state of the requests that fetch it or give it up.
 
 use crate::Instant;
-use crate::subscriber::catch_up::CatchUp;
+use crate::subscriber::catch_up::{CatchUp, Shedding};
 use crate::subscriber::presence::Retry;
 use crate::subscriber::streams::{EdgeForecast, Stalls};
 use crate::tuning::STANDING_QUEUE;
@@ -19,6 +19,7 @@ pub(in crate::subscriber) struct Recovery {
     pub(super) fetch_ahead: Retry,
     pub(super) is_fetch_ahead_due: bool,
     pub(super) fetched_at: Instant,
+    pub(super) shedding: Shedding,
     pub(super) stalls: Stalls,
     pub(super) edge_forecast: EdgeForecast,
     pub(super) forecast_due_at: Instant,
@@ -35,6 +36,7 @@ impl Recovery {
             fetch_ahead: Retry::at(now),
             is_fetch_ahead_due: false,
             fetched_at: now,
+            shedding: Shedding::default(),
             stalls: Stalls::default(),
             edge_forecast: EdgeForecast::default(),
             forecast_due_at: Instant::NEVER,

@@ -7,7 +7,7 @@ use super::subscriptions::Ended;
 use super::{Clocks, Sink, Streams, Subscriptions};
 use crate::subscriber::freshness::PublisherClock;
 use crate::wire::Stamp;
-use crate::{Cause, Instant, StreamId, TopicId};
+use crate::{Cause, Instant, StreamId, TopicId, TopicKind};
 
 /// Of an epoch's streams that have a `max_age`.
 #[derive(Debug, Default)]
@@ -83,6 +83,26 @@ impl Streams {
                 });
             }
             stalls.since.extend(self.all()[id.index()].lacks_a_message().then_some((id, since)));
+        }
+    }
+
+    /// The streams of plain messages that lack some. A watcher has its own way past a backlog of state.
+    fn with_backlogs(&self) -> impl Iterator<Item = StreamId> {
+        let is_plain =
+            |&id: &StreamId| self.directory.topics_of(id).iter().all(|&it| self.directory.kind(it) == TopicKind::Plain);
+        self.awake().filter(|(_, it)| it.lacks_a_message()).map(|it| it.0).filter(is_plain)
+    }
+
+    /// The age at this uptime of the oldest message that those may lack.
+    pub fn lag_of_backlogs(&self, uptime: Duration) -> Duration {
+        let streams = self.with_backlogs().map(|id| &self.all()[id.index()]);
+        uptime.saturating_sub(streams.map(|it| it.progress.owed_from(it.next().seq).uptime()).min().unwrap_or(uptime))
+    }
+
+    /// Gives up all that they lack, and delivers what they hold.
+    pub fn shed_backlogs(&mut self, sink: &mut Sink<'_>) {
+        for id in Vec::from_iter(self.with_backlogs()) {
+            self.with_stream(id, sink, |it, outlet| it.settle_before(it.unheard_of(), Cause::Overloaded, outlet));
         }
     }
 

@@ -173,6 +173,7 @@ impl Desk<'_> {
                         Cause::TooOld => Checker::too_old,
                         Cause::Unsubscribed => Checker::dropped,
                         Cause::Overdue => Checker::overdue,
+                        Cause::Overloaded => Checker::overloaded,
                         _ => Checker::loss,
                     };
                     tell(&mut self.checker, now, Notice { publisher, epoch, stream, first, last });

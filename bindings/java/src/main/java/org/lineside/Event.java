@@ -80,6 +80,8 @@ public interface Event {
         public static final Cause UNSUBSCRIBED = new Cause("UNSUBSCRIBED");
         /** The stream cannot be shown to be within a window of the present. The loss is open, and the stream goes on. */
         public static final Cause OVERDUE = new Cause("OVERDUE");
+        /** The subscriber had lost messages for a whole window and could not catch up, so it gave up its backlog. */
+        public static final Cause OVERLOADED = new Cause("OVERLOADED");
         /** A watched topic has been retired. Its keys are deleted next. */
         public static final Cause RETIRED = new Cause("RETIRED");
         /** Nothing is heard, or no publisher that answers. */
@@ -96,8 +98,8 @@ public interface Event {
         /** Gives the constant itself, so that {@code ==} works as it would for an enum. */
         static Cause named(String name) {
             Stream<Cause> known = Stream.of(
-                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD, UNSUBSCRIBED, OVERDUE, RETIRED,
-                    NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
+                    EXPIRED, PUBLISHER_GONE, OVERTAKEN, NO_MEMBER, REFUSED, TOO_OLD, UNSUBSCRIBED, OVERDUE, OVERLOADED,
+                    RETIRED, NO_PUBLISHER, OTHER_KEY, INBOUND, OUTBOUND, LAG);
             return known.filter(cause -> cause.name.equals(name)).findAny().orElse(new Cause(name));
         }
 

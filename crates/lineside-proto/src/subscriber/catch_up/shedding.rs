@@ -1,0 +1,94 @@
+//! When a desk gives up a debt that it can never pay.
+//!
+//! A desk that keeps all its live data has a debt that only shrinks, and at worst expires. One whose reorder buffer is
+//! full, or that has left its lanes for want of CPU, must fetch live data too. If it cannot fetch faster than the feed,
+//! it stays a whole window behind for good, and still loses messages.
+//!
+//! To skip messages that could be repaired is the last resort. So it first loses at the window's edge for a whole window,
+//! which shows that its debt renews itself.
+
+use std::time::Duration;
+
+use crate::Instant;
+use crate::time::ms;
+
+/// A stream that lags by this part of the window is at its edge.
+const EDGE: f64 = 0.9;
+
+/// The signs of being stuck come in bouts, as holes expire and held messages are delivered. They may pause for this part
+/// of the window.
+const LONGEST_PAUSE: f64 = 0.5;
+
+/// Once it has given a debt up, it lets no other grow older than this, until it has done without for the second time.
+const LONGEST_LAG: Duration = ms(600);
+const LASTS: Duration = ms(2000);
+
+/// What a review has found.
+#[derive(Debug, Clone, Copy)]
+pub struct Plight {
+    /// Of the oldest message that the epoch's streams lack.
+    pub lag: Duration,
+    pub window: Duration,
+    /// The desk's counts of the messages that it has lost, and of the records that it had no room to hold.
+    pub lost: u64,
+    pub unheld: u64,
+    pub is_off_lanes: bool,
+}
+
+/// For one epoch.
+#[derive(Debug, Default)]
+pub struct Shedding {
+    lost: u64,
+    unheld: u64,
+    /// Until when it counts as losing at the edge, and as adding live data to its debt.
+    loses_until: Instant,
+    renews_until: Instant,
+    /// Since when it has been doing both.
+    stuck_since: Option<Instant>,
+    sheds_until: Instant,
+}
+
+impl Shedding {
+    /// Says whether to give up the debt now.
+    pub fn review(&mut self, now: Instant, Plight { lag, window, lost, unheld, is_off_lanes }: Plight) -> bool {
+        let pause = window.mul_f64(LONGEST_PAUSE);
+        if std::mem::replace(&mut self.lost, lost) < lost && lag > window.mul_f64(EDGE) {
+            self.loses_until = now + pause;
+        }
+        if std::mem::replace(&mut self.unheld, unheld) < unheld || is_off_lanes {
+            self.renews_until = now + pause;
+        }
+        let is_stuck = now < self.loses_until.min(self.renews_until);
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
+        // A desk that has lost nothing in this step may be leaving the edge by itself.
+        let is_hopeless = self.stuck_since.is_some_and(|at| now - at > window) && self.loses_until == now + pause;
+        let sheds = is_hopeless || (now < self.sheds_until && is_off_lanes && lag > LONGEST_LAG);
+        if sheds {
+            (self.sheds_until, self.loses_until) = (now + LASTS, now);
+        }
+        sheds
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WINDOW: Duration = ms(10_000);
+
+    /// The second in which a desk first gives up, if it loses messages for so many and drops live data for so many.
+    fn gives_up_at(losing_s: u64, dropping_s: u64) -> Option<u64> {
+        let mut shedding = Shedding::default();
+        (1..=60).find(|&second| {
+            let (lost, unheld) = (second.min(losing_s), second.min(dropping_s));
+            let plight = Plight { lag: WINDOW, window: WINDOW, lost, unheld, is_off_lanes: false };
+            shedding.review(Instant::default() + ms(1000 * second), plight)
+        })
+    }
+
+    #[test]
+    fn a_debt_is_given_up_only_after_a_window_of_both_losing_and_dropping_live_data() {
+        assert_eq!(gives_up_at(60, 60), Some(12));
+        assert_eq!([(10, 60), (60, 0), (0, 60)].map(|(losing, dropping)| gives_up_at(losing, dropping)), [None; 3]);
+    }
+}
