@@ -77,6 +77,11 @@ impl Outlet<'_> {
         self.directory.names_matching(self.directory.names(topic).0).any(|other| other > topic)
     }
 
+    #[inline]
+    pub fn is_member(&self) -> bool {
+        self.merger.is_some()
+    }
+
     pub fn is_wanted(&self, topic: TopicId) -> bool {
         self.directory.is_wanted(topic)
     }
@@ -84,8 +89,7 @@ impl Outlet<'_> {
     /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
     #[inline]
     pub fn message(&mut self, stream: StreamId, record: &Record<'_>, payload: &[u8]) -> bool {
-        if self.is_merged(record.topic) {
-            self.reader().iter_mut().for_each(|reader| reader.message(stream, record.stamp, payload));
+        if self.merger.is_some() && self.merge(stream, (record.topic, record.stamp), payload) {
             return true;
         }
         let is_wanted = self.directory.is_wanted(record.topic);
@@ -178,6 +182,14 @@ impl Outlet<'_> {
     #[inline]
     pub fn first_needed(&mut self, stream: StreamId, next: u64, record: &Record<'_>) -> Option<u64> {
         self.reader()?.first_needed(stream, next, record)
+    }
+
+    /// Says whether the message is for a merge. It is kept out of line, so that it costs a plain publisher's messages nothing.
+    #[inline(never)]
+    fn merge(&mut self, stream: StreamId, (topic, stamp): (TopicId, Stamp), payload: &[u8]) -> bool {
+        let is_merged = self.is_merged(topic);
+        self.reader().iter_mut().filter(|_| is_merged).for_each(|reader| reader.message(stream, stamp, payload));
+        is_merged
     }
 
     /// Whether a topic's messages go to a merge. A member's snapshots go straight to the watcher.

@@ -18,11 +18,8 @@ impl Stream {
         }
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
-        if record.position.seq > self.next.seq
-            && self.interest == Interest::Following
-            && let Some(seq) = outlet.first_needed(self.id, self.next.seq, record)
-        {
-            self.pass_copies(seq, outlet);
+        if record.position.seq > self.next.seq && outlet.is_member() {
+            self.pass_copies(record, outlet);
         }
         if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
@@ -35,9 +32,13 @@ impl Stream {
         }
     }
 
-    /// For a member's stream: passes over the messages before this one, which other members have supplied.
-    #[cold]
-    fn pass_copies(&mut self, seq: u64, outlet: &mut Outlet<'_>) {
+    /// For a member's stream: passes over the messages before this record that other members have supplied.
+    #[inline(never)]
+    fn pass_copies(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        let is_following = self.interest == Interest::Following;
+        let Some(seq) = is_following.then(|| outlet.first_needed(self.id, self.next.seq, record)).flatten() else {
+            return;
+        };
         self.abandon_assembly(outlet.hold);
         self.next = Position::start_of(seq);
         self.deliver_held(0, outlet);
