@@ -73,10 +73,11 @@ impl Merge {
             let is_disputed = position < self.freshness.announced(sent_at, age);
             if !is_disputed {
                 self.freshness.vouch(id, position, sent_at, sent_at.saturating_add(lease.until - pledge.uptime));
-            } else if !member.is_disputed {
+            } else if !member.is_disputed && through < Position::END {
                 sink.push(Event::Disagreement { member: id, topic: None, position });
             }
-            member.is_disputed = is_disputed;
+            // One that has finished its run claims nothing about the next.
+            member.is_disputed = is_disputed && through < Position::END;
         }
         self.freshness.announce(now, position);
     }

@@ -132,6 +132,8 @@ impl Merge {
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);
         }
+        // One that is behind keeps its name, so that the application is not told that it has recovered.
+        let due = if has_closed { Some(Position::ORIGIN) } else { self.due(deadlines.now) };
         let mut unlisted = Vec::new();
         for topic in self.topics.iter_mut() {
             if topic.is_wanted && !has_closed {
@@ -139,7 +141,8 @@ impl Merge {
             }
             if topic.tracks.is_empty()
                 && topic.last_told <= deadlines.window_old
-                && (!topic.is_wanted || has_ended(topic, &self.members))
+                && (!topic.is_wanted
+                    || (due.is_some_and(|due| topic.cursor.at >= due) && has_ended(topic, &self.members)))
             {
                 unlisted.push(topic.key);
             }

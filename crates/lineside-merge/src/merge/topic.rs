@@ -17,6 +17,9 @@ use crate::{Cause, Event, Kind, MemberId, Position, Record, Sink, Subject, Topic
 /// What a held record counts for besides its payload.
 const HELD_OVERHEAD_BYTES: usize = 128;
 
+/// A topic remembers so many of its earlier subscriptions. A rewind past the oldest gets a notice that spans it.
+const MAX_SERVED: usize = 64;
+
 /// What all of a feed's topics share as they deliver.
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Delivery {
@@ -52,6 +55,8 @@ pub(super) struct Topic {
     pub cursor: Cursor,
     /// Subscriptions have accounted for everything from here up to the cursor.
     pub owed_from: Position,
+    /// The ranges below that which earlier subscriptions accounted for, ascending.
+    served: Vec<(Position, Position)>,
     /// The end of the last delivery or notice. The cursor never goes back beyond it.
     pub last_told: Position,
     /// The last thing told was a message or a change, so the application takes the topic to exist.
@@ -80,6 +85,7 @@ impl Topic {
             name_hash: xxh3_64(name.as_bytes()),
             cursor: Cursor::new(at),
             owed_from: at,
+            served: Vec::new(),
             last_told: Position::ORIGIN,
             is_live: false,
             is_wanted: true,
@@ -219,12 +225,20 @@ impl Topic {
                 reachable = start.max(self.last_told);
                 at = reachable;
             }
-            if start < reachable {
-                let subject = Subject::Topic(self.key);
-                sink.push(Event::Loss { subject, after: start, through: reachable, cause: Cause::Overtaken });
+            let (subject, mut after) = (Subject::Topic(self.key), start);
+            let passed = self.served.partition_point(|it| it.1 < start);
+            let from = self.served.get(passed).map_or(start, |it| it.0.min(start));
+            for (through, resume) in self.served.drain(passed..).chain([(reachable, reachable)]) {
+                let through = through.min(reachable);
+                if after < through {
+                    sink.push(Event::Loss { subject, after, through, cause: Cause::Overtaken });
+                }
+                after = after.max(resume);
             }
-            self.owed_from = start;
+            self.owed_from = from;
         } else if !was_wanted && start > at {
+            self.served.drain(..self.served.len().saturating_sub(MAX_SERVED - 1));
+            self.served.extend((self.owed_from < self.last_told).then_some((self.owed_from, self.last_told)));
             (at, self.owed_from) = (start, start);
         }
         if !was_wanted || at != self.cursor.at {

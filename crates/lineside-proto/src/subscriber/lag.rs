@@ -7,7 +7,7 @@ use super::names::Epochs;
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use super::streams::Screen;
-use super::{impostors, succession};
+use super::{impostors, members, succession};
 use crate::{Epoch, Freshness, Instant, Loss, TopicId, topic};
 
 /// Every watch is incomplete for a moment, at its start and at each publisher's.
@@ -163,10 +163,11 @@ impl Subscriber {
         let orphans = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
         let orphans = orphans.filter(|&(it, _)| topic::matches(pattern, it) || (is_wanted && it == Loss::UNNAMED));
         let strangers = self.lag_of_strangers(now).map(|lag| (Loss::UNNAMED, lag));
-        let merged = self.desk.merger.lags(now).chain(strangers).filter(|&(it, lag)| match it {
-            Loss::UNNAMED => is_wanted && self.monitor.is_too_much(lag),
-            _ => is_wanted && topic::matches(pattern, it),
-        });
+        let merged =
+            members::lags(now, &self.desk.merger, &self.feeds).chain(strangers).filter(|&(it, lag)| match it {
+                Loss::UNNAMED => is_wanted && self.monitor.is_too_much(lag),
+                _ => is_wanted && topic::matches(pattern, it),
+            });
         lags.flatten()
             .chain(orphans.chain(merged).map(|(_, lag)| lag))
             .chain(self.lag_of_unheard(now))

@@ -55,7 +55,7 @@ impl Subscriber {
         }
         let strangers = self.lag_of_strangers(now).map(|lag| (Loss::UNNAMED, lag));
         let (Desk { merger, subscriptions, inbox, counters, .. }, monitor) = (&mut self.desk, &mut self.monitor);
-        for (topic, lag) in merger.lags(now).chain(strangers) {
+        for (topic, lag) in lags(now, merger, &self.feeds).chain(strangers) {
             let counts = match topic {
                 Loss::UNNAMED => monitor.is_near(lag),
                 _ => !monitor.is_near(lag) || subscriptions.join_point(topic).is_some(),
@@ -273,6 +273,25 @@ impl Subscriber {
     fn epoch(&self, slot: usize) -> &RemoteEpoch {
         self.feeds[slot].as_ref().expect("a member leaves its feed when it leaves the table")
     }
+}
+
+/// The lag of each wanted topic of each feed, and of `>`. Until a subscription has started, the merge has no cursors for
+/// it, and its topics are those that the members have named.
+pub(super) fn lags<'a>(
+    now: Instant,
+    merger: &'a Merger,
+    epochs: &'a [Option<RemoteEpoch>],
+) -> impl Iterator<Item = (&'a str, Duration)> {
+    let unstarted = merger.feeds().flat_map(move |feed| feed.unstarted(now).map(move |it| (feed, it)));
+    let named = unstarted.filter(|(_, it)| it.1 >= merger.behind_after).flat_map(move |(feed, (pattern, lag))| {
+        feed.members.iter().filter_map(|&slot| epochs[slot].as_ref()).map(RemoteEpoch::directory).flat_map(
+            move |names| {
+                let wanted = names.names_matching(pattern).filter(|&it| names.is_wanted(it) && !names.is_retired(it));
+                wanted.map(move |it| (names.names(it).0, lag))
+            },
+        )
+    });
+    merger.lags(now).chain(named)
 }
 
 /// A slot that neither an epoch nor a feed has. The table grows if need be.

@@ -19,6 +19,12 @@ pub fn desk_time(at: Instant) -> Duration {
     (at - Instant::default()) + BEFORE_ORIGIN
 }
 
+/// Out of line, so that it costs a plain publisher's messages nothing.
+#[inline(never)]
+fn age_by_desk_time(now: Instant, stamp: Stamp) -> Duration {
+    desk_time(now).saturating_sub(stamp.uptime())
+}
+
 /// A topic's number is never used again, so each name is copied once.
 #[derive(Debug)]
 pub struct NameTable {
@@ -99,7 +105,7 @@ impl Names for NameTable {
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         match &self.clock {
             Some(clock) => clock.age(now, stamp.uptime()),
-            None => desk_time(now).saturating_sub(stamp.uptime()),
+            None => age_by_desk_time(now, stamp),
         }
     }
 

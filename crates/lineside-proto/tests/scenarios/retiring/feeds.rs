@@ -281,3 +281,73 @@ fn a_member_that_was_born_while_the_desks_clock_stood_still_is_followed_from_its
         );
     }
 }
+
+#[test]
+fn a_topic_that_is_subscribed_to_in_a_cut_is_never_called_current_in_it() {
+    for (is_renewed, before_cut) in [(true, 0), (false, 100)] {
+        let mut bus = Bus::new();
+        let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+        let earlier = is_renewed.then(|| bus.subscribe(desk, "t", NOW));
+        publish(&mut bus, member, "t", &[1], false);
+        bus.run(ms(1000));
+        if let Some(earlier) = earlier {
+            bus.net.cut(desk);
+            bus.run(ms(1000));
+            told(&mut bus, desk);
+            bus.unsubscribe(desk, earlier);
+        }
+        bus.subscribe(desk, "t", NOW);
+        bus.run(ms(before_cut));
+        bus.net.cut(desk);
+        let mut signs = Vec::new();
+        for _ in 0..300 {
+            bus.run(ms(100));
+            take_events(&mut bus, desk, |event| match event {
+                Event::Behind(it) if it.topic == "t" => signs.push("behind"),
+                Event::Current(it) if it.topic == "t" => signs.push("current"),
+                _ => {}
+            });
+        }
+        assert_eq!(signs, ["behind"], "{is_renewed}");
+    }
+}
+
+#[test]
+fn a_rewind_names_nothing_that_an_earlier_subscription_was_given() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+    let mut all = Vec::new();
+    let mut go_on = |bus: &mut Bus, numbers: &[u64]| {
+        bus.run(ms(300));
+        publish(bus, member, "t", numbers, false);
+        bus.run(ms(200));
+        all.extend(told(bus, desk));
+    };
+    go_on(&mut bus, &[1, 2]);
+    let first = bus.subscribe(desk, "t", NOW);
+    go_on(&mut bus, &[3, 4]);
+    bus.unsubscribe(desk, first);
+    go_on(&mut bus, &[5, 6]);
+    bus.subscribe(desk, "t", NOW);
+    go_on(&mut bus, &[7]);
+    bus.subscribe(desk, "t", ms(1900));
+    go_on(&mut bus, &[8]);
+    assert_eq!(all, ["t 3", "t 4", "t 7", "t 1..2 Overtaken", "t 5..6 Overtaken", "t 8"]);
+}
+
+#[test]
+fn a_member_that_lingers_after_its_run_does_not_disagree_with_the_next() {
+    let (mut bus, [a, b], desk) = feed();
+    let (publisher, now) = bus.publisher(a);
+    publisher.finish(now).unwrap();
+    finish(&mut bus, b);
+    let next = start_in_run(&mut bus, "feed/b", 2, 0);
+    publish(&mut bus, next, "t", &[1], false);
+    for _ in 0..20 {
+        let (publisher, now) = bus.publisher(a);
+        publisher.note_alive(now);
+        bus.run(ms(100));
+    }
+    let story = story(&mut bus, desk);
+    assert!(story.contains(&"t 2:1".to_owned()) && !story.iter().any(|it| it.contains("differs")), "{story:?}");
+}

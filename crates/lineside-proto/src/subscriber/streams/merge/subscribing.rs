@@ -9,8 +9,9 @@ use crate::subscriber::streams::name_table::desk_time;
 use crate::subscriber::streams::subscriptions::{Ended, GRACE, JoinPoint, Subscriptions};
 use crate::wire::Stamp;
 use crate::{Cause, Instant, SubscriptionId, topic};
-use lineside_merge::{MemberId, Position, TopicKey};
 use std::time::Duration;
+
+use lineside_merge::{MemberId, Position, TopicKey};
 
 impl Feed {
     pub fn has_subscription(&self, id: SubscriptionId) -> bool {
@@ -20,6 +21,12 @@ impl Feed {
     /// Whether every subscription that it has been given knows where it begins.
     pub fn has_started_all(&self) -> bool {
         self.merge.subscriptions().all(|(_, position)| position.is_some())
+    }
+
+    /// The patterns of those that do not, each with its lag.
+    pub fn unstarted(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
+        let waiting = self.voice.subscriptions.values().filter(|it| !it.has_started && self.is_judged());
+        waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now))))
     }
 
     /// Gives the merge a subscription. One that was made ahead of its time begins now.
