@@ -11,7 +11,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 - **Answers that need evidence.** [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md) · [overdue notices](overdue-notices.md) · [rewinds that fall short](rewinds-that-fall-short.md) · [receipts at a close](close-receipts.md) ·
   [listed peers](listed-peers.md) · [scopes](scopes.md) · [deaf publishers](a-deaf-publisher-is-always-named.md) · [ages that err old](ages-that-err-old.md) · [ages in recordings](ages-in-recordings.md)
 - **Security.** [False congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
-- **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md), which is not in use yet · [the split of `Feed`](remote-epoch.md)
+- **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md) · [the split of `Feed`](remote-epoch.md)
 - **Checks.** [Exact expected failures](exact-expected-failures.md) · [the tests that changed](changed-tests-after-72cf84a4.md) · [a check of the promises](promise-check-wire-format-10.md)
 
 ## Ten to read first
@@ -58,7 +58,7 @@ the tests that they changed, for [members](changed-tests-members-and-queue.md), 
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
 
-**Availability.** [Two LANs](two-lans.md) · [feeds with members](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
+**Availability.** [Two LANs](two-lans.md) · [feeds with members](merge-by-position.md), and [their first merge](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
 
 **The record.** [What the fixes cost](what-the-fixes-cost.md) · [what is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 

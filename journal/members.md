@@ -1,5 +1,7 @@
 # One feed from several members
 
+**Superseded** by [the merge by position](merge-by-position.md). The merge described here has been deleted.
+
 ## The problem
 
 Two publishers of one source gave a desk every message twice, and the death of either greyed a topic that was fully fed. A hung application looked live.

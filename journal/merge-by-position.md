@@ -1,11 +1,11 @@
 # Merging members by position in their source
 
-`crates/lineside-merge` is the pure part of a new merge. **Nothing uses it yet.** When it is wired in, by the plan at the end, this entry will supersede [members.md](members.md).
+This entry supersedes [members.md](members.md) and [level-members.md](level-members.md), which describe the merge that it replaced. The rules are in `crates/lineside-merge`, and `subscriber/streams/merge/` in the core connects them to the protocol.
 
 ## The problem
 
 Under load and faults, plain publishers kept their promises in 212 million deliveries. The same runs found eight new bugs in feeds with members, and four were silent losses. Mending case by case had not converged.
-The bugs share a cause: the merge in `subscriber/streams/merge/` infers from timing which run of the source, and which life of a topic, a message belongs to.
+The bugs share a cause: the old merge inferred from timing which run of the source, and which life of a topic, a message belonged to.
 
 ## Options
 
@@ -47,7 +47,7 @@ A model in Python came first. It had one fixed subscription, whole lists, no rig
 `tests/oracle` judges what an application reads against the source's true log, by 27 rules. No scenario is excused from any. Three rules ask for more than safety (`NeedlessNotice`, `NeedlessBehind` and `NeverInStep`), and apply
 wherever the scenario keeps a sound member within reach. After `Closed`, the application is owed no open notice until the subscriber has heard of a later run.
 
-The members in it run the real `Ledger`. The transport is the test's own (`transport.rs`), so **these results say nothing yet about the protocol.** All figures in this section are simulated.
+The members in it run the real `Ledger`. The transport is the test's own (`transport.rs`), so these results say nothing about the protocol, which has [its own checks](#what-the-protocols-checks-found). All figures in this section are simulated.
 
 | Check | Size | Result |
 |---|---|---|
@@ -76,7 +76,7 @@ No silent gap, duplicate or wrong picture, and these five bugs:
 5. An open notice came late for a topic that a young subscription had opened and an old one also wanted (3 of 10,000).
 
 One wrong guess was in the scenarios. Round trips first took one to three ticks of 40 ms, and 137 of 2,000 seeds broke `NeedlessBehind`. Reading a catalog and placing a stream take several round trips, which with a member
-at the full skew is more than `behind_after`. Scenarios that demand freshness now have round trips shorter than a tick, and most others keep the slow ones. On a slow path the effect is real, so the plan below places new topics with no round trip.
+at the full skew is more than `behind_after`. Scenarios that demand freshness now have round trips shorter than a tick, and most others keep the slow ones. On a slow path the effect is real, so the desk places new topics with no round trip.
 
 ### Faults that were not caught
 
@@ -98,71 +98,54 @@ A message that is next, or a copy, allocates nothing. `tests/memory.rs` checks t
 **A review visits every wanted topic, and at 100,000 that is too slow to do 20 times a second.** The old merge spaces its reviews by up to 100 ms for the same reason. Messages do not wait for reviews, but ranges and freshness do.
 The cure, if such a subscriber matters, is to let quiet topics ride on their subscription's cursor, and visit only those that lag. It was left out because it adds a second way for a cursor to move.
 
+## Connecting it to the protocol
+
+| Question | Decision | Rejected, and why |
+|---|---|---|
+| Who is the author of a merged message in the inbox? | The feed, with a slot of its own and an author for each run. Its events are ordinary ones, so expiry, `max_age`, promotion and withdrawal need no second case | The member whose copy came first, as before. That took five more kinds of event, and a member's names had to outlive it |
+| How is it dated? | By the desk's clock, when it is merged. That adds up to a millisecond to its age | A member's stamps cannot be compared with another's |
+| How far has a stream been read? | The time that every stream keeps, turned into a number by the member's pledges. A pledge counts only what was published strictly before its time | Pairing each list with its pledge ties the merge to the shape of a heartbeat, and most heartbeats of a large bus have no list |
+| What bounds a stream's loss? | Nothing, until its next record's `after` does. If none comes by the next review, the stream is placed again | `expired` in each pledge, as first planned. Streams also give up by their own clock and for `max_age`, where no heartbeat gives a bound. The field left the wire |
+| A full reorder buffer | The stream's later records are dropped, and it is placed again when there is room | Making a stream stand still would have put a branch in every plain message's delivery |
+| Do a member's lives take turns? | No. One that has closed also serves rewinds while it lingers | Turns exist to keep order, which positions now do |
+| A backlog, whose stamps are young | A topic that has been behind stays so until the application has read what ended that | Dating messages by their position would make `max_age` drop them |
+| Entering the next run | When every topic would be current in it, or after 200 ms | Entering at once gave a false open notice at each restart after a pause. A grace on that notice broke the oracle's `NoOpenNotice` in 4 of 12,000 seeds |
+| A retired topic that lags | It counts as `>` | A warning for each train that has ended |
+| A member that only other publishers have heard | No notice, since the cursors account for it. A witness says that the life was a member | Going by the name, since a plain publisher's may also have a `/` |
+
+**A wrong guess.** A new feed's topics first got the same benefit of the doubt as a new publisher's: no lag from before the member's birth. But a newborn member may be publishing a backlog, and 4 of 400 worlds called such a topic current.
+Now only `>` gets it, until the subscription starts. The price is a brief `Behind` when a run begins with a message before any heartbeat has shown its member level.
+
+### What the protocol's checks found
+
+The same rules, in `lab/lineside-oracle`, judge desks and watchers over the real protocol in `lineside-state/tests/scenes/members`. The pure oracle had passed 100,000 worlds, and could see none of these.
+
+| Fault | Found by | Cause |
+|---|---|---|
+| **A silent gap** | 2 of about 600 worlds | A retired topic was forgotten while a later one kept its name, so `forgotten` did not rise. A desk that had not learnt of the later one took the name's absence for silence. The pure oracle's catalog has one entry for each name |
+| **A subscription that began late, silently** | A scenario written from the plain publisher's | The desk's clock stood still while a member was born, so the member was asked about too late an uptime. Such subscriptions are now located again |
+| `Current` during a cut | Real processes, 4 runs of 4 | A renewed subscription has no cursors until a member answers, and a topic with no event was dropped while it was behind. Either ended the warning |
+| `Current` ahead of an unread notice or `Closed` | 4 of 4,000 worlds | The lag waited only for the topic's own events |
+| An `Overtaken` notice that spanned delivered messages | Real processes | A topic remembered only its latest subscription |
+| A later `max_age` gave up a gap that was owed to a patient subscription | A ported scene | The pure oracle had demanded that, against the documents |
+| A false `Disagreement` | A replay of recordings | A member that had finished its run was compared with the next |
+
+### Cost
+
+| What | Before | After | How |
+|---|---|---|---|
+| Instructions for each plain message at a desk, from datagram to event | 1,280 | 1,286 | `callgrind`, 499,000 messages of 100 bytes on 300 topics, with no sockets |
+| The same at its publisher | 1,894 | 1,895 | The same |
+| Worst delay of a message when a member is killed, with no skew | | 4 to 8.5 ms | `cargo bench -p lineside --bench members`: real processes on 8 shared cores, 100,000 messages a second, 12 kills in all. Nothing was lost or repeated |
+| The same with the members 40 ms apart | | 45 to 59 ms | The same |
+
+The desk first took 1,321 instructions, because the merge was inlined into the plain path. Moving the merge out of line saved 21, moving the check for copies 4, and the feed's own ages 10.
+
+The desk's side has about 2,500 lines, beside the crate's 2,500, where the old merge had 3,815. So the estimate of 1,500 was wrong by a factor of three. What has gone is the inference, and not the bulk.
+
 ## What is not built
 
-- The checksum of a state topic's keys, which would show a wrong load. It belongs to the watcher, which has the keys.
 - A message that the full reorder buffer refuses does not hurry its gap, so with `max_age` that topic can wait a window.
 - A name that changes between messages and state is two topics, with no order between them.
-- Alarms about spares, and a plain publisher that takes a feed's name. Both stay in the core.
-- Clock error. In the oracle all clocks agree. The caller must give a `sent_at` that errs old.
-
-## The plan for wiring it in
-
-Paths are in `crates/lineside-proto/src` unless they name a crate. Steps 1 and 2 can land alone. Steps 3 to 6 must land together, because old and new members cannot be mixed.
-
-**1. The wire.** Add these to `wire/`, `docs/protocol/encoding.md`, the dissector and the fuzzers. Format 10 is unreleased, so the pledge may change in place.
-
-| Where | Change |
-|---|---|
-| Heartbeat section 5, `wire/pledge.rs` | Gains `run`, the spans as differences, `expired`, `forgotten` and `has_whole_state`. Keeps `alive_until` and `level.at`, which are the `Lease`. Loses `missed`, `since` and `kept_since`. Eight spans can take 160 bytes, and a heartbeat has 428, so `Heartbeat::within` must shed the oldest spans, which is safe. A greeting needs only `run` |
-| A member's message or change | Begins with `number` and `number − after` as variable-length integers, in place of eight bytes (`member.rs`, and `change.rs` in `lineside-state`) |
-| A member's retirement | Becomes the last record of its stream, with a flag for no payload. The catalog's item then only frees the name |
-| Catalog | A new section with `forgotten` as a number in the run. Section 1 counts items, and stays |
-| Locate | A section with (subscription, uptime) pairs for `Merge::questions`, and one with (stream, above) pairs for `needs_placing` |
-| Located | Sections with (subscription, `through`?, `was_level`) and (stream, above, seq, floor) |
-| SnapshotOffer | For a member, `since` and `through` are numbers in the run |
-| A state stream's listing | A 32-bit sum of the hashes of its keys and values. This can follow later |
-
-**2. The inbox.** Implement `Sink` for a borrow of `Inbox`. `unread_after` must be quick, and `Inbox::oldest` is its start. A merged message needs the feed as its author, and a name for each `TopicKey` until its `Dropped` is read.
-
-| The merge gives | The application gets |
-|---|---|
-| `NewRun`, `Closed` | `NewEpoch` and `Closed`, with the run as the epoch |
-| `Delivered` with no payload | `Retired` |
-| A notice for `Unnamed`, `Pattern` or `Feed` | A `Loss` for `>`, once for each range however many subscriptions give it. For a pattern with no wildcard, a `Loss` for that name, or none if it is `Unnamed` and the name is open |
-| A range that spans runs | One `Loss` for its last run's part, and `Blackout` for the rest |
-| `Unobserved` | `Blackout` |
-| `Stalled` | The open `Loss` that a plain stream gets |
-
-While a notice about many topics, an `Overtaken` or a `Started` is unread, those topics are not current (`Desk::view` in the oracle).
-
-**3. The publisher.** A `Ledger` replaces `member::Numbering`, and the members' half of `publisher/watchdog.rs`. `publishing.rs` calls `publish`, `topics.rs` calls `declare` and `forget`, and `window/` calls `expire`.
-Two traps are not in the oracle. A pledge must count only what its heartbeat's list counts, so with an unsent backlog use the pledge, lease included, from when the last sent record was taken.
-And errors are due at the call, while `lineside/src/publisher/intake.rs` only queues, so the intake needs its own `Ledger` for checking, and `alive` and `skip_to` must queue in order with messages.
-Keep the limit of `i64::MAX` on numbers, for Java. Delete `publisher/presence/fellows.rs`.
-
-**4. The subscriber.** `Desk::merger` becomes one `Merge` for each feed. `tests/oracle/transport.rs` is the model to follow.
-
-| Today | Becomes |
-|---|---|
-| `hear` in `subscriber/members.rs` | `join` and `hear`. Keep a window of (uptime, pledge) for each epoch, to turn a listing's time into `through` |
-| `note_member` | `declare` as names arrive, again when `needs_catalog`, and `note_catalog` when the directory has all that a heartbeat counted |
-| `read`, from the stream's lag | `note_read`, from `freshness/progress.rs` alone. It must not depend on what subscriptions are owed, which was the cause of two of the eight bugs |
-| `Outlet::message` | `record`. On `NotTaken::Full` the stream must not advance, which `stream/delivery.rs` cannot do yet |
-| `Outlet::loss` | `note_loss`. A member's stream gives up a message only on a heartbeat's word, which brings `expired`. When its epoch ends, pass `Position::END` and hand over what its reorder buffer has |
-| `Outlet::forget`, `Merger::release` | `forget` and `leave` |
-| `stream/starts.rs` and `locator.rs`, for members | `questions`, `answer`, `needs_placing` and `place`. A topic whose announcement is heard needs no round trip: place it at its first record, with the announcement's `forgotten` as its floor |
-| `note_subscription`, `note_parting` | `subscribe` and `unsubscribe`. A new `Merge` is given every running subscription |
-| `remote_epoch/rights.rs` | `set_rights`, only for members whose rights have changed |
-| `Merger::lags` | `handed` and `lag`. A feed that `has_closed` is not judged |
-| `first_needed` | Stop fetching from a member below `handed`, by placing its stream again. This needs one new call |
-
-Move `spares.rs` and `absentees.rs` out, and delete the rest of `streams/merge/`. `changeover.rs` stays.
-
-**5. State.** Changes go through the merge like messages. In `lineside-state`, a feed's topic is one `Replica`, which keeps changes from `OutOfStep` and joins them at `InStep`. `wants_snapshot` and `offer_snapshot` choose the snapshot,
-and `is_unnamed_empty` makes a watch complete. Delete `watch/merge.rs`, `watch/feeds.rs`, `Placing`, and the members' cases in `watch/roster.rs`.
-
-**6. The APIs.** Add `run`, a numbered `retire`, `skip_to`, `resume_after` and `finish` to Rust, C, Python, Java and the command. Opening a member without a run must fail. `replay --onto` must give old recordings a run and feed-wide numbers.
-Then rewrite `docs/availability.md`, and give the upgrade steps in the changelog.
-
-**7. The checks.** Run the oracle's `Accounts` over the real protocol in `lineside-state/tests/scenes/members`, in place of the judge that excuses six cases. Port the scripts in `outside/`. Time a member's death at 100,000 messages a second.
+- A desk asks one member about 60 streams at a time, so placing thousands of old topics takes many round trips.
+- A member with fewer rights than its feed vouches for no topic, even one that it may publish.
