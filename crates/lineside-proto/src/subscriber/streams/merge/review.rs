@@ -94,7 +94,7 @@ impl Feed {
         for topic in voice.topics.iter_mut().flatten() {
             let Some(position) = merge.position(topic.key) else { continue };
             if let Some(start) = topic.entered_at.take() {
-                topic.lag.update(fresh_at(start), None, read);
+                topic.lag.update(fresh_at(start), earlier_run.filter(|_| topic.lag.at(now) >= *behind_after), read);
             }
             topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
