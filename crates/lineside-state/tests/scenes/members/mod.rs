@@ -329,7 +329,7 @@ fn start_together(seed: u64) {
     assert_eq!(world.messages, world.made_at.len() as u64 + 1 - first);
     // No member has read the numbers of the new run before the first.
     let mut notices = world.take_notices();
-    notices.retain(|it| it.starts_with("lost") || it == "new epoch");
+    notices.retain(|it| !it.starts_with("behind"));
     let lost = [">", MESSAGES].map(|topic| format!("lost {} of {topic} NoMember", first - 1));
     assert_eq!(notices, [&lost[0], &lost[1], "new epoch"]);
 }

@@ -26,7 +26,7 @@ pub use self::spares::Vitals;
 pub use self::voice::Output;
 use super::name_table::{NameTable, desk_time};
 use crate::member::feed_of;
-use crate::wire::Heartbeat;
+use crate::wire::{Heartbeat, MAX_NUMBER};
 use crate::{Instant, Source};
 
 #[derive(Debug, Default)]
@@ -91,7 +91,10 @@ impl Merger {
 
     /// Takes in an epoch's first heartbeat, and says whether that is a member's.
     pub fn admit(&mut self, slot: usize, beat: &Heartbeat<'_>) -> bool {
-        let run = beat.member_pledge().map(|it| it.0).filter(|&run| run > 0 && feed_of(beat.name).is_some());
+        let run = beat
+            .member_pledge()
+            .map(|it| it.0)
+            .filter(|&run| (1..=MAX_NUMBER).contains(&run) && feed_of(beat.name).is_some());
         run.map(|run| put(&mut self.members, slot, Member::new(slot, beat.name, run))).is_some()
     }
 
