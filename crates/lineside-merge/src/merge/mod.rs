@@ -194,7 +194,7 @@ impl Merge {
                 continue;
             }
             if matching(&self.subscriptions, &self.config, &topic.name).next().is_some() {
-                topic.former_max_age = (self.freshness.announced(now, Duration::ZERO), topic.max_age_at_cursor());
+                topic.note_ending(self.freshness.announced(now, Duration::ZERO));
                 topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
             } else {
                 let handed = sink.unread_after(topic.key).unwrap_or(topic.cursor.at);

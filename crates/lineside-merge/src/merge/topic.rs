@@ -37,6 +37,15 @@ struct Held {
     published_at: Duration,
 }
 
+/// What a topic remembers of its subscriptions that have ended.
+#[derive(Debug, Clone, Default, Hash)]
+struct Endings {
+    /// The ranges below `owed_from` that they accounted for, ascending.
+    served: Vec<(Position, Position)>,
+    /// A gap below this position is owed to one of them, and waits as long as that one allowed.
+    max_age: (Position, Option<Duration>),
+}
+
 /// A member that has declared the topic.
 #[derive(Debug, Clone, Copy, Hash)]
 pub(super) struct Track {
@@ -55,8 +64,6 @@ pub(super) struct Topic {
     pub cursor: Cursor,
     /// Subscriptions have accounted for everything from here up to the cursor.
     pub owed_from: Position,
-    /// The ranges below that which earlier subscriptions accounted for, ascending.
-    served: Vec<(Position, Position)>,
     /// The end of the last delivery or notice. The cursor never goes back beyond it.
     pub last_told: Position,
     /// The last thing told was a message or a change, so the application takes the topic to exist.
@@ -64,8 +71,8 @@ pub(super) struct Topic {
     /// Once no subscription matches it, it is kept only so that a rewind repeats nothing.
     pub is_wanted: bool,
     pub max_age: Option<Duration>,
-    /// A gap below this position is owed to a subscription that has ended, and waits as long as that one allowed.
-    pub former_max_age: (Position, Option<Duration>),
+    /// Most topics have only ever had one subscription.
+    endings: Option<Box<Endings>>,
     pub alarm: StallAlarm,
     /// Present for keyed state.
     pub alignment: Option<Alignment>,
@@ -85,12 +92,12 @@ impl Topic {
             name_hash: xxh3_64(name.as_bytes()),
             cursor: Cursor::new(at),
             owed_from: at,
-            served: Vec::new(),
+
             last_told: Position::ORIGIN,
             is_live: false,
             is_wanted: true,
             max_age: None,
-            former_max_age: (Position::ORIGIN, None),
+            endings: None,
             alarm,
             alignment: (kind == Kind::State).then_some(Alignment::OutOfStep),
             tracks: SmallVec::new(),
@@ -185,9 +192,15 @@ impl Topic {
         true
     }
 
+    /// A subscription has ended, and another keeps the topic. The source had reached this position.
+    pub fn note_ending(&mut self, announced: Position) {
+        let max_age = self.max_age_at_cursor();
+        self.endings.get_or_insert_default().max_age = (announced, max_age);
+    }
+
     /// The most patient counts of the subscriptions that are owed the next position.
     pub fn max_age_at_cursor(&self) -> Option<Duration> {
-        let (until, former) = self.former_max_age;
+        let (until, former) = self.endings.as_ref().map(|it| it.max_age).unwrap_or_default();
         if self.cursor.at < until { Some(self.max_age?.max(former?)) } else { self.max_age }
     }
 
@@ -226,9 +239,10 @@ impl Topic {
                 at = reachable;
             }
             let (subject, mut after) = (Subject::Topic(self.key), start);
-            let passed = self.served.partition_point(|it| it.1 < start);
-            let from = self.served.get(passed).map_or(start, |it| it.0.min(start));
-            for (through, resume) in self.served.drain(passed..).chain([(reachable, reachable)]) {
+            let served = &mut self.endings.get_or_insert_default().served;
+            let passed = served.partition_point(|it| it.1 < start);
+            let from = served.get(passed).map_or(start, |it| it.0.min(start));
+            for (through, resume) in served.drain(passed..).chain([(reachable, reachable)]) {
                 let through = through.min(reachable);
                 if after < through {
                     sink.push(Event::Loss { subject, after, through, cause: Cause::Overtaken });
@@ -237,8 +251,9 @@ impl Topic {
             }
             self.owed_from = from;
         } else if !was_wanted && start > at {
-            self.served.drain(..self.served.len().saturating_sub(MAX_SERVED - 1));
-            self.served.extend((self.owed_from < self.last_told).then_some((self.owed_from, self.last_told)));
+            let served = &mut self.endings.get_or_insert_default().served;
+            served.drain(..served.len().saturating_sub(MAX_SERVED - 1));
+            served.extend((self.owed_from < self.last_told).then_some((self.owed_from, self.last_told)));
             (at, self.owed_from) = (start, start);
         }
         if !was_wanted || at != self.cursor.at {
@@ -252,7 +267,7 @@ impl Topic {
     pub fn stop(&mut self, handed: Position, delivery: &mut Delivery) {
         self.read_again(delivery);
         self.tracks.clear();
-        self.former_max_age.0 = Position::ORIGIN;
+        self.endings.iter_mut().for_each(|it| it.max_age = Default::default());
         (self.cursor, self.last_told, self.is_wanted) = (Cursor::new(handed), self.last_told.min(handed), false);
     }
 

@@ -351,3 +351,19 @@ fn a_member_that_lingers_after_its_run_does_not_disagree_with_the_next() {
     let story = story(&mut bus, desk);
     assert!(story.contains(&"t 2:1".to_owned()) && !story.iter().any(|it| it.contains("differs")), "{story:?}");
 }
+
+#[test]
+fn a_gap_after_both_members_crash_is_filled_by_the_one_that_replays_it() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| bus.crash(member));
+    bus.run(ms(3000));
+    let present = start_in_run(&mut bus, "feed/a", 1, 4);
+    publish(&mut bus, present, "t", &[5], false);
+    bus.run(ms(100));
+    let replay = start_in_run(&mut bus, "feed/b", 1, 1);
+    bus.run(ms(1000));
+    publish(&mut bus, replay, "u", &[2], true);
+    publish(&mut bus, replay, "t", &[4, 5], false);
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["u 2", "u retired", "t 4", "t 5"]);
+}
