@@ -79,6 +79,8 @@ fn malformed_runs_records_and_pledges_change_nothing() {
 fn a_key_that_was_kept_too_long_finds_no_other_topic() {
     let (mut merge, old, mut seen) = scene(config());
     [A, B].into_iter().for_each(|member| merge.forget(member, old, 0, &mut seen));
+    // Only a topic that is current is dropped.
+    merge.hear(ms(1), A, ms(1), &pledge(ms(1), 0), &mut seen);
     merge.review(ms(1), &mut seen);
     assert_eq!(follow(&mut merge, "b", &mut seen).index(), old.index());
     assert_eq!(merge.record(ms(1), A, old, &record(0, 1, &[1]), &mut seen), Err(NotTaken::NotFollowed));
