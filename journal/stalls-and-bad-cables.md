@@ -32,6 +32,18 @@ This alone cures `repeated_stops_of_over_50_ms_do_not_leave_a_publisher_seconds_
 **Signs will still be false at times,** as when a virtual machine is stopped whole. So while a debt is at risk, a cut leaves the gain alone unless the link is surely full.
 A floor at the needed speed was considered and not built: it would jump there before a narrow link could show itself.
 
+## Ticks and a stock socket
+
+`ticks_that_overflow_a_stock_buffer_freeze_no_desk` no longer overflowed anything, since desks read ahead. It still froze desks for 289 ms in 1 of 15 simulated runs, where the rest had 118.
+Between ticks the bus looks small, and on a small bus any lasting wait passed for a full link. The cheapest price then spreads a tick over 250 ms.
+A desk now takes a wait that it has seen in its own sockets for a shortage of CPU, on a bus of any size. None of 39 runs then froze for over 118 ms. That is weak proof, since the fault was rare.
+
+## Two LANs at full load
+
+`workloads/two-lans/desk-a-fails.toml` lost 1.4 million of 7.2 million messages on four cores, and none on eight (real, one run each, and the first with the old build).
+On eight, the desk's sockets were 0.3 to 0.7 s behind before the first fault, as it read 200,000 packets a second. The processes took 7.2 cores. So the failure of a LAN is not the cause, and nothing was changed.
+A desk that is behind could leave the lanes of one LAN, which would halve its reading. That was not tried.
+
 ## Bad cables
 
 The scenes are simulated: 3,000 messages a second, and a cut of 7 s after which the desks' links go on losing. The policers are the guard, since there loss with no delay does mean a full link.

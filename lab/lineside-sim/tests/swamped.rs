@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use lineside_check::{Breach, Report, judge};
-use lineside_seeds::KnownBug;
 use lineside_sim::{Charges, Moment, Options, simulate};
 use lineside_workload::{Plan, SECOND, Scale, Workload};
 
@@ -149,8 +148,7 @@ fn what_a_tick_spilt_from_a_stock_buffer_is_fetched_about_as_fast_as_it_was_read
 
 #[test]
 fn ticks_that_overflow_a_stock_buffer_freeze_no_desk() {
-    let bug = KnownBug::new("A burst that overflows a stock socket buffer freezes the desk for over 250 ms");
-    bug.breaks("a tick froze a desk", 3).in_seeds(1..=3, |seed| assert_ticks_freeze_for_under(seed, 250.0));
+    (1..=3).for_each(|seed| assert_ticks_freeze_for_under(seed, 250.0));
 }
 
 /// Forty publishers' heartbeats alone are more than these can read, for the whole run. That may only cost them time.

@@ -34,6 +34,8 @@ impl OwnQueue {
 pub struct Unread {
     /// The longest waits in the last step and in this one. Absent while the sockets are known to be empty.
     longest_waits: Option<[Duration; 2]>,
+    /// The same, whether or not they have been emptied.
+    longest_in_steps: [Duration; 2],
     was_drained_in_step: bool,
     queue: OwnQueue,
 }
@@ -43,6 +45,7 @@ impl Unread {
     pub fn note_datagram(&mut self, waited: Duration) {
         let [_, longest] = self.longest_waits.get_or_insert_default();
         *longest = waited.max(*longest);
+        self.longest_in_steps[1] = waited.max(self.longest_in_steps[1]);
     }
 
     pub fn note_drained(&mut self) {
@@ -59,8 +62,14 @@ impl Unread {
         self.longest_waits.into_iter().flatten().max().unwrap_or_default()
     }
 
+    /// The longest that one waited in the last step, even if the sockets have been emptied since.
+    pub fn last_wait(&self) -> Duration {
+        self.longest_in_steps[0]
+    }
+
     /// Ends a step.
     pub fn review(&mut self) -> OwnQueue {
+        self.longest_in_steps = [self.longest_in_steps[1], Duration::ZERO];
         let [_, wait] = self.longest_waits.unwrap_or_default();
         self.longest_waits = self.longest_waits.map(|_| [wait, Duration::ZERO]);
         let wait = if std::mem::take(&mut self.was_drained_in_step) { Duration::ZERO } else { wait };

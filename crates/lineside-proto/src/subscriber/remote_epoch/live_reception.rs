@@ -12,7 +12,10 @@ use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Symptoms, Vote, W
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, CHEAPEST_ROUND, LARGE_AUDIENCE, LONGEST_OUTAGE, SMALL_BUS, STARVED_SPEED};
+use crate::tuning::{
+    CAUTIOUS_BACKOFF, CHEAPEST_ROUND, CURED_WITHIN, LARGE_AUDIENCE, LONGEST_OUTAGE, SMALL_BUS, STANDING_QUEUE,
+    STARVED_SPEED,
+};
 use crate::wire::{Body, Heartbeat, LaneHeader, LingerStep, Width};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
@@ -58,6 +61,8 @@ pub(in crate::subscriber) struct LiveReception {
     step_shows_at: Instant,
     /// Nothing but short waits speaks of a full path, as of the last review.
     is_mild: bool,
+    /// Until then, signs of a queue are known to come from the desk's own sockets.
+    waits_for_itself_until: Instant,
     /// The publisher is sending the backlog of a stop.
     pub(super) is_making_up: bool,
     pub(super) vote: Vote,
@@ -88,6 +93,7 @@ impl LiveReception {
             step: LingerStep::SHORTEST,
             step_shows_at: now,
             is_mild: false,
+            waits_for_itself_until: now,
             is_making_up: false,
             vote: Vote::default(),
             width: Width::default(),
@@ -127,8 +133,8 @@ impl LiveReception {
     /// would. A full link needs every byte saved at once, since it is losing packets meanwhile.
     fn is_trouble_mild(&self, now: Instant, recovery: &Recovery, desk: &Desk) -> bool {
         let longest_wait = if self.step.next().is_longest() { CHEAPEST_ROUND } else { LONGEST_MILD_WAIT };
-        // A small bus has slow ports sooner than full cores.
-        let is_small = desk.width.bottleneck.bus() <= SMALL_BUS;
+        // A small bus has slow ports sooner than full cores, unless the desk has seen where the packets waited.
+        let is_small = desk.width.bottleneck.bus() <= SMALL_BUS && now >= self.waits_for_itself_until;
         let is_narrow = is_small || desk.width.get() == Width::Filled || desk.width.bottleneck.room().is_some();
         let is_losing = !desk.controller.loss.is_usual() || desk.swamp.has_overflowed_lately(now);
         !(self.is_cheapest() || self.is_making_up || is_narrow || is_losing)
@@ -137,6 +143,10 @@ impl LiveReception {
 
     /// Says whether what it asks of the publisher's linger is news.
     pub(super) fn review_price(&mut self, now: Instant, recovery: &Recovery, desk: &mut Desk) -> bool {
+        if recovery.has_queue() {
+            let is_own = desk.unread.last_wait() + STANDING_QUEUE >= recovery.catch_up.delay.queue();
+            self.waits_for_itself_until = if is_own { now + CURED_WITHIN } else { now };
+        }
         self.is_mild = self.is_trouble_mild(now, recovery, desk);
         let controller = &desk.controller;
         if self.is_being_heard(now) && (recovery.has_queue() || controller.loss.is_proven_heavy()) {
