@@ -44,6 +44,23 @@ A desk now takes a wait that it has seen in its own sockets for a shortage of CP
 On eight, the desk's sockets were 0.3 to 0.7 s behind before the first fault, as it read 200,000 packets a second. The processes took 7.2 cores. So the failure of a LAN is not the cause, and nothing was changed.
 A desk that is behind could leave the lanes of one LAN, which would halve its reading. That was not tried.
 
+## A queue of three packets, which is not cured
+
+Such a queue is under 4 ms long, so it never counts as standing, and its overflow of a tenth is not heavy. A crowd can then stay in a state where it fetches what its own fetches have overflowed.
+`sixty_desks_behind_a_lossy_link_that_is_over_half_full_lose_nothing` had passed only on its own seed. Other draws of that test are other worlds, which hid this. The same world, for 8 s, on other seeds:
+
+| | Seeds in which healthy desks lost messages |
+|---|---|
+| Old | 9 of 12 |
+| With the changes on this page, and the paced requests that came with them | 7 of 12 |
+| No growth while packets wait over 1 ms and loss is above the usual | 8 of 12 |
+| A cut at every chance then, in a crowd | 7 of 10 |
+| ... and less loss taken for usual while packets wait | 7 of 10 |
+
+So catch-up's speed is not what holds that state, and none of the three ships. The feed takes 0.55 of the link, and repairs and catch-up about 0.2 each. The next thing to try is to pay such a crowd's small debts with parity.
+
+Desks without multicast behind such a queue also overflow it for their neighbours. Having them yield to a wait of 1 ms changed nothing: the neighbours' median freeze was 762 ms against 832, in ten seeds.
+
 ## Bad cables
 
 The scenes are simulated: 3,000 messages a second, and a cut of 7 s after which the desks' links go on losing. The policers are the guard, since there loss with no delay does mean a full link.
