@@ -2,7 +2,7 @@
 
 use lineside_testnet::{Direction, Link, Namespace, Network, Process, mortal};
 
-use crate::shell::{LINESIDE, counter, eventually, feed, finish, listening, reading, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, finish, follow, listening, reading, run, start};
 
 #[test]
 fn a_stopped_process_can_be_read_and_is_called_stalled() {
@@ -167,7 +167,7 @@ fn watch_gives_3_after_its_publisher_crashed_and_0_after_a_spare_member_did() {
         let host = Namespace::new().unwrap();
         let put = |role| start(&host, &format!("put a k=v --name box --interface lo {role}"));
         let (mut publisher, spare) = (put(role), (expected == 0).then(|| put("--member b --run 1 --alive-within 60s")));
-        let mut desk = start(&host, "watch a --interface lo");
+        let mut desk = start(&host, "watch a --json --timeout 60s --interface lo");
         let copies = 1 + u64::from(spare.is_some());
         eventually("it has the state", || {
             (counter(&desk, "messages_delivered") >= copies
@@ -176,9 +176,13 @@ fn watch_gives_3_after_its_publisher_crashed_and_0_after_a_spare_member_did() {
                 .then_some(())
         });
         publisher.crash().unwrap();
+        let mut lines = follow(&mut desk);
+        let mut await_spare = |event| spare.iter().for_each(|_| assert!(lines.any(|it| it["event"] == event)));
+        await_spare("member_lost");
         let _successor = put(role);
-        eventually("it knows of the crash", || (counter(&desk, "loss_notices") > 0).then_some(()));
+        await_spare("member_back");
+        eventually("it knows of the crash", || (spare.is_some() || counter(&desk, "loss_notices") > 0).then_some(()));
         desk.terminate().unwrap();
-        assert_eq!(finish(desk).0, expected);
+        assert_eq!(desk.wait().unwrap().code(), Some(expected));
     }
 }
