@@ -97,6 +97,13 @@ impl Casting {
             let id = self.add_life(cue, it.source.publisher);
             self.script.ids.entry(it.source.publisher.to_owned()).or_default().insert(it.source.epoch, id);
         }
+        // The recorder may have heard the last run's members close after it heard the next run's begin.
+        if let Recorded::Event(Event::NewEpoch(it)) = recorded
+            && feeds.contains(it.publisher)
+        {
+            let id = self.life_of(cue, it);
+            self.lives[id].time.has_closed = false;
+        }
         match (recorded, recorded.source().map(|it| self.life_of(cue, it))) {
             (Recorded::Event(Event::Behind(it)), _) => {
                 if self.owners.get(it.topic).is_none_or(|&id| self.lives[id].time.is_given_up()) {
