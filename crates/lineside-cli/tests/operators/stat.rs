@@ -2,7 +2,7 @@
 
 use lineside_testnet::{Direction, Link, Namespace, Network, Process, mortal};
 
-use crate::shell::{LINESIDE, counter, eventually, feed, finish, follow, listening, reading, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, follow, listening, reading, run, start};
 
 #[test]
 fn a_stopped_process_can_be_read_and_is_called_stalled() {
