@@ -29,6 +29,11 @@ impl RemoteEpoch {
         has_turn && !self.is_barred() && !self.liveness.has_expired(at) && !self.liveness.has_left(at)
     }
 
+    /// One that is met after a later life of its name is merged like any other, but is never announced.
+    pub fn set_missed_its_turn(&mut self, has_missed: bool) {
+        self.notices.has_missed_its_turn = has_missed && !self.is_announced();
+    }
+
     /// Whether the desk lacks something of its streams that is older than this.
     pub fn is_behind_by(&self, now: Instant, limit: Duration) -> bool {
         self.streams.awake().any(|(_, it)| it.has_hole() && it.lag(now, &self.survey.clock) > limit)

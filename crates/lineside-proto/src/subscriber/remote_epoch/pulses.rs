@@ -296,7 +296,7 @@ impl RemoteEpoch {
     }
 
     pub(super) fn tell(&mut self, desk: &mut Desk) {
-        if self.life.standing == Standing::Current {
+        if self.life.standing == Standing::Current && !(self.is_member() && self.notices.has_missed_its_turn) {
             let is_shut_out = self.streams.name_scan.is_shut_out(self.directory().topic_count(), desk.topic_room);
             let is_wanted = is_shut_out || self.streams.wanted().next().is_some();
             // One that has waited long for its turn may have left meanwhile, as it said it would.

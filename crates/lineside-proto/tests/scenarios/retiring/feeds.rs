@@ -367,3 +367,50 @@ fn a_gap_after_both_members_crash_is_filled_by_the_one_that_replays_it() {
     bus.run(ms(500));
     assert_eq!(told(&mut bus, desk), ["u 2", "u retired", "t 4", "t 5"]);
 }
+
+#[test]
+fn a_member_that_begins_its_numbers_again_in_the_same_run_raises_an_alarm() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| bus.crash(member));
+    let member = start_member(&mut bus, "feed/c");
+    let (publisher, now) = bus.publisher(member);
+    let topic = publisher.declare(now, "t").unwrap();
+    publisher.publish_numbered(now, now, topic, 1, b"another").unwrap();
+    bus.run(ms(200));
+    assert_eq!(story(&mut bus, desk), ["feed/c differs on t 1"]);
+}
+
+#[test]
+fn gaps_are_named_once_for_all_subscriptions() {
+    let (mut bus, members, desk) = feed();
+    ["u.>", "v.>"].into_iter().for_each(|pattern| _ = bus.subscribe(desk, pattern, NOW));
+    bus.run(ms(500));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[3, 5], false));
+    bus.run(ms(1000));
+    let mut told = told(&mut bus, desk);
+    told.retain(|it| it.starts_with('>'));
+    assert_eq!(told, ["> 2..2 NoMember", "> 4..4 NoMember"]);
+}
+
+#[test]
+fn a_members_earlier_life_is_not_announced_after_its_successor_and_still_serves() {
+    let mut bus = Bus::new();
+    let (elder, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, ">"));
+    bus.net.cut(elder);
+    bus.run(ms(100));
+    publish(&mut bus, elder, "t", &[1], false);
+    bus.close(elder);
+    bus.run(ms(100));
+    let successor = start_in_run(&mut bus, "feed/a", 1, 1);
+    publish(&mut bus, successor, "t", &[2], false);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(1000));
+    let (mut lives, mut numbers) = (Vec::new(), Vec::new());
+    take_events(&mut bus, desk, |event| match event {
+        Event::NewEpoch(it) if it.publisher == "feed/a" => lives.push(it.epoch),
+        Event::Message(it) => numbers.push(it.seq.0),
+        _ => {}
+    });
+    assert_eq!((lives, numbers), (vec![bus.publisher(successor).0.epoch()], vec![1, 2]));
+}

@@ -17,6 +17,9 @@ use crate::subscriber::streams::subscriptions::Subscriptions;
 use crate::wire::{self, Placed, Placing, Prefix};
 use crate::{Cause, Epoch, Instant, StreamId, TopicId, TopicKind};
 
+/// A member that is younger than this is read from its first record. Its copies then show if it has begun its numbers again.
+const READ_WHOLE_WITHIN: Duration = Duration::from_millis(500);
+
 /// What a [`Reader`] needs to know of a member's streams.
 pub trait MemberStreams {
     fn directory(&self) -> &Directory;
@@ -161,6 +164,7 @@ impl Reader<'_> {
             self.member.declared = 0;
         }
         let first = std::mem::replace(&mut self.member.declared, names.topic_count());
+        let is_young = self.member.pledges.back().is_none_or(|it| it.0.uptime < READ_WHOLE_WITHIN);
         for topic in
             names.topics_from(first).filter(|&it| names.is_wanted(it) && names.kind(it) != TopicKind::Snapshots)
         {
@@ -173,7 +177,7 @@ impl Reader<'_> {
             let Some(above) = self.feed.merge.needs_placing(id, key) else { continue };
             let untouched = streams.untouched(stream).filter(|_| is_new && self.member.forgotten <= above);
             let began_after = self.member.pledges.back().and_then(|it| it.0.spans.first()).map_or(0, |span| span.after);
-            match untouched.filter(|&(_, is_newborn)| (is_newborn && first > 0) || above <= began_after) {
+            match untouched.filter(|&(_, is_newborn)| is_young || (is_newborn && first > 0) || above <= began_after) {
                 Some((seq, _)) if self.feed.merge.place(id, key, above, self.member.forgotten) => {
                     starts.push((stream, seq))
                 }

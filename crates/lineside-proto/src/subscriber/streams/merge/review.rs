@@ -44,7 +44,7 @@ impl Feed {
         let is_arriving = self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.behind_after);
         self.has_closed =
             self.merge.has_closed(desk_time(now)) || (is_arriving && self.merge.is_between_runs(desk_time(now)));
-        self.voice.last_unnamed = None;
+        self.voice.told_unnamed.clear();
         if std::mem::take(&mut self.voice.has_lost) {
             members().for_each(|member| out.inbox.note_loss(member.slot));
         }

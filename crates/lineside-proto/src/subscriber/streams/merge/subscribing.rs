@@ -56,7 +56,7 @@ impl Feed {
     /// A subscription has begun that no member is left to serve. Gives the open notice if it reaches back to their time.
     pub fn tell_of_short_rewind(&mut self, join: JoinPoint, out: &mut Output<'_>) {
         if owed_from(join) < self.left_at && !join.rewind.is_zero() {
-            self.voice.last_unnamed = None;
+            self.voice.told_unnamed.clear();
             self.teller(out).1.tell_of_unnamed(Cause::PublisherGone);
         }
     }
@@ -81,7 +81,7 @@ impl Feed {
         out.inbox.remove(&spots);
         let was_owed_any = desk_time(ended.at).saturating_sub(owed_from(ended.join)) > GRACE;
         self.settled_ends = if self.is_judged() { ended.count } else { self.settled_ends };
-        self.voice.last_unnamed = None;
+        self.voice.told_unnamed.clear();
         let (parting_cause, (merge, teller)) = (was_owed_any.then_some(Cause::Unsubscribed), self.teller(out));
         merge.unsubscribe(
             desk_time(ended.at),

@@ -258,8 +258,8 @@ impl Teller<'_, '_> {
         let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
             told_first <= first && told_last == last && told_cause == cause
         };
-        if !self.voice.last_unnamed.is_some_and(is_told) {
-            self.voice.last_unnamed = Some((first, last, cause));
+        if !self.voice.told_unnamed.iter().copied().any(is_told) {
+            self.voice.told_unnamed.push((first, last, cause));
             self.push_loss(UNNAMED, (first, last), cause, UNDATED);
         }
     }

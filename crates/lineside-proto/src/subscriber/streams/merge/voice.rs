@@ -54,8 +54,8 @@ pub struct Voice {
     pub stall_cause: Cause,
     /// The members in the merge, by which a watcher knows their snapshots.
     pub(super) epochs: Vec<(MemberId, Epoch)>,
-    /// The last notice for `>`, which serves for every subscription that the same review finds to need it.
-    pub(super) last_unnamed: Option<(u64, Option<u64>, Cause)>,
+    /// The notices for `>` since the last review. Each serves for every subscription that the same one finds to need it.
+    pub(super) told_unnamed: Vec<(u64, Option<u64>, Cause)>,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
     /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
@@ -104,7 +104,7 @@ impl Voice {
             has_old_news: false,
             stall_cause: Cause::Overdue,
             epochs: Vec::new(),
-            last_unnamed: None,
+            told_unnamed: Vec::new(),
             began_at: Duration::MAX,
             is_run_open: false,
             earlier_runs: Vec::new(),
@@ -179,7 +179,8 @@ impl Voice {
         if run != self.run() {
             self.end_author(inbox);
         }
-        (self.names.epoch, self.is_announced, self.last_unnamed) = (Epoch(run), false, None);
+        (self.names.epoch, self.is_announced) = (Epoch(run), false);
+        self.told_unnamed.clear();
     }
 
     pub(super) fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {
