@@ -1,39 +1,16 @@
-//! What the members of a feed have in common: how they are named, and how they number what they publish.
-//!
-//! The payload of a member's plain message begins with its number, in eight bytes, least significant first.
+//! What the members of a feed have in common: how they are named, and the limits of what they publish.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
+pub use crate::wire::MAX_NUMBER;
+use crate::wire::Prefix;
+use crate::{Error, topic};
 
-use crate::wire::Tag;
-use crate::{Error, TopicId, topic};
-
-/// What a number adds to a message.
-pub const NUMBER_BYTES: usize = 8;
-
-/// The highest number, which a signed integer can hold too.
-pub const MAX_NUMBER: u64 = i64::MAX as u64;
+/// The longest message or change of a member, which leaves room for its number.
+pub const MAX_MESSAGE_BYTES: usize = crate::MAX_MESSAGE_BYTES - Prefix::MAX_BYTES;
 
 /// A member that says that it is level with its source trails it by less than this.
 pub const SKEW: Duration = Duration::from_millis(250);
-
-/// Which life of its name a member's topic is. A name has a new life each time that the source retires it and uses it again.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Placing {
-    /// That cannot be told yet.
-    Unknown,
-    /// One that has ended.
-    Past,
-    /// The present one.
-    In {
-        /// It is higher for each later life.
-        life: u64,
-        /// A member for which this is higher may have begun its numbers again.
-        numbering: u32,
-    },
-}
 
 /// The publisher's name of a feed's member.
 pub fn name(feed: &str, member: &str) -> Result<String, Error> {
@@ -48,46 +25,4 @@ pub fn name(feed: &str, member: &str) -> Result<String, Error> {
 /// The feed that a publisher of this name belongs to, if it is a member.
 pub fn feed_of(name: &str) -> Option<&str> {
     name.rsplit_once('/').map(|it| it.0).filter(|it| !it.is_empty())
-}
-
-/// What stands for a member's name in another's heartbeat.
-pub fn tag(name: &str) -> Tag {
-    Tag(xxh3_64(name.as_bytes()))
-}
-
-/// A payload's number, and the rest of it.
-#[inline]
-pub fn split_number(payload: &[u8]) -> Option<(u64, &[u8])> {
-    let (number, rest) = payload.split_first_chunk()?;
-    Some((u64::from_le_bytes(*number), rest)).filter(|it| it.0 <= MAX_NUMBER)
-}
-
-/// Holds a member to numbers that rise on each topic.
-#[derive(Debug, Default)]
-pub struct Numbering {
-    /// By topic, one more than its last number.
-    next: FxHashMap<TopicId, u64>,
-}
-
-impl Numbering {
-    /// The number to send. State that `is_loading` may come in any order, and is as late as the latest of it.
-    #[inline]
-    pub fn check(&self, topic: TopicId, number: u64, is_loading: bool) -> Result<u64, Error> {
-        let least = self.next.get(&topic).copied().unwrap_or(0).max(1);
-        if number > MAX_NUMBER || (number < least && !is_loading) {
-            return Err(Error::BadNumber { number, least });
-        }
-        Ok(number.max(least.saturating_sub(1)))
-    }
-
-    /// A number that was [checked](Self::check) has been published.
-    #[inline]
-    pub fn note(&mut self, topic: TopicId, number: u64) {
-        self.next.insert(topic, number + 1);
-    }
-
-    /// The topic is retired.
-    pub fn forget(&mut self, topic: TopicId) {
-        self.next.remove(&topic);
-    }
 }

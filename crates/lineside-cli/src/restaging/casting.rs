@@ -21,13 +21,14 @@ const MEETING_TIME: Duration = Duration::from_secs(1);
 
 /// No change that was recorded after `until` is played.
 pub fn cast(open: impl Fn() -> Result<Recording>, until: Duration) -> Result<Script> {
-    let (feeds, recording, mut casting) =
+    let (feeds, mut recording, mut casting) =
         (RecordedFeeds::find(open()?)?, open()?, Casting { until, ..Casting::default() });
     casting.completeness.patterns = recording.header.patterns.clone();
     let mut unknown = UnknownTopics::default();
     recording.each(|cue, recorded| {
         if let Recorded::Event(event) = recorded
             && cue.at <= until
+            && feeds.of_member(recorded).is_none()
         {
             unknown.note(cue, event);
         }

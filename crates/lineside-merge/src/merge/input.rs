@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use super::cursor::Gap;
 use super::member::{Catalog, Member, Progress};
-use super::state::{Alignment, align};
+use super::state::{Alignment, align, empty_from};
 use super::topic::{Topic, Track, held_cost};
 use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
-use crate::{Basis, Event, Kind, MemberId, Pledge, Position, Record, Sink, TopicKey};
+use crate::{Basis, Cause, Event, Kind, MemberId, Pledge, Position, Record, Sink, Subject, TopicKey};
 
 impl Merge {
     /// Adds a member's epoch, unless it is known. The merge ignores a member until it has joined, and one that gives the
@@ -29,6 +30,9 @@ impl Merge {
         for topic in self.topics.iter_mut().filter(|it| it.is_wanted) {
             topic.advance(&self.members, &mut self.delivery, sink);
             topic.tracks.retain(|track| track.member != id);
+            if matches!(topic.alignment, Some(Alignment::Joining { member, .. }) if member == id) {
+                topic.alignment = Some(Alignment::OutOfStep);
+            }
         }
         self.members.retain(|member| member.id != id);
         self.subscriptions.iter_mut().for_each(|subscription| subscription.forget_answer(id));
@@ -56,6 +60,9 @@ impl Merge {
         let Some(member) = self.members.iter_mut().find(|member| member.id == id) else { return };
         if !pledge.is_well_formed() || (member.sent_at.is_some() && pledge.uptime <= member.pledge.uptime) {
             return;
+        }
+        if pledge.lease.is_none() && member.pledge.lease.is_some() {
+            self.freshness.end_leases(id, sent_at);
         }
         member.pledge.clone_from(pledge);
         (member.sent_at, member.forgotten) = (Some(sent_at), member.forgotten.max(pledge.forgotten));
@@ -100,10 +107,27 @@ impl Merge {
             Some(key) => Some(key).filter(|&key| self.topics[key].is_wanted),
             None => self.open(name, kind, sink).inspect_err(|_| self.members[index].catalog = Catalog::Stale)?,
         };
-        if let Some(topic) = key.map(|key| &mut self.topics[key]).filter(|topic| topic.track(id).is_none()) {
-            topic.tracks.push(Track { member: id, progress: None });
+        if let Some(topic) = key.map(|key| &mut self.topics[key]) {
+            match topic.track_mut(id) {
+                Some(track) => track.retired_by = None,
+                None => topic.tracks.push(Track { member: id, progress: None, retired_by: None }),
+            }
         }
         Ok(key)
+    }
+
+    /// The last topic of this name in the member's catalog is retired, at this number or an earlier one. It has no keys
+    /// from there on, which spares a state topic the snapshot that a retired one cannot give.
+    pub fn note_retired(&mut self, id: MemberId, key: TopicKey, by: u64) {
+        if let Some(track) = self.topics.get_mut(key).and_then(|topic| topic.track_mut(id)) {
+            track.retired_by.get_or_insert(by);
+        }
+    }
+
+    /// Whether the member had no keys on this topic at some number from `from` up to the topic's cursor.
+    pub fn shows_empty(&self, id: MemberId, key: TopicKey, from: u64) -> bool {
+        let found = self.member(id).zip(self.topics.get(key));
+        found.is_some_and(|(member, topic)| empty_from(topic, member, member.position(from)).is_some())
     }
 
     /// The member's catalog no longer has this topic. `forgotten` is from the page of the catalog that showed this.
@@ -149,8 +173,40 @@ impl Merge {
         is_needed
     }
 
-    /// The member's stream has passed over records that it cannot get, of which none is above `at_most`. That is the
-    /// `expired` of the heartbeat that showed them to be gone.
+    /// The member's stream of this topic must be placed again. What it has shown so far counts first.
+    pub fn place_again(&mut self, id: MemberId, key: TopicKey, sink: &mut impl Sink) {
+        let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) else { return };
+        topic.advance(&self.members, &mut self.delivery, sink);
+        topic.track_mut(id).into_iter().for_each(|track| track.progress = None);
+    }
+
+    /// The caller has found that the application lacks some of a topic's events up to its cursor, and has told it so.
+    pub fn interrupt(&mut self, key: TopicKey, sink: &mut impl Sink) {
+        if let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) {
+            topic.jump_to(topic.cursor.at, sink);
+        }
+    }
+
+    /// For a state topic whose reader would rather have a snapshot than the backlog: passes over all that this member has
+    /// read, with a [`Cause::TooOld`] notice. Every member's stream must then be placed again.
+    pub fn skip_backlog(&mut self, id: MemberId, key: TopicKey, sink: &mut impl Sink) {
+        let read = self
+            .member(id)
+            .filter(|it| it.run == self.delivery.run)
+            .and_then(|it| Some(it.position(it.pledge.through()?)));
+        let Some((topic, read)) = self.topics.get_mut(key).filter(|it| it.is_wanted).zip(read) else { return };
+        // A notice never names a record that has been taken.
+        let through = topic.first_held().map_or(read, |held| read.min(Position::new(held.run, held.number - 1)));
+        if topic.cursor.at.run == read.run && topic.cursor.at < through {
+            topic.cursor.give_up(Subject::Topic(key), Gap { through, may_fill: true, cause: Cause::TooOld }, sink);
+            topic.last_told = through;
+            topic.tracks.iter_mut().for_each(|track| track.progress = None);
+            topic.jump_to(through, sink);
+        }
+    }
+
+    /// The member's stream has passed over records that it cannot get, of which none is above `at_most`. If no bound is
+    /// known, give [`Position::END`]. The stream's next record then supplies one, and so does placing it again.
     pub fn note_loss(&mut self, id: MemberId, key: TopicKey, at_most: u64, sink: &mut impl Sink) {
         let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted) else { return };
         topic.advance(&self.members, &mut self.delivery, sink);
@@ -207,6 +263,11 @@ impl Merge {
     pub fn wants_snapshot(&self, id: MemberId, key: TopicKey) -> bool {
         let Some(member) = self.member(id).filter(|member| member.pledge.has_whole_state) else { return false };
         member.pledge.through().is_some_and(|through| self.can_use_snapshot(member, key, through))
+    }
+
+    /// If it [wants one](Self::wants_snapshot), the number at or after which the snapshot must have been begun.
+    pub fn snapshot_since(&self, id: MemberId, key: TopicKey) -> Option<u64> {
+        self.wants_snapshot(id, key).then(|| self.topics[key].cursor.unbroken_from.number)
     }
 
     /// A whole snapshot has come, which the member wrote while it read from `since` to `through`. Says whether it can be

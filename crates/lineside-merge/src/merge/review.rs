@@ -12,6 +12,16 @@ use crate::{Cause, Event, Position, Sink, Subject};
 impl Merge {
     /// Acts on all that has been reported since the last review. Call it at least once for each round of heartbeats.
     pub fn review(&mut self, now: Duration, sink: &mut impl Sink) {
+        self.review_since(now, None, sink);
+    }
+
+    /// The same for a watcher, which wants the keys more than it does each change. A snapshot makes up for a gap, so
+    /// that does not wait a window for a member which has hung or fallen silent, while another has the state.
+    pub fn review_for_watcher(&mut self, now: Duration, sink: &mut impl Sink) {
+        self.review_since(now, Some(now.saturating_sub(self.config.behind_after)), sink);
+    }
+
+    fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
         for index in 0..self.subscriptions.len() {
             if let Phase::Locating(locating) = &self.subscriptions[index].phase
                 && let Some(asked) = locating.decide(now, self.config.patience)
@@ -27,6 +37,7 @@ impl Merge {
             window_old: self.freshness.announced(now, window),
             patience_old: self.freshness.announced(now, self.config.patience),
             within_window: self.freshness.due(now, window),
+            impatient_since,
         };
         self.advance(&deadlines, sink);
         while self.change_run(&deadlines, sink) {
@@ -72,6 +83,11 @@ impl Merge {
             return false;
         };
         let start = Position::start_of(run);
+        // On entering a run, every topic is behind until it has caught up, and after a long pause it gets an open notice.
+        // So the run's first records and names get time to come.
+        if is_owed_next && start > deadlines.patience_old && !self.could_be_current(run, deadlines.now) {
+            return false;
+        }
         if is_owed_next && run > ended + 1 {
             // A member of a run in between may not have been heard yet.
             if start > deadlines.patience_old {
@@ -90,6 +106,16 @@ impl Merge {
         true
     }
 
+    /// Whether every cursor would be current as soon as it entered this run.
+    fn could_be_current(&self, run: u64, now: Duration) -> bool {
+        let (Some(due), start) = (self.due(now), Position::start_of(run)) else { return false };
+        due <= start
+            || self.members.iter().any(|member| {
+                let topics = self.topics.iter().filter(|it| it.is_wanted).map(|it| it.progress_of(member));
+                topics.chain([member.unlisted()]).all(|it| it.and_then(|it| member.range_end(it, start)) >= Some(due))
+            })
+    }
+
     fn next_known_run(&self, deadlines: &Deadlines) -> Option<u64> {
         let of_members = self.members.iter().filter(|it| it.speaks_for_feed()).map(|it| it.run);
         // A held record may be all that is left of a run. Members with all rights must have reached that run.
@@ -101,7 +127,7 @@ impl Merge {
     }
 
     fn check_stalls_and_drop(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
-        let has_closed = self.has_closed(deadlines.now);
+        let has_closed = self.is_between_runs(deadlines.now);
         for subscription in self.subscriptions.iter_mut().filter(|it| !has_closed || it.unnamed().is_none()) {
             let (subject, at) = subscription.told();
             subscription.alarm.check(subject, at, deadlines, sink);

@@ -6,12 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lineside_merge::{Config, Kind, Position, Rights};
+use lineside_oracle::{Breach, Entitlement, Item, Tick, Verdict};
 
-use crate::accounts::{Breach, Verdict};
 use crate::desk::Desk;
-use crate::inbox::Item;
-use crate::judge::{Entitlement, TIME_TO_START};
-use crate::source::{NAMES, Tick, WINDOW, config, kind_of, time};
+use crate::source::{NAMES, TIME_TO_START, WINDOW, config, kind_of, time};
 use crate::world::{Health, LinkFault, QUICK_ROUND_TRIPS, World};
 
 const FAULTS_END: Tick = 200;
@@ -129,7 +127,8 @@ impl Scenario {
             }
             world.source.add(Position::start_of(run + step), world.now, None);
             for name in (0..NAMES.len()).filter(|&name| world.has_state && kind_of(name) == Kind::State) {
-                if let Some(keys) = world.rng.choice([None, Some([0, 0]), Some([run as u8, 0]), Some([0, 9])]).unwrap()
+                if let Some(keys) =
+                    world.rng.choice([None, Some([0; 3]), Some([run as u8, 0, 0]), Some([0, 9, 0])]).unwrap()
                 {
                     world.source.load(name, keys);
                 }

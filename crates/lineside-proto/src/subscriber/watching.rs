@@ -6,8 +6,6 @@ use super::parts::Subscriber;
 use super::presence::Lived;
 use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
-use super::streams::Carrier;
-use crate::member::Placing;
 use crate::{Epoch, Instant, Source, TopicId, topic};
 
 impl Subscriber {
@@ -45,40 +43,20 @@ impl Subscriber {
         rights.is_none_or(|it| hosts.iter().any(|&host| it.permit(publisher, host, topic)))
     }
 
-    /// Which life of its name a member's topic is, for a watcher that has taken the events before those that wait.
-    pub fn placing(&self, epoch: Epoch, topic: TopicId) -> Placing {
-        let taken = if self.desk.inbox.is_empty() { u64::MAX } else { self.desk.inbox.position() };
-        self.slots
-            .get(&epoch)
-            .map_or(Placing::Unknown, |&slot| self.desk.merger.placing(Carrier { slot, topic }, taken))
-    }
-
-    /// Whether this life of a feed's topic of state has ended. Events from before its end may still wait.
-    pub fn has_ended_life(&self, feed: &str, topic: &str, life: u64) -> bool {
-        self.desk.merger.present_life(feed, topic).is_some_and(|it| it != Some(life))
-    }
-
-    /// A time at which some level member had yet to declare the present life of a feed's topic of state.
-    pub fn absent_until(&self, feed: &str, topic: &str) -> Instant {
-        self.desk.merger.absent_until(feed, topic).unwrap_or_default()
-    }
-
-    /// A time before which a member's source gave nothing that it had not published by `read_until`.
-    pub fn level_until(&self, epoch: Epoch, read_until: Instant) -> Option<Instant> {
-        self.desk.merger.sworn_until(*self.slots.get(&epoch)?, read_until)
-    }
-
-    /// How old a member's change counts as, given when it was published. One from a backlog may be of any age.
-    pub fn date_of_change(&self, epoch: Epoch, published_at: Instant) -> Instant {
-        self.slots.get(&epoch).and_then(|&slot| self.desk.merger.vouched_until(slot, published_at)).unwrap_or_default()
-    }
-
     /// Gives up any snapshot of a topic that keeps state. With `since`, asks for one that was begun after that change.
     /// Its messages come as events, and [`StateSource::snapshot_through`] says when they all have.
     pub fn want_snapshot(&mut self, now: Instant, epoch: Epoch, topic: TopicId, since: Option<u64>) {
         if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot])) {
             feed.want_snapshot(now, topic, since, &mut self.desk);
             self.timers.set(slot, feed.deadline());
+        }
+    }
+
+    /// The same, but only its last message is fetched.
+    pub fn want_end_of_snapshot(&mut self, now: Instant, epoch: Epoch, topic: TopicId, since: u64) {
+        self.want_snapshot(now, epoch, topic, Some(since));
+        if let Some(feed) = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_mut()) {
+            feed.discovery.snapshots.want_only_the_end(topic.snapshots());
         }
     }
 

@@ -14,7 +14,6 @@ use rand_chacha::ChaCha12Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reply;
-use super::fellows::Fellows;
 use crate::budget::Budget;
 use crate::lans::Lans;
 use crate::scope::Scope;
@@ -65,6 +64,7 @@ const NEWBORN_FOR: Duration = ms(1000);
 struct Life {
     name: CompactString,
     scope: Scope,
+    is_member: bool,
     address: SocketAddrV4,
     /// Where it is heard from on each of two LANs. A subscriber may be on either alone.
     aliases: Option<[SocketAddrV4; 2]>,
@@ -79,7 +79,6 @@ struct Life {
     state_topics: u32,
     /// By its latest heartbeat, as desks count it.
     keeps_state: bool,
-    is_member: bool,
     asked_at: Option<Instant>,
     /// That hello has yet to be sent.
     is_hello_due: bool,
@@ -95,6 +94,7 @@ struct Ended {
     epoch: Epoch,
     name: CompactString,
     scope: Scope,
+    is_member: bool,
     gone_by: Duration,
     lived: Duration,
     lingered: Duration,
@@ -119,7 +119,6 @@ pub struct Witness {
     pub others_on_host: u16,
     /// Where its own heartbeats come from.
     host: Option<Ipv4Addr>,
-    pub fellows: Fellows,
     last_named: Epoch,
     last_greeted: Epoch,
     named_at: Instant,
@@ -127,7 +126,7 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(now: Instant, (name, epoch): (&str, Epoch), seed: [u8; 32]) -> Self {
+    pub fn new(now: Instant, epoch: Epoch, seed: [u8; 32]) -> Self {
         Self {
             epoch,
             born_at: now,
@@ -140,7 +139,6 @@ impl Witness {
             keepers: 0,
             others_on_host: 0,
             host: None,
-            fellows: Fellows::of(name),
             last_named: epoch,
             last_greeted: epoch,
             named_at: now,
@@ -163,8 +161,8 @@ impl Witness {
         let Some(life) = self.lives.get_mut(&epoch) else { return };
         life.closing = life.closing.or(beat.closed_at.zip(beat.leaving_in.map(|left| beat.uptime + left)));
         life.scope.learn(beat.scope);
+        life.is_member = beat.member_pledge().is_some();
         life.state_topics = life.state_topics.max(beat.state_topics());
-        life.is_member |= beat.pledge.is_some_and(|it| it.is_member);
         if beat.uptime >= life.uptime {
             life.keeps_state = beat.state_topics() > 0;
         }
@@ -205,9 +203,6 @@ impl Witness {
                 return true;
             }
             let is_heard = now - life.alive_at < ASK_AFTER || life.missed_beats < ASK_AFTER_BEATS;
-            if life.proof.is_some() && life.is_member {
-                self.fellows.note(&life.name, life.alive_at - life.uptime, epoch, !is_heard && life.closing.is_none());
-            }
             if is_heard {
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
@@ -294,7 +289,8 @@ impl Witness {
         for it in self.ends.iter().skip((until - self.forgotten_ends).try_into().unwrap_or(usize::MAX)) {
             let Ended { epoch: Epoch(epoch), gone_by, lived, lingered, state_topics, .. } = *it;
             let (name, scope) = (it.name.as_str(), it.scope.to_wire());
-            let end = End { epoch: Tag(epoch), name, scope, gone_by, lived, lingered, state_topics };
+            let end =
+                End { epoch: Tag(epoch), name, scope, is_member: it.is_member, gone_by, lived, lingered, state_topics };
             if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
                 break;
             }
@@ -345,6 +341,7 @@ impl Witness {
             let life = Life {
                 name: beat.name.into(),
                 scope: Scope::default(),
+                is_member: false,
                 address,
                 nonce: Tag(self.rng.random()),
                 aliases: None,
@@ -354,7 +351,6 @@ impl Witness {
                 closing: None,
                 state_topics: 0,
                 keeps_state: false,
-                is_member: false,
                 asked_at: None,
                 is_hello_due: false,
                 unanswered: 0,
@@ -397,6 +393,7 @@ impl Life {
             epoch,
             name: self.name.clone(),
             scope: self.scope.clone(),
+            is_member: self.is_member,
             gone_by,
             lived,
             lingered,

@@ -2,7 +2,7 @@
 
 use rand_chacha::ChaCha12Rng;
 
-use crate::subscriber::presence::{EarlyNames, NameLookup};
+use crate::subscriber::presence::{EarlyNames, NameLookup, Retry};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
 
@@ -11,6 +11,10 @@ pub(in crate::subscriber) struct Discovery {
     pub(super) lookup: NameLookup,
     pub(super) early_names: EarlyNames,
     pub(super) locator: Locator,
+    /// For a member: the request that has the merge's questions. Its nonce is `secret` and the time in nanoseconds.
+    pub(super) questions: Retry,
+    pub(super) secret: u64,
+
     pub state: Option<StateSummary>,
     pub state_topics: u32,
     /// How many other publishers of state it hears, if the desk looks for all of those.
@@ -22,10 +26,14 @@ pub(in crate::subscriber) struct Discovery {
 
 impl Discovery {
     pub(super) fn new(rng: &mut ChaCha12Rng) -> Self {
+        let locator = Locator::new(rng);
         Self {
             lookup: NameLookup::IDLE,
             early_names: EarlyNames::default(),
-            locator: Locator::new(rng),
+            questions: Retry::IDLE,
+            secret: locator.secret_for_forecasts().wrapping_add(1),
+            locator,
+
             state: None,
             state_topics: 0,
             keepers: 0,

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class MembersTest extends OnPrivateBus {
     @Test
     void membersAreMergedAndOneThatLosesItsSourceIsALostSpare() throws Exception {
-        try (Publisher a = Publisher.openMember("feed", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("feed", "b", LONG, CONFIG)) {
+        try (Publisher a = Publisher.openMember("feed", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("feed", "b", 1, LONG, CONFIG)) {
             assertThrows(IllegalArgumentException.class, () -> a.declare("signal.9").publish(new byte[1]));
             a.declare("signal.9").publishNumbered(7, new byte[1]);
             b.declare("signal.9").publishNumbered(7, new byte[1]);
@@ -34,27 +34,31 @@ class MembersTest extends OnPrivateBus {
 
     @Test
     void membersThatDifferAboutAMessageRaiseADisagreement() throws Exception {
-        try (Publisher a = Publisher.openMember("feed", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("feed", "b", LONG, CONFIG)) {
-            a.declare("signal.9").publishNumbered(1, new byte[] {1});
-            b.declare("signal.9").publishNumbered(1, new byte[] {2});
-            List<Event.Disagreement> seen = new ArrayList<>();
-            while (seen.isEmpty()) {
-                subscriber.poll(LONG, event -> {
-                    if (event instanceof Event.Disagreement disagreement) {
-                        seen.add(disagreement);
-                    }
-                });
+        try (Publisher a = Publisher.openMember("feed", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("feed", "b", 1, LONG, CONFIG)) {
+            // A desk fetches no copy of what it has had. So it must have met b's topic, to compare what b publishes.
+            List<Object> seen = new ArrayList<>();
+            for (Publisher member : List.of(b, a, b)) {
+                int before = seen.size();
+                member.declare("signal.9").publishNumbered(Math.min(before + 1, 2), new byte[] {(byte) before});
+                while (seen.size() == before) {
+                    subscriber.poll(LONG, event -> {
+                        if (event instanceof Message message) {
+                            seen.add(message.seq());
+                        } else if (event instanceof Event.Disagreement) {
+                            seen.add(event);
+                        }
+                    });
+                }
             }
-            Publisher second = seen.get(0).publisher().equals("feed/a") ? a : b;
-            assertEquals(List.of(new Event.Disagreement(second == a ? "feed/a" : "feed/b", second.epoch(), "signal.9", 1)), seen);
+            assertEquals(List.of(1L, 2L, new Event.Disagreement("feed/b", b.epoch(), "signal.9", 2)), seen);
         }
     }
 
     @Test
     void aWatcherIsToldOfAMemberThatDiffersGoesAndReturns() throws Exception {
-        try (Publisher a = Publisher.openMember("box", "a", LONG, CONFIG);
-                Publisher b = Publisher.openMember("box", "b", LONG, CONFIG);
+        try (Publisher a = Publisher.openMember("box", "a", 1, LONG, CONFIG);
+                Publisher b = Publisher.openMember("box", "b", 1, LONG, CONFIG);
                 Watcher watcher = Watcher.open(CONFIG)) {
             a.declareState("td").putNumbered(5, "K", new byte[] {1});
             b.declareState("td").putNumbered(5, "K", new byte[] {2});
@@ -76,6 +80,34 @@ class MembersTest extends OnPrivateBus {
             while (!seen.contains(new Update.MemberBack(watch, "box/b"))) {
                 watcher.poll(LONG, seen::add);
             }
+        }
+    }
+
+    @Test
+    void skippedNumbersAreNoLossAndAFinishedRunIsClosed() throws Exception {
+        try (Publisher a = Publisher.openMember("feed", "a", 7, LONG, CONFIG)) {
+            Topic signal = a.declare("signal.9");
+            a.resumeAfter(0);
+            assertThrows(IllegalArgumentException.class, () -> a.skipTo(-1));
+            a.skipTo(1023);
+            signal.publishNumbered(1024, new byte[1]);
+            assertThrows(IllegalArgumentException.class, signal::retire);
+            signal.retireNumbered(1025);
+            a.alive();
+            a.finish();
+            List<String> seen = new ArrayList<>();
+            while (!seen.contains("closed")) {
+                subscriber.poll(LONG, event -> {
+                    if (event instanceof Message message) {
+                        seen.add(message.epoch().bits() + " " + message.seq());
+                    } else if (event instanceof Event.Retired || event instanceof Event.Loss) {
+                        seen.add(event.getClass().getSimpleName());
+                    } else if (event instanceof Event.Closed closed && closed.publisher().equals("feed")) {
+                        seen.add("closed");
+                    }
+                });
+            }
+            assertEquals(List.of("7 1024", "Retired", "closed"), seen);
         }
     }
 }
