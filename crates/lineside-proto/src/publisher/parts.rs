@@ -12,7 +12,8 @@ use super::mapping::{Map, TreePace};
 use super::max_rate::MaxRate;
 use super::member::Member;
 use super::presence::{
-    Announcer, Catalog, Digest, HeartbeatTimer, Newcomers, RateLimiter, Replies, StatusCache, Witness,
+    Announcer, Catalog, Digest, Forwarder, HeartbeatTimer, Newcomers, Opening, RateLimiter, Replies, StatusCache,
+    Witness,
 };
 use super::quiet_start::QuietStart;
 use super::receipts::Receipts;
@@ -64,6 +65,7 @@ pub struct Publisher {
     pub(super) published: Rate,
     pub(super) heartbeat_timer: HeartbeatTimer,
     pub(super) digest: Digest,
+    pub(super) forwarder: Forwarder,
     pub(super) audience: Audience,
     pub(super) receipts: Receipts,
     pub(super) status: StatusCache,
@@ -83,6 +85,7 @@ pub struct Publisher {
     pub(super) naming_turn: u64,
     pub(super) witness: Witness,
     pub(super) newcomers: Newcomers,
+    pub(super) opening: Opening,
     pub(super) other_formats: OtherFormats,
     pub(super) reminders: Vec<Membership>,
     pub(super) disagrees_until: Instant,
@@ -137,6 +140,7 @@ impl Publisher {
             tree_pace: quiet_start.is_some().then(|| TreePace::new(now, epoch)),
             quiet_start,
             digest: Digest::default(),
+            forwarder: Forwarder::new(epoch),
             audience: Audience::new(rng.random()),
             receipts: Receipts::default(),
             status: StatusCache::new(),
@@ -152,6 +156,7 @@ impl Publisher {
             roll_call: RollCall::default(),
             witness: Witness::new(now, epoch, rng.random()),
             newcomers: Newcomers::default(),
+            opening: Opening::new(now, epoch),
             other_formats: OtherFormats::new(&settings, FOREIGNER_LASTS),
             reminders: Vec::new(),
             disagrees_until: now,

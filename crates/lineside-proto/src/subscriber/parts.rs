@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::catch_up::Controller;
 use super::desk::Desk;
 use super::dormancy::Dormancy;
+use super::forwarded::Awaited;
 use super::freshness::{Hearing, Monitor, Orphans};
 use super::guard::Guard;
 use super::live::Ring;
@@ -49,6 +50,9 @@ pub struct Subscriber {
     pub(super) rests: Rests,
     /// Whether two epochs of one name were in play when names were last settled.
     pub(super) has_rivals: bool,
+    /// Whether some epoch's first hello is being held back, and whether anything has happened that could release one.
+    pub(super) holds_hellos: bool,
+    pub(super) may_greet: bool,
     pub(super) data_heard_at: Instant,
     pub(super) forgotten: Forgotten,
     pub(super) orphans: Orphans,
@@ -65,6 +69,7 @@ pub struct Subscriber {
     pub(super) standby: Standby,
     pub(super) hearsay: Hearsay,
     pub(super) hush: Hush,
+    pub(super) awaited: Vec<Awaited>,
     pub(super) blackouts: Blackouts,
     pub(super) is_hurried: bool,
     /// Events may wait for this long, or for their publishers' windows if those are longer.
@@ -96,6 +101,8 @@ impl Subscriber {
             dormancy: Dormancy::default(),
             rests: Rests::default(),
             has_rivals: false,
+            holds_hellos: false,
+            may_greet: false,
             data_heard_at: now,
             forgotten: Forgotten::default(),
             orphans: Orphans::default(),
@@ -112,6 +119,7 @@ impl Subscriber {
             standby: Standby::new(now),
             hearsay: Hearsay::default(),
             hush: Hush::new(now),
+            awaited: Vec::new(),
             blackouts: Blackouts::new(now),
             is_hurried: false,
             window: settings.window,
@@ -147,6 +155,7 @@ impl Subscriber {
                 rest: Duration::ZERO,
                 has_two_lans: false,
                 naps: false,
+                hears_heartbeats: false,
                 idle_wait: Duration::ZERO,
                 topic_room: MAX_KNOWN_TOPICS,
                 rng: ChaCha12Rng::from_seed(seed),

@@ -2,12 +2,14 @@
 
 use rand_chacha::ChaCha12Rng;
 
+use super::introduction::Introduction;
 use crate::subscriber::presence::{EarlyNames, NameLookup, Retry};
 use crate::subscriber::streams::{Locator, SnapshotRequests};
 use crate::wire::StateSummary;
 
 #[derive(Debug)]
 pub(in crate::subscriber) struct Discovery {
+    pub(super) introduction: Introduction,
     pub(super) lookup: NameLookup,
     pub(super) early_names: EarlyNames,
     pub(super) locator: Locator,
@@ -25,15 +27,15 @@ pub(in crate::subscriber) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(rng: &mut ChaCha12Rng) -> Self {
+    pub(super) fn new(introduction: Introduction, rng: &mut ChaCha12Rng) -> Self {
         let locator = Locator::new(rng);
         Self {
+            introduction,
             lookup: NameLookup::IDLE,
             early_names: EarlyNames::default(),
             questions: Retry::IDLE,
             secret: locator.secret_for_forecasts().wrapping_add(1),
             locator,
-
             state: None,
             state_topics: 0,
             keepers: 0,

@@ -214,12 +214,14 @@ fn a_backlog_keeps_its_topic_behind_until_the_application_has_read_it() {
     bus.run(ms(100));
     told(&mut bus, desk);
     bus.crash(b);
-    bus.pause(a);
+    let (publisher, now) = bus.publisher(a);
+    publisher.note_source_gone(now).unwrap();
     bus.run(ms(2000));
     let warnings = story(&mut bus, desk);
     assert!(warnings.contains(&"behind t".to_owned()), "{warnings:?}");
-    bus.resume(a);
     publish(&mut bus, a, "t", &[2, 3], false);
+    let (publisher, now) = bus.publisher(a);
+    publisher.note_alive(now);
     bus.run(ms(150));
     let is_behind = |bus: &mut Bus| {
         let (subscriber, now) = bus.subscriber(desk);
@@ -242,4 +244,40 @@ fn two_feeds_in_the_same_run_give_their_topics_different_numbers() {
         ids.extend(if let Event::Message(it) = event { Some(it.topic_id) } else { None })
     });
     assert!(ids.len() == 2 && ids[0] != ids[1], "{ids:?}");
+}
+
+#[test]
+fn a_member_that_was_born_while_the_desks_clock_stood_still_is_followed_from_its_start() {
+    // If the only older publisher had been unheard since before, nothing hints at the freeze until that is back.
+    for is_hinted in [true, false] {
+        let mut bus = Bus::new();
+        let (bystander, desk) = (bus.start_publisher("bystander"), start_desk(&mut bus, "other"));
+        bus.run(ms(1000));
+        bus.pause(bystander);
+        bus.run(ms(if is_hinted { 0 } else { 300 }));
+        bus.subscribe(desk, "t", NOW);
+        bus.net.cut(desk);
+        bus.pause(desk);
+        bus.set_drift(desk, -999_999);
+        let member = start_member(&mut bus, "feed/a");
+        for number in 1..=20 {
+            bus.run(ms(100));
+            publish(&mut bus, member, "t", &[number], false);
+        }
+
+        bus.set_drift(desk, 0);
+        bus.net.heal();
+        bus.resume(desk);
+        bus.run(ms(200));
+        if !is_hinted {
+            bus.resume(bystander);
+        }
+        bus.run(ms(3000));
+        let mut told = told(&mut bus, desk);
+        told.retain(|it| it.starts_with("t "));
+        assert_eq!(
+            told,
+            if is_hinted { messages("t", 1..=20) } else { vec!["t 20".into(), "t 1..19 Overtaken".into()] }
+        );
+    }
 }
