@@ -1,7 +1,7 @@
 //! What a desk lacks of an epoch, and the state of the requests that fetch it or give it up.
 
 use crate::Instant;
-use crate::subscriber::catch_up::CatchUp;
+use crate::subscriber::catch_up::{CatchUp, Shedding};
 use crate::subscriber::presence::Retry;
 use crate::subscriber::streams::{EdgeForecast, Stalls};
 use crate::tuning::STANDING_QUEUE;
@@ -14,9 +14,12 @@ pub(in crate::subscriber) struct Recovery {
     pub(super) message_bytes: f64,
     /// By its last heartbeat, it hears no desk's fetches.
     pub(super) is_deaf: bool,
+    /// Its last fetch was for a slight debt, which needs neither shadows nor a share of any speed.
+    pub(super) is_slight: bool,
     pub(super) fetch_ahead: Retry,
     pub(super) is_fetch_ahead_due: bool,
     pub(super) fetched_at: Instant,
+    pub(super) shedding: Shedding,
     pub(super) stalls: Stalls,
     pub(super) edge_forecast: EdgeForecast,
     pub(super) forecast_due_at: Instant,
@@ -29,9 +32,11 @@ impl Recovery {
             backlog: 0,
             message_bytes: 0.0,
             is_deaf: false,
+            is_slight: false,
             fetch_ahead: Retry::at(now),
             is_fetch_ahead_due: false,
             fetched_at: now,
+            shedding: Shedding::default(),
             stalls: Stalls::default(),
             edge_forecast: EdgeForecast::default(),
             forecast_due_at: Instant::NEVER,
