@@ -1,27 +1,51 @@
-"""Deals faults to a loaded cluster, and judges its records.
+"""Deals faults to a loaded bus, and judges its records.
 
-    python3 lib/drive.py RELEASE_DIR INCLUDE_DIR SEED [seconds=45] [rate=60000] [net=plain,key,lans,peers] [feeds=2] [overlap=0] [rest=5] [churn=3]
+    python3 lib/drive.py RELEASE_DIR INCLUDE_DIR SEED [OPTION=VALUE...]
 
-There are six sources of 340 Zipf topics each, the last `feeds` of them with two members, and eleven desks. Every host loses 1%.
-Source 0 and the first three desks have no fault. Members of a feed fail together only with overlap=1. rest=0 deals no faults."""
+Source 0 and the first three desks have no fault. The options are the fields of `Options`."""
 
+import dataclasses
 import random
 import sys
 
 sys.dont_write_bytecode = True
 from bed import *
 
-draw, options = random.Random(int(sys.argv[3])), dict(it.split("=") for it in sys.argv[4:])
-option = lambda name, default: type(default)(options.get(name, default))
-SECONDS, RATE, NET, FEEDS, REST, CHURN = (
-    option("seconds", 45),
-    option("rate", 60000),
-    option("net", "plain"),
-    option("feeds", 2),
-    option("rest", 5.0),
-    option("churn", 3.0),
-)
-SOURCES, TOPICS, MORE = option("sources", 6), option("topics", 330), option("more", 0)
+
+@dataclasses.dataclass
+class Options:
+    seconds: int = 45
+    net: str = "plain"  # Any of key, lans and peers, with commas between.
+    loss: float = 1.0  # At every host, in per cent.
+
+    sources: int = 6
+    feeds: int = 2  # How many of the sources have members.
+    members: int = 2
+    rate: int = 60000  # Messages a second from all sources, without trains.
+    topics: int = 330  # Of each source.
+    states: int = 10  # Topics of state, of each source.
+    trains: int = 20  # Messages a second on each topic that is retired within seconds. With 0 there are none.
+    spread: float = 0.0  # The plain publishers start within this many seconds.
+    runs: int = 0  # With 1, each feed begins a second run.
+    twin: int = 0  # With 1, two publishers have one name.
+
+    desks: int = 0  # Small desks, beside the usual eleven.
+    fickle: int = 0  # More desks that keep changing their subscriptions.
+    watchers: int = 0  # More watchers, of one source each.
+    churn: float = 3.0  # Changes of subscription a second.
+
+    harms: str = "kill,kill,close,pause,cut,cut,deaf,mute,flap,hang,lossy"  # Of publishers.
+    rest: float = 5.0  # The longest wait for a publisher's next fault. With 0 there are no faults.
+    every: int = 1  # Only one plain publisher in so many has faults.
+    overlap: int = 0  # With 1, the members of a feed may fail together.
+    brief: int = 0  # With 1, source 1 is killed or closed every second or so.
+    crowd: int = 0  # With 1, desks fail together.
+    more: int = 0  # With 1, publishers move, members miss part of their source, watches are renewed and keys rotate.
+
+
+draw = random.Random(int(sys.argv[3]))
+the = Options(**{k: type(getattr(Options, k))(v) for k, v in (it.split("=") for it in sys.argv[4:])})
+LENGTHS = [(-0.1, 0.7), (-0.1, 0.7), (1, 8), (1, 8), (10, 13)]
 
 
 def deal(
@@ -32,51 +56,37 @@ def deal(
     gap: float = 0,
     longest: float = 13,
     together: bool = False,
+    t: float = 2,
+    until: float = the.seconds,
 ) -> None:
-    t = 2
-    for it in clients:
-        it.homes = (
-            [it.host, bed.host(publishes=True)]
-            if MORE and isinstance(it, Publisher) and harms != "lan0" and harms != "lan1"
-            else []
-        )
+    """Gives these clients one fault after another."""
+    # A listed host with no publisher would keep a desk with `peers` waiting, so nobody moves beside one.
+    moves = the.more and "peers" not in the.net and not harms.startswith("lan")
+    homes = {it: [it.host, bed.host(publishes=True)] for it in clients if moves and isinstance(it, Publisher)}
     while rest:
         t += gap + draw.uniform(0.05, rest)
-        seconds = max(
-            0.01,
-            draw.uniform(
-                *draw.choice(
-                    [
-                        it
-                        for it in [(-0.1, 0.7), (-0.1, 0.7), (1, 8), (1, 8), (10, 13)]
-                        if it[1] <= min(longest, option("longest", 13.0))
-                    ]
-                )
-            ),
-        )
+        seconds = max(0.01, draw.uniform(*draw.choice([it for it in LENGTHS if it[1] <= longest])))
         client, kind = draw.choice(clients), draw.choice(harms.split())
-        if t > SECONDS - 4:
+        if t > until - 4:
             return
-        if t + seconds < SECONDS - 2:
-            restart = (
-                {}
-                if kind not in ("kill", "close")
-                else dict(rewind=draw.choice([0, 3]))
-                if isinstance(client, Desk)
-                else dict(back=draw.choice([0, 0, 300] + [3000] * MORE))
-            )
-            if MORE and restart and isinstance(client, Publisher):
-                restart["host"] = draw.choice(client.homes)
-            for it in [it for it in clients if draw.random() < 0.8] if together else [client]:
-                bed.fault(it, kind, t, seconds / 10 if kind == "skip" else seconds, **restart)
-            t += seconds
+        if t + seconds >= until - 2:
+            continue
+        restart = {}
+        if kind in ("kill", "close") and isinstance(client, Desk):
+            restart = dict(rewind=draw.choice([0, 3]))
+        elif kind in ("kill", "close"):
+            restart = dict(back=draw.choice([0, 0, 300] + [3000] * the.more))
+            if client in homes:
+                restart["host"] = draw.choice(homes[client])
+        for it in [it for it in clients if draw.random() < 0.8] if together else [client]:
+            bed.fault(it, kind, t, seconds / 10 if kind == "skip" else seconds, **restart)
+        t += seconds
 
 
 def pattern() -> tuple[int, int]:
     """Popular topics are wanted most."""
-    return draw.choice([*range(SOURCES + option("twin", 0)), ANY_SOURCE]), min(
-        TOPICS - 1, int(TOPICS ** draw.random()) - 1
-    )
+    source = draw.choice([*range(the.sources + the.twin), ANY_SOURCE])
+    return source, min(the.topics - 1, int(the.topics ** draw.random()) - 1)
 
 
 def churn(bed: Bed, desk: Desk) -> None:
@@ -84,69 +94,72 @@ def churn(bed: Bed, desk: Desk) -> None:
     dropped = []
 
     def change(roll: float, choice: float, new: tuple[int, int], rewind: float) -> None:
-        if desk.process and roll < 0.5 and desk.held:
+        if not desk.process:
+            return
+        if roll < 0.5 and desk.held:
             slot = sorted(desk.held)[-1 if roll < 0.15 else int(choice * len(desk.held))]
-            dropped.append(desk.held[slot]), desk.unsubscribe(slot)
-        elif desk.process:
-            desk.subscribe(
-                dropped.pop() if roll < 0.8 and dropped else (new[0] % SOURCES, ANY_NUMBER) if roll > 0.99 else new,
-                rewind,
-            )
+            dropped.append(desk.held[slot])
+            desk.unsubscribe(slot)
+        elif roll < 0.8 and dropped:
+            desk.subscribe(dropped.pop(), rewind)
+        else:
+            desk.subscribe((new[0] % the.sources, ANY_NUMBER) if roll > 0.99 else new, rewind)
 
-    for n in range(int((SECONDS - 3) * CHURN)):
-        bed.at(
-            2 + (n + draw.random()) / CHURN,
-            lambda a=(draw.random(), draw.random(), pattern(), draw.choice([0, 0, 0, 0.5, 3])): change(*a),
-        )
+    for n in range(int((the.seconds - 3) * the.churn)):
+        t = 2 + (n + draw.random()) / the.churn
+        bed.at(t, lambda a=(draw.random(), draw.random(), pattern(), draw.choice([0, 0, 0, 0.5, 3])): change(*a))
 
 
-def scene() -> list[str]:
-    if option("large", 0):
-        os.environ["LARGE"] = "1"
-    bed = Bed(lans=1 + ("lans" in NET), key="key" in NET, loss=option("loss", 1.0))
-    load = dict(
-        rate=RATE // SOURCES,
-        topics=TOPICS,
-        states=option("states", 10),
-        trains=option("trains", 1),
-        surge=option("surge", 1),
-    )
-    harms = (
-        option("harms", "kill,kill,close,pause,cut,cut,deaf,mute,flap,hang,lossy").replace(",", " ") + " down" * MORE
-    )
-    for source in range(SOURCES):
-        if source < SOURCES - FEEDS:
-            is_brief = source == 1 and option("brief", 0)  # It is killed or closed every second or so.
-            deal(
-                bed,
-                [bed.publisher(source, **load)],
-                "kill kill close" if is_brief else harms,
-                2 if is_brief else REST * bool(source),
-                longest=0.7 if is_brief else 13,
-            )
-            continue
-        members = [
-            bed.publisher(source, it, lag=draw.choice([0, 0, 5, 40] + [150] * MORE), **load)
-            for it in range(1, 1 + option("members", 2))
+def add_feed(bed: Bed, source: int, load: dict, harms: str) -> None:
+    skips = the.more and source == the.sources - 1
+    load = load | dict(sparse=draw.randrange(2))
+    if skips:  # A member with state may miss nothing.
+        load, harms = load | dict(states=0), harms + " skip skip"
+    runs = [(0.3, the.seconds, {})]
+    if the.runs:
+        change = round(draw.uniform(12, the.seconds - 12), 3)
+        edge = round((change + ORIGIN) * 1000)
+        runs = [
+            (0.3, change + 1.9, dict(ends=edge, finishes=draw.choice([0, 1, 1]))),
+            (change + 0.3, the.seconds, dict(run=2, begins=edge, first=1, back=3000)),
         ]
-        for group in [[it] for it in members] if option("overlap", 0) else [members]:
-            deal(
-                bed,
-                group,
-                harms + " skip skip" * (MORE and not load["states"] and not load["trains"]),
-                REST,
-                gap=0 if option("overlap", 0) else 2,
-            )
-    if option("twin", 0):
-        deal(bed, [bed.publisher(SOURCES, **load | dict(states=0, trains=0, rate=RATE // 12))], "cut mute", 8)
-        bed.publisher(
-            SOURCES, at=draw.uniform(5, SECONDS - 15), name="twin", **load | dict(states=0, trains=0, rate=RATE // 12)
-        )
+    hosts = [bed.host(publishes=True) for _ in range(the.members)]
+    for start, until, run in runs:
+        members = []
+        for member, host in enumerate(hosts, 1):
+            at, lag = start + draw.uniform(0, 0.3), draw.choice([0, 0, 5, 40] + [150] * the.more)
+            name = f"p{source}{' abc'[member]}{run.get('run', '')}"
+            members.append(bed.publisher(source, member, at, name, host, lag=lag, **load | run))
+        for group in [[it] for it in members] if the.overlap else [members]:
+            deal(bed, group, harms, the.rest, gap=0 if the.overlap else 2, t=start + 1.7, until=until)
+
+
+def add_publishers(bed: Bed) -> None:
+    load = dict(rate=the.rate // the.sources, topics=the.topics, states=the.states, surge=1)
+    load |= dict(trains=int(the.trains > 0), train_rate=the.trains)
+    harms = the.harms.replace(",", " ") + " down" * the.more
+    for source in range(the.sources - the.feeds):
+        start = 0.3 + draw.random() * the.spread
+        publisher = bed.publisher(source, at=start, **load)
+        if source == 1 and the.brief:
+            deal(bed, [publisher], "kill kill close", 2, longest=0.7, t=start + 1.7)
+        else:
+            deal(bed, [publisher], harms, the.rest * (source > 0 and source % the.every == 0), t=start + 1.7)
+    for source in range(the.sources - the.feeds, the.sources):
+        add_feed(bed, source, load, harms)
+    if the.twin:
+        load |= dict(states=0, trains=0, rate=the.rate // 12)
+        deal(bed, [bed.publisher(the.sources, **load)], "cut mute", 8)
+        bed.publisher(the.sources, at=draw.uniform(5, the.seconds - 15), name="twin", **load)
+
+
+def add_desks(bed: Bed) -> None:
     some = lambda: sorted({pattern() for _ in range(150)})
-    few = lambda: sorted({(draw.randrange(SOURCES), pattern()[1]) for _ in range(30)})
-    wild = lambda: [(it, ANY_NUMBER) for it in draw.sample(range(SOURCES), 2)]
-    peers, everyone = "peers" in NET, range(SOURCES)
-    bed.desk(), bed.desk("watch", everyone)
+    few = lambda: sorted({(draw.randrange(the.sources), pattern()[1]) for _ in range(30)})
+    wild = lambda: [(it, ANY_NUMBER) for it in draw.sample(range(the.sources), 2)]
+    peers, with_state = "peers" in the.net, range(the.sources - bool(the.more and the.feeds))
+    bed.desk()
+    bed.desk("watch", with_state)
     churn(bed, bed.desk(wants=few(), peers=peers))
     faulty = [
         bed.desk(wants=wild(), peers=peers),
@@ -155,36 +168,40 @@ def scene() -> list[str]:
         bed.desk(wants=few() + wild()[:1]),
         bed.desk(wants=wild(), max_age=draw.choice([0, 0, 500])),
         bed.desk("watch", [], peers=peers),
-        bed.desk("map", everyone),
+        bed.desk("map", with_state),
     ]
     bed.desk(wants=some(), host=faulty[1].host)
-    faulty += (
-        fickle := [bed.desk(wants=few(), max_age=draw.choice([0, 0, 0, 1000])) for _ in range(option("fickle", 0))]
-    )
-    for group in [faulty] if option("crowd", 0) else [[it] for it in faulty]:
-        harms = (
-            "kill pause pause cut cut deaf mute flap hang slow lossy"
-            + " down" * MORE
-            + " nomc" * all("peers" not in it.settings for it in group)
-        )
-        deal(bed, group, harms, REST * (0.7 if option("crowd", 0) else 1.5), together=option("crowd", 0))
+    fickle = [bed.desk(wants=few(), max_age=draw.choice([0, 0, 0, 1000])) for _ in range(the.fickle)]
+    faulty += fickle + [bed.desk("watch", [with_state[-1 - n % len(with_state)]]) for n in range(the.watchers)]
+    for n in range(0, the.desks, 4):  # Four share a host, and every third such host has faults.
+        host = bed.host()
+        small = [bed.desk(wants=few()[::4], host=host) for _ in range(min(4, the.desks - n))]
+        faulty += small[:1] * (n % 12 == 0)
+    for group in [faulty] if the.crowd else [[it] for it in faulty]:
+        harms = "kill pause pause cut cut deaf mute flap hang slow lossy" + " down" * the.more
+        harms += " nomc" * all("peers" not in it.settings for it in group)
+        deal(bed, group, harms, the.rest * (0.7 if the.crowd else 1.5), together=bool(the.crowd))
     for desk in faulty[2:4] + fickle:
         churn(bed, desk)
-    for desk in [it for it in faulty if it.kind != "sub"] * MORE:
+    for desk in [it for it in faulty if it.kind != "sub"] * the.more:
         for _ in range(12):
-            bed.at(draw.uniform(2, SECONDS - 2), desk.watch)
-    for t, step in [(5, "add"), (21, "promote"), (37, "retire")] * (MORE and "key" in NET):
+            bed.at(draw.uniform(2, the.seconds - 2), desk.watch)
+
+
+def scene() -> list[str]:
+    bed = Bed(lans=1 + ("lans" in the.net), key="key" in the.net, loss=the.loss)
+    add_publishers(bed)
+    add_desks(bed)
+    for t, step in [(5, "add"), (21, "promote"), (37, "retire")] * (the.more and "key" in the.net):
         bed.at(t, lambda step=step: bed.keygen("--rotate", step))
     if bed.lans > 1:
         lan = f"lan{draw.randrange(2)}"
         for client in {it.host: it for it in bed.clients.values()}.values():
-            deal(bed, [client], lan, REST * 3)
-    rules = bed.run(SECONDS)
-    count = lambda *names: sum(rules.get(it, [0])[0] for it in names)
-    print(
-        f"{count('publish-waited-or-failed')} published, {count('order', 'order/feed')} delivered, {count('change-order', 'change-order/feed')} changes"
-    )
+            deal(bed, [client], lan, the.rest * 3)
+    rules = bed.run(the.seconds)
+    count = lambda name: sum(rules.get(it, [0])[0] for it in (name, name + "/feed"))
+    print(f"{count('publish-waited-or-failed')} published, {count('order')} delivered, {count('change-order')} changes")
     return bed.breaches()
 
 
-main(scene, limit=SECONDS + 200)
+main(scene, limit=the.seconds + 200)

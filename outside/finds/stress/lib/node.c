@@ -1,11 +1,14 @@
 /* One client of the public C interface, which takes commands on standard input and records all that it does (rec.h).
  *
- *   node FILE pub source=N member=0|1|2 life=N origin=NS rate=N topics=N states=N trains=0|1 surge=0|1 lag=MS back=MS
+ *   node FILE pub source=N member=0|1|2|3 life=N origin=NS rate=N topics=N states=N trains=0|1 train_rate=N surge=0|1 lag=MS back=MS
+ *                 run=N begins=MS ends=MS first=N finishes=0|1 sparse=0|1
+ *   node FILE log ...    with a member's options: records its source's whole run at once, and publishes nothing
  *   node FILE sub | watch | map | canary
  *
- * Message n of a topic is due at a time that follows from the origin, so members agree (source.h). Topics' rates follow Zipf's law. */
+ * Message n of a topic is due at a time that follows from the origin, so members agree. Topics' rates follow Zipf's law.
+ * A run lasts from `begins` to `ends` after the origin, and its numbers begin above `first`. With `sparse`, it leaves some unused. */
 #define _GNU_SOURCE
-#include "source.h"
+#include "rec.h"
 #include <fcntl.h>
 #include <lineside.h>
 #include <poll.h>
@@ -20,7 +23,7 @@
 #define N(i) (w[i] ? strtoul(w[i], 0, 10) : 0)
 
 static Rec *out;
-static char *w[16], **arguments;
+static char *w[64], **arguments;
 static uint8_t buffer[1 << 20];
 static int has_large_messages; /* with LARGE in the environment, one in 1,000 has up to 300 kB */
 
@@ -32,7 +35,7 @@ static long option(const char *name) {
     return 0;
 }
 static int command(int wait_ms) {
-    static char input[1 << 16], line[256];
+    static char input[1 << 16], line[1024];
     static size_t held;
     char *stop = memchr(input, '\n', held);
     if (!stop) {
@@ -44,7 +47,7 @@ static int command(int wait_ms) {
     }
     *stop++ = 0, strcpy(line, input), held -= stop - input, memmove(input, stop, held), memset(w, 0, sizeof w);
     int count = 0;
-    for (char *word = strtok(line, " "); word && count < 15; word = strtok(0, " ")) w[count++] = word;
+    for (char *word = strtok(line, " "); word && count < 63; word = strtok(0, " ")) w[count++] = word;
     return count;
 }
 static size_t fill(uint32_t topic, u64 n, u64 life) {
@@ -69,99 +72,129 @@ static uint8_t who_is(lineside_text name) { /* source << 2 | member */
     return source << 2 | (at < end ? *at - 'a' + 1 : 0);
 }
 
-static uint64_t epoch_of(u64 epoch, uint8_t who) { return epoch == 1 ? (who + 1) << 20 : epoch; } /* All feeds are in run 1. */
-
-static struct topic topics[4096]; /* in the order of their numbers */
-static struct shape shape;
-static int topic_count, member;
-static u64 life;
+static struct topic { uint32_t code, id; double rate, phase; u64 n, first, last, begins; } topics[4096];
+static int topic_count, member, source, is_log;
+static int is_reading; /* A member works out its source's log from the origin, and publishes only the part that it reads. */
+static u64 life, origin, position, next_train;
 static lineside_publisher *publisher;
 
-static int change(struct topic *t, u64 number, int k, u64 value, u64 *seq) {
+static int change(struct topic *t, int k, u64 value, u64 *seq) {
     char key[8];
     size_t size = fill(t->code, value, life);
     sprintf(key, "%d", k);
-    if (!value) return member ? lineside_delete_numbered(publisher, t->id, number, key) : lineside_delete(publisher, t->id, key, seq);
-    return member ? lineside_put_numbered(publisher, t->id, number, key, buffer, size) : lineside_put(publisher, t->id, key, buffer, size, seq);
-}
-static u64 go_to(struct topic *t, u64 due, u64 n) {
-    u64 number = number_of(&shape, due, t->code, n);
-    if (member) must(lineside_skip_to(publisher, number - 1));
-    return number;
+    if (!value) return member ? lineside_delete_numbered(publisher, t->id, position, key) : lineside_delete(publisher, t->id, key, seq);
+    return member ? lineside_put_numbered(publisher, t->id, position, key, buffer, size) : lineside_put(publisher, t->id, key, buffer, size, seq);
 }
 static void emit(struct topic *t, u64 due) {
-    u64 n = ++t->n, number = go_to(t, due, n), seq = number;
-    Rec *r = note(PUBLISH, (Rec){now(), due, n, .topic = t->code});
+    u64 n = ++t->n, seq = ++position;
+    if (!is_reading) return;
+    Rec *r = note(PUBLISH, (Rec){now(), due, n, .c = seq, .topic = t->code});
+    if (is_log) return;
     size_t size = keeps_state(t->code) ? 0 : fill(t->code, n, life);
-    r->flag = -(keeps_state(t->code) ? change(t, number, key_of(n), deletes(n) ? 0 : n, &seq)
-                : member ? lineside_publish_numbered(publisher, t->id, number, buffer, size) : lineside_publish(publisher, t->id, buffer, size, &seq));
-    r->c = seq, __atomic_store_n(&r->b, now(), __ATOMIC_RELEASE);
+    r->flag = -(keeps_state(t->code) ? change(t, key_of(n), deletes(n) ? 0 : n, &seq)
+                : member ? lineside_publish_numbered(publisher, t->id, position, buffer, size) : lineside_publish(publisher, t->id, buffer, size, &seq));
+    r->c = member ? position : seq, __atomic_store_n(&r->b, now(), __ATOMIC_RELEASE);
 }
 static void retire(struct topic *t, u64 due) {
-    u64 number = go_to(t, due, t->n + 1);
-    note(RETIRE, (Rec){now(), .a = t->n, .topic = t->code});
-    must(member ? lineside_retire_numbered(publisher, t->id, number) : lineside_retire(publisher, t->id));
-    memmove(t, t + 1, (topics + --topic_count - t) * sizeof *t);
+    position++;
+    if (!is_reading) return;
+    Rec *r = note(RETIRE, (Rec){now(), due, .c = position, .topic = t->code});
+    if (!is_log) must(member ? lineside_retire_numbered(publisher, t->id, position) : lineside_retire(publisher, t->id));
+    __atomic_store_n(&r->b, now(), __ATOMIC_RELEASE);
 }
-static void declare(struct topic *t, u64 from) {
+static u64 due_by(struct topic *t, u64 when) { /* With `surge`, the feed is trebled for 0.4 s in every 7. */
+    static long surge = -1;
+    if (surge < 0) surge = option("surge");
+    if (t->last) { u64 n = t->first + (when < t->begins ? 0 : (when - t->begins) * t->rate / SEC); return n < t->last ? n : t->last; }
+    u64 x = when - origin, part = x % (7 * SEC);
+    if (surge) x += 2 * (x / (7 * SEC) * 400 * MS + (part > 6600 * MS ? part - 6600 * MS : 0));
+    return x * t->rate / SEC + t->phase;
+}
+static void declare(struct topic *t) {
     char name[32];
     u64 values[KEYS], seq = 0, began = now();
-    if (member || !shares_stream(t->code)) must((keeps_state(t->code) ? lineside_declare_state : lineside_declare)(publisher, name_of(t->code, name), &t->id));
-    note(DECLARE, (Rec){began, .topic = t->code});
-    t->n = due_by(&shape, t, from);
-    if (!keeps_state(t->code)) return;
+    if (!is_log && (member || !shares_stream(t->code))) must((keeps_state(t->code) ? lineside_declare_state : lineside_declare)(publisher, name_of(t->code, name), &t->id));
+    note(DECLARE, (Rec){began, .a = t->n, .topic = t->code});
+    if (is_log || !keeps_state(t->code)) return;
     state_after(t->n, values);
-    for (int k = 0; k < KEYS; k++) if (values[k]) must(change(t, end_of_tick(&shape, from), k, values[k], &seq));
+    for (int k = 0; k < KEYS; k++) if (values[k]) must(change(t, k, values[k], &seq));
     note(LOAD, (Rec){began, .a = t->n, .c = seq, .topic = t->code});
+}
+static void add_zipf(int first, int count, double rate) {
+    double sum = 0;
+    for (int i = 1; i <= count; i++) sum += 1.0 / i;
+    for (int i = 0; i < count; i++) topics[topic_count++] = (struct topic){source << 16 | (first + i), 0, rate / sum / (i + 1), mix(first + i) % 1000 / 1000.0};
+}
+/* Reads the source up to `cursor`. A train sends `train_rate` messages a second for 0.2 to 3.2 s, and is then retired. A feed uses the names of trains without state again, after 4.5 or 20.7 s. */
+static void advance(u64 cursor) {
+    static long trains = -1, states, sparse;
+    if (trains < 0) trains = option("trains") * option("train_rate"), states = option("states"), sparse = option("sparse");
+    for (; trains && origin + next_train * 300 * MS <= cursor; next_train++) {
+        u64 train = next_train, name = FIRST_TRAIN + (!member || keeps_state(FIRST_TRAIN + train) ? train : train % 3 ? train % 69 : train % 15);
+        u64 first = member && !keeps_state(name) ? train * 400 : 0;
+        if (!states && keeps_state(name)) continue;
+        topics[topic_count++] = (struct topic){source << 16 | name, 0, trains, 0, first, first, first + (20 + mix(train * 8 + source) % 300) * trains / 100, origin + train * 300 * MS};
+        if (is_reading) declare(topics + topic_count - 1);
+    }
+    for (struct topic *t = topics; t < topics + topic_count; t++) {
+        for (u64 due = due_by(t, cursor); t->n < due;) emit(t, cursor);
+        if (t->last && t->n == t->last) retire(t, cursor), *t-- = topics[--topic_count];
+    }
+    if (member && sparse && mix(cursor) % 8 == 0 && (position += 1 + mix(cursor) / 8 % 50, is_reading) && !is_log) must(lineside_skip_to(publisher, position));
+}
+static void leave(void) {
+    lineside_receipt receipt = {0};
+    note(CLOSING, (Rec){now()});
+    int status = lineside_publisher_close_with_receipt(publisher, &receipt);
+    note(DONE, (Rec){now(), receipt.unheard, -status, receipt.confirmed, receipt.lost}), exit(0);
 }
 static void publish(void) {
     char name[8], letter[2] = {0}, names[5][32];
-    u64 epoch, lag = option("lag") * MS, said = 0, train = 0, stops = -1, misses_until = 0, trains = option("trains");
-    shape = (struct shape){option("origin"), option("source"), option("rate"), option("topics"), option("states"), option("surge")};
-    member = option("member"), life = member ? 0 : option("life");
-    sprintf(name, "p%lu", shape.source), letter[0] = 'a' + member - 1;
+    u64 epoch, lag = option("lag") * MS, said = 0, stops = -1, skips_to = 0, states = option("states");
+    member = option("member"), source = option("source"), life = member ? 0 : option("life"), origin = option("origin");
+    u64 begins = origin + option("begins") * MS, ends = option("ends") ? origin + option("ends") * MS : -1ul, cursor = origin;
+    u64 from = is_log ? begins : now() - lag - option("back") * MS;
+    sprintf(name, "p%d", source), letter[0] = 'a' + member - 1;
+    add_zipf(0, option("topics"), option("rate") * (states ? 0.85 : 1)), add_zipf(FIRST_STATE, states, option("rate") * 0.15);
+    if (!member) advance(cursor = from);
+    while (member && cursor < ends && (cursor < from || cursor < begins)) if (advance(cursor += MS), cursor == begins) position = option("first");
+    if (is_log) {
+        note(OPEN, (Rec){now()}), is_reading = 1;
+        for (int i = 0; i < topic_count; i++) declare(topics + i);
+        while (cursor < ends) advance(cursor += MS);
+        exit(0);
+    }
     u64 began = now();
-    must(member ? lineside_publisher_open_member(0, name, letter, 1, 500 * MS, &publisher) : lineside_publisher_open(0, name, &publisher));
-    lineside_publisher_epoch(publisher, &epoch), note(OPEN, (Rec){now(), epoch, began});
-    note(SHAPE, (Rec){now(), shape.origin, shape.rate, shape.topics, shape.states, .flag = shape.surge});
-    for (int i = 0; i < shape.topics; i++) topics[topic_count++] = topic_of(&shape, i);
-    for (int i = 0; i < shape.states; i++) topics[topic_count++] = topic_of(&shape, FIRST_STATE + i);
-    if (!member && shape.topics >= 9) {
+    must(member ? lineside_publisher_open_member(0, name, letter, option("run"), 500 * MS, &publisher) : lineside_publisher_open(0, name, &publisher));
+    lineside_publisher_epoch(publisher, &epoch), note(OPEN, (Rec){now(), epoch, began, option("run"), position});
+    if (member && cursor == begins && position) must(lineside_resume_after(publisher, 0)), must(lineside_skip_to(publisher, position));
+    else if (member) must(lineside_resume_after(publisher, position));
+    if (!member && option("topics") >= 9) {
         uint32_t ids[4];
         const char *shared[4];
         for (int i = 0; i < 4; i++) shared[i] = name_of(topics[5 + i].code, names[i]);
-        must(lineside_declare_stream(publisher, name_of(shape.source << 16 | SHARED_STREAM, names[4]), shared, 4, ids));
+        must(lineside_declare_stream(publisher, name_of(source << 16 | SHARED_STREAM, names[4]), shared, 4, ids));
         for (int i = 0; i < 4; i++) topics[5 + i].id = ids[i];
     }
-    u64 cursor = shape.origin + (now() - lag - option("back") * MS - shape.origin) / MS * MS;
-    if (member) must(lineside_resume_after(publisher, end_of_tick(&shape, cursor)));
-    for (int i = 0; i < topic_count; i++) declare(topics + i, cursor);
-    for (int is_first = 1;; is_first = 0) {
-        for (int wait = cursor + lag + MS > now() || cursor > stops; command(wait); wait = 0) {
+    for (int i = 0; i < topic_count; i++) declare(topics + i);
+    if (states || !member) must(lineside_mark_complete(publisher)), note(COMPLETE, (Rec){now()});
+    is_reading = 1;
+    for (;;) {
+        for (int wait = 4 * (cursor + lag + MS > now() || cursor > stops); command(wait); wait = 0) {
             if (IS("stop")) stops = N(1);
             if (IS("hang")) usleep(N(1) * 1000);
-            if (IS("skip")) misses_until = cursor + N(1) * MS; /* Only one without state may. */
-            if (IS("close")) { note(CLOSING, (Rec){now()}); int status = lineside_publisher_close(publisher); note(DONE, (Rec){now(), .a = -status}), exit(0); }
+            if (IS("skip") && member && !states) skips_to = cursor + N(1) * MS, is_reading = 0;
+            if (IS("close")) leave();
         }
-        for (int step = 0; step < 20 && (is_first || cursor + lag + MS <= now()) && cursor <= stops; step++) {
-            for (; trains && shape.origin + train * 300 * MS <= cursor; train++) {
-                struct topic t = topic_of(&shape, FIRST_TRAIN + train);
-                if (due_by(&shape, &t, cursor) < t.last) topics[topic_count] = t, declare(topics + topic_count++, is_first ? cursor : 0);
-            }
-            if (is_first) {
-                if (!member || shape.states || trains) must(lineside_mark_complete(publisher));
-                note(COMPLETE, (Rec){now()});
-                break;
-            }
-            cursor += MS;
-            for (struct topic *t = topics; t < topics + topic_count; t++) {
-                if (cursor <= misses_until) t->n = due_by(&shape, t, cursor);
-                for (u64 due = due_by(&shape, t, cursor); t->n < due;) emit(t, cursor);
-                if (t->last && t->n == t->last) retire(t--, cursor);
-            }
-            if (member) must((cursor <= misses_until ? lineside_resume_after : lineside_skip_to)(publisher, end_of_tick(&shape, cursor)));
+        for (int step = 0; step < 20 && cursor + lag + MS <= now() && cursor <= stops && cursor < ends; step++) {
+            advance(cursor += MS);
+            if (is_reading || cursor < skips_to) continue;
+            is_reading = 1;
+            for (int i = 0; i < topic_count; i++) if (topics[i].last) declare(topics + i);
+            must(lineside_resume_after(publisher, position));
         }
-        if (member && (cursor + lag + 50 * MS > now() || cursor > stops) && now() - said > 10 * MS) said = now(), lineside_alive(publisher);
+        if (cursor >= ends) { if (option("finishes") && is_reading) note(FINISH, (Rec){now()}), must(lineside_finish(publisher)); leave(); }
+        if (member && is_reading && (cursor + lag + 50 * MS > now() || cursor > stops) && now() - said > 10 * MS) said = now(), lineside_alive(publisher);
     }
 }
 
@@ -199,12 +232,9 @@ static void subscribe(void) {
         size_t count;
         began = now(), must(lineside_next(s, &e, 10 * MS, &count));
         u64 t = now(), n = 0, life = 0;
-        int is_of_feed = count && e.epoch == 1;
-        if (count) e.epoch = epoch_of(e.epoch, who_is(e.publisher));
         if (count && e.kind == MESSAGE) { /* A payload's number and life go in the top of `a`. */
             uint32_t topic = code_of(e.topic);
             int wrong = is_wrong(topic, e.payload, e.payload_size, &n, &life);
-            if (is_of_feed) wrong |= (e.seq >> COUNT_BITS & 0x1fff) != (topic & 0xffff), e.seq &= COUNT_MASK;
             note(MESSAGE, (Rec){t, e.epoch, e.seq | n << 27 | life << 54, e.published_ns, began, topic, 0, who_is(e.publisher), wrong});
         } else if (count) note(e.kind, (Rec){t, e.epoch, e.seq, e.kind == LOSS ? e.last_seq : e.lag_ns, code_of(e.topic), code_of(e.kind == LOSS ? e.stream : e.topic), 0, who_is(e.publisher), e.cause});
         if ((!count || e.kind == MESSAGE) && t - ticked > 20 * MS) note(TICK, (Rec){ticked = t, 0, began});
@@ -217,7 +247,7 @@ static void on_update(void *unused, const lineside_update *u) {
     uint32_t topic = code_of(u->topic);
     u64 n = 0, life = 0;
     int flag = u->kind == LINESIDE_PUT ? is_wrong(topic, u->value, u->value_size, &n, &life) : u->cause;
-    note(UPDATE + u->kind, (Rec){now(), epoch_of(u->epoch, who_is(u->publisher)), u->seq, n, number(&key, key + u->key.size), topic, 0, who_is(u->publisher), flag});
+    note(UPDATE + u->kind, (Rec){now(), u->epoch, u->seq, n, number(&key, key + u->key.size), topic, 0, who_is(u->publisher), flag});
 }
 static void watch(int is_map) {
     lineside_watcher *watcher = 0;
@@ -228,9 +258,11 @@ static void watch(int is_map) {
         for (int count; (count = command(0));) {
             const char *const *names = (const char *const *)w + 1;
             u64 expected = 0;
-            for (int i = 1; i < count; i++) expected |= 1 << atoi(w[i] + 1);
+            for (int i = 1; i < count; i++) expected |= 1ul << atoi(w[i] + 1);
             if (IS("watch") && watching) must(is_map ? lineside_map_unwatch(map, id) : lineside_unwatch(watcher, id));
-            if (IS("watch")) must(is_map ? lineside_map_watch(map, "s.>", names, count - 1, &id) : lineside_watch(watcher, "s.>", names, count - 1, &id)), watching = 1, note(WATCH, (Rec){now(), .a = expected});
+            char pattern[32] = "s.>"; /* A watch of one publisher takes only its topics. */
+            if (IS("watch") && count == 2) sprintf(pattern, "s.%s.>", w[1] + 1);
+            if (IS("watch")) must(is_map ? lineside_map_watch(map, pattern, names, count - 1, &id) : lineside_watch(watcher, pattern, names, count - 1, &id)), watching = 1, note(WATCH, (Rec){now(), .a = expected});
             if (IS("slow")) slow = N(1) * 100;
             if (IS("hang")) usleep(N(1) * 1000);
         }
@@ -240,6 +272,8 @@ static void watch(int is_map) {
             note(TICK, (Rec){ticked = now(), 0, began});
             must(is_map ? lineside_map_status(map, id, 0, &s) : lineside_watcher_status(watcher, id, &s));
             note(STATUS, (Rec){now(), 0, ticked, s.is_complete, s.is_fresh});
+            static char waited_for[256];
+            if (strcmp(waited_for, s.waiting_for)) fprintf(stderr, "%lu waiting for: %s\n", ticked / MS, strcpy(waited_for, s.waiting_for));
         }
         if (slow || is_map) usleep(slow ?: 40000);
     }
@@ -249,7 +283,7 @@ int main(int count, char **v) {
     int file = open(v[1], O_RDWR | O_CREAT, 0644);
     if (file < 0 || ftruncate(file, ROOM) || (out = mmap(0, ROOM, PROT_WRITE, MAP_SHARED, file, 0)) == MAP_FAILED) return 9;
     arguments = v + 3, has_large_messages = getenv("LARGE") != 0;
-    if (!strcmp(v[2], "pub")) publish();
+    if ((is_log = !strcmp(v[2], "log")) || !strcmp(v[2], "pub")) publish();
     if (!strcmp(v[2], "sub")) subscribe();
     if (strcmp(v[2], "canary")) watch(!strcmp(v[2], "map"));
     for (u64 t = now(); command(5), 1; t = now()) if (now() - t > 15 * MS) note(NOISE, (Rec){now(), .a = now() - t - 5 * MS});

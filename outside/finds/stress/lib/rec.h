@@ -1,8 +1,10 @@
 /* The record that every client keeps, in a mapped file that outlives SIGKILL. Times are CLOCK_BOOTTIME in ns.
  *
  * kind         t            epoch    a           b          c          flag
+ * OPEN         returned     epoch    call began  run        position
  * PUBLISH      call began   when due number      returned   seq        status
- * SHAPE                     origin   rate        topics     states     surge
+ * RETIRE       call began   when due             returned   seq
+ * DONE         returned     unheard  status      confirmed  lost
  * LOAD         call began            number                 last seq
  * 1 to 23      handed over  epoch    seq         see below  see below  cause, or 1 if a payload is wrong
  *     message: b is its published_ns, c is when the poll began.   loss: b is last_seq, c is the topic or NONE
@@ -10,14 +12,14 @@
  * TICK         poll ended            poll began
  * UPDATE + k   handed over  epoch    seq         value      key        cause, or 1 if a value is wrong
  *
+ * `number` counts a topic's events, and a feed's `seq` is the position in its run.
  * A topic is source << 16 | number, and is called m.SOURCE.NUMBER, or s.SOURCE.NUMBER if it keeps state. */
-#pragma once
 #include <stdint.h>
 typedef uint64_t u64;
 typedef struct { u64 t, epoch, a, b, c; uint32_t topic; uint16_t kind; uint8_t who, flag; } Rec;
 enum { MESSAGE = 1, LOSS, NEW_EPOCH, SILENT, BACK, CLOSED, CONFLICT, BEHIND, CURRENT, DEAF, HEARING, UNICAST, OVER_BUDGET, MULTICAST, BLACKOUT,
        OTHER_FORMAT, PATH_DOWN, PATH_UP, SPARE_LOST, SPARE_BACK, DISAGREEMENT, REFUSED, RETIRED,
-       OPEN = 30, PUBLISH, LOAD, DECLARE, RETIRE, COMPLETE, CLOSING, DONE, SUB, UNSUB, TICK, STATUS, WATCH, FAILED, NOISE, SHAPE, UPDATE = 50 };
+       OPEN = 30, PUBLISH, LOAD, DECLARE, RETIRE, COMPLETE, CLOSING, DONE, SUB, UNSUB, TICK, STATUS, WATCH, FAILED, NOISE, FINISH, UPDATE = 50 };
 enum { PUT = UPDATE + 1, DELETE, IN_STEP, OUT_OF_DATE, REMOVED, STALE, FRESH, SYNCED, UNSYNCED, UNREADABLE, MEMBER_LOST, MEMBER_BACK, MEMBER_DIFFERS };
 enum { FIRST_STATE = 900, SHARED_STREAM = 999, FIRST_TRAIN = 1000, KEYS = 100, ANY_SOURCE = 255, ANY_NUMBER = 0xffff };
 #define STAR 0xffffffffu
