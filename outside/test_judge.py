@@ -12,7 +12,7 @@ from exercise import judge_exercise
 from judge import *
 from scenes import LOAD, PLOT
 
-T0, STAR, ALL, EXPIRED, GONE = 10**12, 0xFFFF, 255, 1, 2
+T0, STAR, ALL, EXPIRED, GONE, OVERTAKEN = 10**12, 0xFFFF, 255, 1, 2, 5
 Event = collections.namedtuple("Event", "t kind epoch topic seq x y flag", defaults=[0] * 6)
 
 
@@ -169,6 +169,25 @@ def test_only_a_rewind_to_a_crash_repeats_its_notice(s: Story, rewind: float, no
     for _ in range(notices):
         s.leave_open(7.01, 0, 45)
     assert bool(s.broken() & {"epoch", "order"}) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("open_from", "rewind", "is_wrong"),
+    [(45, 3, False), (44, 3, True), (45, 0, True), (0, 3, True)],
+)
+def test_an_open_notice_overtakes_only_what_came_before_it(
+    s: Story, open_from: int, rewind: float, is_wrong: bool
+) -> None:
+    s.events = [Event(4.95, SUB, topic=ALL, x=ns(4.95))]
+    s.life(0.5, 5, "crash")
+    s.skip(0, 5)
+    s.life(6, 30)
+    s.leave_open(6.005)
+    if open_from:
+        s.leave_open(6.005, 0, open_from)
+    s.tell(7, SUB, topic=0, seq=1, x=ns(7), y=round(rewind * 1e9))
+    s.tell(7.01, LOSS, 1, 0, 1, 44, flag=OVERTAKEN)
+    assert ("order" in s.broken()) == is_wrong
 
 
 def test_a_desk_that_is_killed_a_window_after_a_crash_was_owed_its_notices(s: Story) -> None:

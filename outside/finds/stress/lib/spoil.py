@@ -14,7 +14,7 @@ import sys
 from collections.abc import Callable, Iterator
 
 FORMAT = struct.Struct("QQQQQIHBB")
-MESSAGE, LOSS, SILENT, CLOSED, BEHIND, CURRENT, RETIRED = 1, 2, 4, 6, 8, 9, 23
+MESSAGE, LOSS, SILENT, BEHIND, CURRENT, RETIRED = 1, 2, 4, 8, 9, 23
 NOISE, PUT, IN_STEP, STALE = 44, 51, 53, 56
 EXPIRED, UNSUBSCRIBED, OVERDUE = 1, 13, 14
 OPEN, STAR, SECOND = 2**64 - 1, 2**32 - 1, 10**9
@@ -110,8 +110,10 @@ for is_feed in False, True:
     for rule, *case in cases(is_feed):
         rule += "/feed" * is_feed
         after = spoil(*case)
-        verdict = "untried" if after is None else "caught" if after.get(rule, 0) > before.get(rule, 0) else "MISSED"
-        missed += verdict != "caught"
         risen = [name for name, count in (after or {}).items() if count > before.get(name, 0)]
+        # A gap has another name if the desk had an open notice before it, and then resumed.
+        is_caught = rule in risen or rule.replace("silent-gap", "gap-under-an-open-notice") in risen
+        verdict = "untried" if after is None else "caught" if is_caught else "MISSED"
+        missed += not is_caught
         print(f"{verdict:8} {rule:28} broken: {' '.join(risen)}", flush=True)
 sys.exit(bool(missed))
