@@ -271,11 +271,10 @@ fn a_loss_notice_is_on_time_on_an_overfull_port_after_a_publishers_pause_and_fit
     for_each_seed(7_720_056..=7_720_063, assert_no_late_notice_on_an_overfull_port);
 }
 
-/// About one draw in sixty fails. The judge counts from when a message was due to be published, which a pause puts off.
+/// About one draw in sixty used to fail. The judge counts from when a message was due to be published, which a pause puts off.
 #[test]
 fn a_loss_notice_is_on_time_on_an_overfull_port_in_any_draw() {
-    let bug = KnownBug::new("A loss notice can be late on an overfull port after a publisher's pauses");
-    bug.breaks("broken promises: [Late]", 5).in_seeds(1..=60, assert_no_late_notice_on_an_overfull_port);
+    for_each_seed(1..=60, assert_no_late_notice_on_an_overfull_port);
 }
 
 fn assert_no_late_notice_on_an_overfull_port(seed: u64) {
