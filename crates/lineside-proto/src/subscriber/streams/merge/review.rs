@@ -94,11 +94,11 @@ impl Feed {
         for topic in voice.topics.iter_mut().flatten() {
             let Some(position) = merge.position(topic.key) else { continue };
             if let Some(start) = topic.entered_at.take() {
-                topic.lag.update(fresh_at(start), earlier_run.filter(|_| topic.lag.at(now) >= *behind_after), read);
+                topic.lag.update(fresh_at(start), earlier_run, read);
             }
             topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
-            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after);
+            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after).or(earlier_run);
             topic.lag.update(fresh_at(position), unread, read);
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);

@@ -87,3 +87,19 @@ fn a_topic_is_not_current_while_its_last_messages_and_its_retirement_wait_unread
         it.heal(0);
     });
 }
+
+#[test]
+fn a_topic_is_not_current_while_the_notice_for_the_end_of_its_last_run_waits_unread() {
+    // Whether the topic is behind for a moment as the run changes depends on the phase of the heartbeats.
+    for phase in (0..50).step_by(10) {
+        tell(1, |it| {
+            it.advance(3);
+            it.run(phase);
+            it.member(0).is_hung = true;
+            it.make(MESSAGES, 1);
+            it.begin_next_run(true);
+            it.start(0, 0);
+            (it.readers[0].away_until, it.readers[0].pace) = ((it.bus.ms + 1500).next_multiple_of(10), 1);
+        });
+    }
+}

@@ -353,8 +353,8 @@ impl Reader {
     fn settle_tails(&mut self, source: &Source, run: u64) {
         let of_others = Vec::from_iter(self.tails_of_others.extract_if(.., |it| it.run <= run));
         for (name, tail) in self.tails.iter_mut().enumerate() {
-            let (is_open, told) = (self.judge.accounts.names[name].is_open, self.judge.accounts.names[name].told);
-            let of_others = of_others.iter().copied().filter(|&after| !is_open && after >= told);
+            let is_open = self.judge.accounts.names[name].is_open;
+            let of_others = of_others.iter().copied().filter(|_| !is_open);
             for after in of_others.chain(tail.take_if(|it| it.run <= run)) {
                 self.judge.accounts.settle(&source.truth, name, after, Position::end_of(after.run));
             }
