@@ -182,3 +182,16 @@ fn dropping_one_topic_does_not_shorten_a_rewind_of_another() {
     assert_eq!(scene.seen.notices, []);
     assert_eq!(scene.merge.unnamed_position(SubscriptionId(2)), Some(Position::start_of(1)));
 }
+
+#[test]
+fn a_later_subscription_starts_no_lower_than_an_earlier_one_though_no_member_remembers_its_time() {
+    let mut scene = Scene::new();
+    scene.merge.unsubscribe(ms(0), SUBSCRIPTION, &mut scene.seen);
+    scene.merge.subscribe(ms(10), SubscriptionId(2), "", ms(10), None);
+    scene.merge.answer(ms(10), A, SubscriptionId(2), Some(Located { through: 7, was_level: true }));
+    scene.review(10);
+    scene.merge.subscribe(ms(20), SubscriptionId(3), "", ms(20), None);
+    scene.merge.answer(ms(20), A, SubscriptionId(3), None);
+    scene.review(300);
+    assert_eq!(scene.merge.unnamed_position(SubscriptionId(3)), Some(Position::new(1, 7)));
+}

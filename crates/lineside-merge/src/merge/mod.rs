@@ -312,7 +312,7 @@ impl Merge {
         if wished < start {
             sink.push(Event::Loss { subject, after: wished, through: start, cause: Cause::Overtaken });
         }
-        let unnamed = Unnamed { start, cursor: Cursor::new(start), is_empty: false };
+        let unnamed = Unnamed { asked, start, cursor: Cursor::new(start), is_empty: false };
         self.subscriptions[index].phase = Phase::Started(unnamed);
         let subscription = &self.subscriptions[index];
         for topic in self.topics.iter_mut().filter(|it| (self.config.matches)(&subscription.pattern, &it.name)) {

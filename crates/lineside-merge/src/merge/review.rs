@@ -24,7 +24,8 @@ impl Merge {
     fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
         for index in 0..self.subscriptions.len() {
             if let Phase::Locating(locating) = &self.subscriptions[index].phase
-                && let Some(asked) = locating.decide(now, self.config.patience)
+                && let Some(asked) =
+                    locating.decide(now, self.config.patience, || self.reached_by(self.subscriptions[index].since))
             {
                 self.start(index, asked, sink);
             }
@@ -44,6 +45,11 @@ impl Merge {
             self.advance(&deadlines, sink);
         }
         self.check_stalls_and_drop(&deadlines, sink);
+    }
+
+    /// The highest position that the starts of subscriptions show the source to have reached by this time.
+    fn reached_by(&self, time: Duration) -> Option<Position> {
+        self.subscriptions.iter().filter(|it| it.since <= time).filter_map(|it| Some(it.unnamed()?.asked)).max()
     }
 
     fn advance(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {

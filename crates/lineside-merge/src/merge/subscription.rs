@@ -43,6 +43,8 @@ pub(super) struct Locating {
 /// The matching names that have no cursor of their own.
 #[derive(Debug, Clone, Copy, Hash)]
 pub(super) struct Unnamed {
+    /// Where members said that it begins, and where order allowed it to.
+    pub asked: Position,
     pub start: Position,
     pub cursor: Cursor,
     /// None of them has any keys at the cursor, so a state topic that begins here needs no snapshot.
@@ -71,10 +73,15 @@ impl Locating {
     }
 
     /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
-    pub fn decide(&self, now: Duration, patience: Duration) -> Option<Position> {
+    pub fn decide(
+        &self,
+        now: Duration,
+        patience: Duration,
+        known: impl FnOnce() -> Option<Position>,
+    ) -> Option<Position> {
         let is_decided = self.has_level_answer || now >= self.first_answer_at? + patience;
-        let highest = self.highest.unwrap_or(Position::ORIGIN);
-        is_decided.then(|| highest.min(self.at_most.unwrap_or(highest)))
+        let highest = is_decided.then(|| self.highest.max(known()).unwrap_or(Position::ORIGIN))?;
+        Some(highest.min(self.at_most.unwrap_or(highest)))
     }
 }
 
