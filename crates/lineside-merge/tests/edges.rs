@@ -195,3 +195,18 @@ fn a_later_subscription_starts_no_lower_than_an_earlier_one_though_no_member_rem
     scene.review(300);
     assert_eq!(scene.merge.unnamed_position(SubscriptionId(3)), Some(Position::new(1, 7)));
 }
+
+#[test]
+fn a_subscription_does_not_overtake_one_that_reaches_further_back_and_is_about_to_start() {
+    let mut scene = Scene::new();
+    scene.merge.unsubscribe(ms(0), SUBSCRIPTION, &mut scene.seen);
+    for (id, since, through, was_level) in [(2, 10, 3, false), (3, 20, 7, true)] {
+        scene.merge.subscribe(ms(20), SubscriptionId(id), "", ms(since), None);
+        scene.merge.answer(ms(20), A, SubscriptionId(id), Some(Located { through, was_level }));
+    }
+    let starts = |scene: &Scene| [2, 3].map(|id| scene.merge.unnamed_position(SubscriptionId(id)).map(|it| it.number));
+    scene.review(20);
+    assert_eq!(starts(&scene), [None, None]);
+    scene.review(220);
+    assert_eq!(starts(&scene), [Some(3), Some(7)]);
+}

@@ -22,8 +22,12 @@ impl Merge {
     }
 
     fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
+        // One that started first could deliver what follows the start of an earlier one, which would then need a notice.
+        let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(now, self.config.patience));
+        let waits_from = awaited.map(|it| it.since).min().unwrap_or(Duration::MAX);
         for index in 0..self.subscriptions.len() {
             if let Phase::Locating(locating) = &self.subscriptions[index].phase
+                && self.subscriptions[index].since <= waits_from
                 && let Some(asked) =
                     locating.decide(now, self.config.patience, || self.reached_by(self.subscriptions[index].since))
             {

@@ -94,6 +94,11 @@ impl Subscription {
         if let Phase::Started(unnamed) = &mut self.phase { Some(unnamed) } else { None }
     }
 
+    /// Whether it has had an answer, and waits only for a better one.
+    pub fn is_about_to_start(&self, now: Duration, patience: Duration) -> bool {
+        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && it.decide(now, patience, || None).is_none())
+    }
+
     /// The member has left. Its answer still counts.
     pub fn forget_answer(&mut self, member: MemberId) {
         if let Phase::Locating(locating) = &mut self.phase {
