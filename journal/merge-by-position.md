@@ -52,6 +52,7 @@ The members in it run the real `Ledger`. The transport is the test's own (`trans
 | Check | Size | Result |
 |---|---|---|
 | Random scenarios, seeds 1,000,000 to 1,099,999, not used in development | 26.3 million deliveries, 1.4 million exact notices and 2.3 million open ones | No rule broken |
+| Random scenarios after the merge was connected, seeds 2,000,000 to 2,019,999 | | No rule broken |
 | Random scenarios in every test run | Seeds 0 to 1,999 | No rule broken |
 | Exhaustive search in every test run | 24 sources, 574,711 states | No rule broken |
 | Exhaustive search with two events and two subscriptions (`MERGE_SHAPES=2:2`) | 9 sources, 6.2 million states | No rule broken |
@@ -128,6 +129,8 @@ The same rules, in `lab/lineside-oracle`, judge desks and watchers over the real
 | `Current` ahead of an unread notice or `Closed` | 4 of 4,000 worlds | The lag waited only for the topic's own events |
 | An `Overtaken` notice that spanned delivered messages | Real processes | A topic remembered only its latest subscription |
 | A later `max_age` gave up a gap that was owed to a patient subscription | A ported scene | The pure oracle had demanded that, against the documents |
+| Numbers that began again in one run raised no alarm | Real processes | The new member's streams were placed above the cursor, so its copies were never compared. A young member is now read from its first record |
+| A needless `Overtaken` notice | 1 of 900 worlds | A later subscription started 200 ms before an earlier one |
 | A false `Disagreement` | A replay of recordings | A member that had finished its run was compared with the next |
 
 ### Cost
