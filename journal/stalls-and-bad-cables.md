@@ -17,7 +17,17 @@ We logged every review of each desk's speed. Each row is one run, beside other w
 | A debt at risk keeps its gain | 0 | 4.5 and 5.4 |
 | Both (chosen) | 0 | 3.1 and 3.1 |
 
-The old speed stayed at 0.15 to 0.6 feeds, where 0.75 was needed. A cut takes the gain to nothing, and that needs a second to come back, so two false cuts a second pin the speed. The log showed two sources of them.
+**More runs showed that the first old one was its worst, and that the scene is not cured.** They are on five other seeds, and four were in turn with old. Each gives the later of the two times, and the messages lost.
+
+| Seed | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|
+| Old | 6.0; 0 | | 5.3; 0 | 8.1; 0 | 4.0; 0 |
+| New | **8.4; 77** | 3.4; 0 | 2.4; 0 | **4.9; 1** | 3.8; 0 |
+
+So desks are usually current sooner, but fewer losses are not shown. Seeds 4 to 6 of the new build were logged. In the two longest logs, the desks asked for up to 32 feeds and saw no congestion,
+while one publisher held its shadows at half a feed for over a second. That is its limit for shadows that seem unused (`take_census`), and members get no replays meanwhile. Why they seemed unused is the next thing to trace.
+
+In the first run, the old speed stayed at 0.15 to 0.6 feeds, where 0.75 was needed. A cut takes the gain to nothing, and that needs a second to come back, so two false cuts a second pin the speed. The log showed two sources of them.
 
 **The desk's own stall.** After a wait of 55 ms for a core, the first batch from the socket is full and old. That counted as a queue, though the next read emptied it. It must now outlast a step.
 
