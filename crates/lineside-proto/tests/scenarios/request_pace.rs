@@ -54,7 +54,7 @@ fn a_crowd_that_is_all_in_trouble_reports_at_the_fixed_rate_and_is_still_counted
     bus.run(ms(4000));
     let reports = bus.net.record(move |it| it.to == feed && matches!(it.body(), Body::Hello(_)));
     bus.run(ms(10_000));
-    assert!((1500..2000 + 300).contains(&reports.borrow().len()), "{}", reports.borrow().len());
+    assert!((750..1000 + 300).contains(&reports.borrow().len()), "{}", reports.borrow().len());
     assert_eq!(bus.publisher(feed).0.counters().subscribers, 600);
 }
 

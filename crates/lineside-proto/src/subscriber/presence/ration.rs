@@ -13,6 +13,9 @@ use crate::time::{ms, us};
 /// All desks together send one request in this time.
 const BUS_INTERVAL: Duration = us(200);
 
+/// So few need no ration.
+const FEW_DESKS: u16 = 10;
+
 /// Whatever a heartbeat says of its audience.
 const LONGEST_INTERVAL: Duration = ms(200);
 
@@ -41,7 +44,7 @@ pub struct Ration {
 impl Ration {
     /// So many `desks` are the largest audience of its publishers.
     pub fn share_among(&mut self, desks: u16, publishers: u32) {
-        self.interval = (BUS_INTERVAL * desks.into()).min(LONGEST_INTERVAL);
+        self.interval = (BUS_INTERVAL * desks.saturating_sub(FEW_DESKS).into()).min(LONGEST_INTERVAL);
         self.burst = (self.interval * (LEAST_BURST + publishers)).max(SAVED_FOR);
     }
 
