@@ -33,7 +33,7 @@ impl Default for Plan {
 pub struct HostPlan {
     /// Its switch, which has room for 1,022 hosts.
     pub rack: usize,
-    /// Leaves are not expected to talk to each other, so they have to find each other by ARP.
+    /// Leaves talk only to hosts that are not leaves. Their ports are isolated from each other, as in a private VLAN.
     pub leaf: bool,
 }
 
@@ -99,7 +99,17 @@ impl Network {
         let hosts = plan.hosts.iter().enumerate().map(|(index, host)| {
             Host::new(index, host.rack, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
         });
-        Self::joining(hosts.collect::<io::Result<_>>()?, plan.mtu)
+        let network = Self::joining(hosts.collect::<io::Result<_>>()?, plan.mtu)?;
+        network.isolate_leaves(plan).map(|()| network)
+    }
+
+    /// A bridge would otherwise copy each membership report for every port, only for `REPORTS_GO_UP_ONLY` to drop the copies.
+    fn isolate_leaves(&self, plan: &Plan) -> io::Result<()> {
+        let hosts = plan.hosts.iter().enumerate().filter(|(_, host)| host.leaf).map(|(index, _)| Link::Host(index));
+        let has_only_leaves = |&rack: &usize| plan.hosts.iter().all(|host| host.rack != rack || host.leaf);
+        let links = hosts.chain(self.racks.iter().copied().filter(has_only_leaves).map(Link::Rack));
+        let lines = links.map(|link| format!("link set {} type bridge_slave isolated on\n", link.port()));
+        self.switches.batch("ip", &String::from_iter(lines))
     }
 
     /// Another network of the same shape, which shares only the hosts. Each is on it by `eth1`, in 10.202.0.0/16.
