@@ -70,3 +70,25 @@ fn the_slight_debts_of_a_crowd_are_each_paid_for_one_fetch() {
     bus.run(ms(400));
     assert_eq!(fetches.borrow().len(), 300);
 }
+
+#[test]
+fn desks_stay_in_the_groups_of_a_starved_publisher_whose_lanes_seem_silent() {
+    let (mut bus, feed, desks) = crowd(200);
+    bus.enlarge_socket(feed);
+    starve(&mut bus, feed, 10);
+    let (desk, groups) = (desks[0], bus.net.groups_of(desks[0]).clone());
+    bus.net.lose(move |it| it.to == desk && it.is_multicast && !matches!(it.body(), Body::Heartbeat(_)));
+    for _ in 0..10 {
+        bus.pause(feed);
+        for _ in 0..14 {
+            bus.run(ms(10));
+            assert!(bus.net.groups_of(desk).is_superset(&groups), "it left a group at {:?}", bus.now());
+        }
+        bus.resume(feed);
+        bus.publish(feed, "t", 1);
+        bus.run(ms(10));
+    }
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "t");
+}

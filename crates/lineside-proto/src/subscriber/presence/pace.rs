@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::retry::backoff;
-use crate::tuning::{SPACING_FOR_A_DESK, TRIES_IN_WINDOW, WIDEST_SPACING};
+use crate::tuning::{SPACING_FOR_A_DESK, STEP, TRIES_IN_WINDOW, WIDEST_SPACING};
 use crate::wire::{Heartbeat, Tag};
 
 /// Repeats of one kind to all publishers together then come at 2,500 a second.
@@ -35,6 +35,12 @@ impl Pace {
     /// About how long a request waits for the publisher.
     pub fn request_delay(&self) -> Duration {
         self.request_delay
+    }
+
+    /// Whether it keeps having to wait for a core. That explains a silence better than a switch that has forgotten us does,
+    /// and to remind the switch would have it query every host.
+    pub fn is_late(&self) -> bool {
+        self.request_delay > STEP * 2
     }
 
     /// The least time between a request and its repeat.
