@@ -133,8 +133,7 @@ impl Publisher {
         self.lanes.forget_old_packets(now);
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
-        let [report_delay, complaint_delay] = self.request_pace.report_delays(now);
-        self.audience.take_census(now, report_delay.max(complaint_delay));
+        self.audience.take_census(now);
         self.is_all_unicast = self
             .audience
             .listeners()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::retry::backoff;
-use crate::tuning::{SPACING_FOR_A_DESK, STEP, TRIES_IN_WINDOW, WIDEST_SPACING};
+use crate::tuning::{SPACING_FOR_A_DESK, STARVED_DELAY, TRIES_IN_WINDOW, WIDEST_SPACING};
 use crate::wire::{Heartbeat, Tag};
 
 /// Repeats of one kind to all publishers together then come at 2,500 a second.
@@ -40,7 +40,7 @@ impl Pace {
     /// Whether it keeps having to wait for a core. That explains a silence better than a switch that has forgotten us does,
     /// and to remind the switch would have it query every host.
     pub fn is_late(&self) -> bool {
-        self.request_delay > STEP * 2
+        self.request_delay > STARVED_DELAY
     }
 
     /// The least time between a request and its repeat.
@@ -56,6 +56,10 @@ impl Pace {
     /// How long to hold back the report that has drawn this random number. Each heartbeat revises that, as RTCP's timer
     /// reconsideration does, so the first reports of a crowd put off the rest.
     pub fn hold(&self, lot: Tag) -> Duration {
-        self.report_delays[usize::from(self.is_complaining)] * u32::from(lot.0 as u8) / u32::from(u8::MAX)
+        self.longest_hold() * u32::from(lot.0 as u8) / u32::from(u8::MAX)
+    }
+
+    pub fn longest_hold(&self) -> Duration {
+        self.report_delays[usize::from(self.is_complaining)]
     }
 }

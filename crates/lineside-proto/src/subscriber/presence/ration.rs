@@ -86,8 +86,8 @@ mod tests {
 
     #[test]
     fn one_of_a_thousand_desks_gets_a_burst_and_then_five_requests_a_second() {
-        assert_eq!(granted_in_ten_seconds(1000, Urgency::Needed), 56 + 50);
-        assert_eq!(granted_in_ten_seconds(1000, Urgency::Optional), 28 + 50);
+        assert_eq!(granted_in_ten_seconds(1000, Urgency::Needed), 56 + 51);
+        assert_eq!(granted_in_ten_seconds(1000, Urgency::Optional), 28 + 51);
     }
 
     #[test]
