@@ -11,7 +11,7 @@ use super::watchdog::Watchdog;
 use super::window;
 use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER, MANY_PUBLISHERS};
 use crate::time::ms;
-use crate::tuning::{LEAST_FEED, SMALL_BUS};
+use crate::tuning::{LEAST_FEED, SMALL_BUS, STARVED_DELAY};
 use crate::wire::{self, Body, Digest, Heartbeat, Layout, List, Move, StreamState, Tag};
 use crate::{Epoch, Group, Instant, Purpose, StreamId, Transmit};
 
@@ -133,6 +133,9 @@ impl Publisher {
         self.lanes.forget_old_packets(now);
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
+        if self.request_pace.request_delay() > STARVED_DELAY {
+            self.map.starved_at = Some(now);
+        }
         self.audience.take_census(now);
         self.is_all_unicast = self
             .audience

@@ -1,6 +1,7 @@
 //! When publishers choose their lanes. Each change costs every listener a leave and a join.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use lineside_proto::wire::Body;
 
@@ -46,4 +47,51 @@ fn a_publisher_with_something_to_send_does_not_wait_for_the_crowd() {
     bus.run(ms(100));
     bus.assert_got_all(desk, feed, "t.20.7");
     assert!(bus.worst_latency(desk) < ms(50), "{:?}", bus.worst_latency(desk));
+}
+
+/// Twelve thin feeds whose first maps pair topics that 200 desks want with busier ones that they do not. Returns the uptime
+/// at which each first announces a move. `run` lets 150 ms pass.
+fn first_moves(mut run: impl FnMut(&mut Bus, &[Node])) -> Vec<Duration> {
+    let mut bus = Bus::new();
+    bus.settings.groups = 40;
+    let desks = Vec::from_iter((0..200).map(|_| bus.start_subscriber("t.*.0")));
+    let start = |number| {
+        let feed = bus.start_publisher(&format!("feed{number}"));
+        (0..4).map(|n| format!("t.{number}.{n}")).for_each(|topic| bus.declare(feed, &topic, &[&topic]));
+        feed
+    };
+    let feeds = Vec::from_iter((0..12).map(start));
+    bus.run(ms(1000));
+    let desk = desks[0];
+    let moves = bus.net.record(move |it| {
+        it.to == desk
+            && matches!(it.body(), Body::Heartbeat(beat) if beat.streams.clone().any(|it| it.next_route.is_some()))
+    });
+    for _ in 0..35 {
+        (0..).zip(&feeds).for_each(|(number, &feed)| bus.publish(feed, &format!("t.{number}.1"), 10));
+        run(&mut bus, &feeds);
+    }
+    let first_of = |&feed: &Node| match moves.borrow().iter().find(|it| it.from == feed)?.body() {
+        Body::Heartbeat(beat) => Some(beat.uptime),
+        _ => None,
+    };
+    feeds.iter().filter_map(first_of).collect()
+}
+
+#[test]
+fn thin_feeds_of_a_crowd_move_in_turn() {
+    let moves = first_moves(|bus, _| bus.run(ms(150)));
+    let spread = moves.iter().max().zip(moves.iter().min()).map(|(last, first)| *last - *first);
+    assert!(moves.len() >= 10 && spread > Some(ms(1000)), "{moves:?}");
+}
+
+#[test]
+fn thin_feeds_do_not_move_while_they_are_starved() {
+    let moves = first_moves(|bus, feeds| {
+        feeds.iter().for_each(|&feed| bus.pause(feed));
+        bus.run(ms(148));
+        feeds.iter().for_each(|&feed| bus.resume(feed));
+        bus.run(ms(2));
+    });
+    assert_eq!(moves, []);
 }
