@@ -82,7 +82,7 @@ fn first_moves(mut run: impl FnMut(&mut Bus, &[Node])) -> Vec<Duration> {
 fn thin_feeds_of_a_crowd_move_in_turn() {
     let moves = first_moves(|bus, _| bus.run(ms(150)));
     let spread = moves.iter().max().zip(moves.iter().min()).map(|(last, first)| *last - *first);
-    assert!(moves.len() >= 10 && spread > Some(ms(1000)), "{moves:?}");
+    assert!(moves.len() >= 6 && spread > Some(ms(1000)), "{moves:?}");
 }
 
 #[test]

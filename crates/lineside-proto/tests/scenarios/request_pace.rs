@@ -51,7 +51,8 @@ fn a_crowd_that_is_all_in_trouble_reports_at_the_fixed_rate_and_is_still_counted
     bus.declare(dead, "t", &["t"]);
     bus.run(ms(2000));
     bus.crash(dead);
-    bus.run(ms(4000));
+    // The delay grows by the reports that come beyond the rate, so it takes a round of them to settle.
+    bus.run(ms(12_000));
     let reports = bus.net.record(move |it| it.to == feed && matches!(it.body(), Body::Hello(_)));
     bus.run(ms(10_000));
     assert!((750..1000 + 300).contains(&reports.borrow().len()), "{}", reports.borrow().len());

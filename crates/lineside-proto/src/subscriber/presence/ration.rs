@@ -11,13 +11,13 @@ use crate::Instant;
 use crate::time::{ms, us};
 
 /// All desks together send one request in this time.
-const BUS_INTERVAL: Duration = us(200);
+const BUS_INTERVAL: Duration = us(250);
 
 /// So few need no ration.
 const FEW_DESKS: u16 = 10;
 
 /// Whatever a heartbeat says of its audience.
-const LONGEST_INTERVAL: Duration = ms(200);
+const LONGEST_INTERVAL: Duration = ms(250);
 
 /// The bucket holds this many, and one for each publisher, or what is earned in the time if that is more.
 const LEAST_BURST: u32 = 16;
@@ -85,9 +85,9 @@ mod tests {
     }
 
     #[test]
-    fn one_of_a_thousand_desks_gets_a_burst_and_then_five_requests_a_second() {
-        assert_eq!(granted_in_ten_seconds(1000, Urgency::Needed), 56 + 51);
-        assert_eq!(granted_in_ten_seconds(1000, Urgency::Optional), 28 + 51);
+    fn one_of_a_thousand_desks_gets_a_burst_and_then_four_requests_a_second() {
+        assert_eq!(granted_in_ten_seconds(1000, Urgency::Needed), 56 + 41);
+        assert_eq!(granted_in_ten_seconds(1000, Urgency::Optional), 28 + 41);
     }
 
     #[test]
