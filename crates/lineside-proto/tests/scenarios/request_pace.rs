@@ -51,10 +51,11 @@ fn a_crowd_that_is_all_in_trouble_reports_at_the_fixed_rate_and_is_still_counted
     bus.declare(dead, "t", &["t"]);
     bus.run(ms(2000));
     bus.crash(dead);
-    bus.run(ms(4000));
+    // The delay grows by the reports that come beyond the rate, so it takes a round of them to settle.
+    bus.run(ms(12_000));
     let reports = bus.net.record(move |it| it.to == feed && matches!(it.body(), Body::Hello(_)));
     bus.run(ms(10_000));
-    assert!((1500..2000 + 300).contains(&reports.borrow().len()), "{}", reports.borrow().len());
+    assert!((750..1000 + 300).contains(&reports.borrow().len()), "{}", reports.borrow().len());
     assert_eq!(bus.publisher(feed).0.counters().subscribers, 600);
 }
 
@@ -69,4 +70,26 @@ fn the_slight_debts_of_a_crowd_are_each_paid_for_one_fetch() {
     desks.iter().for_each(|&desk| bus.assert_got_all(desk, feed, "t"));
     bus.run(ms(400));
     assert_eq!(fetches.borrow().len(), 300);
+}
+
+#[test]
+fn desks_stay_in_the_groups_of_a_starved_publisher_whose_lanes_seem_silent() {
+    let (mut bus, feed, desks) = crowd(200);
+    bus.enlarge_socket(feed);
+    starve(&mut bus, feed, 10);
+    let (desk, groups) = (desks[0], bus.net.groups_of(desks[0]).clone());
+    bus.net.lose(move |it| it.to == desk && it.is_multicast && !matches!(it.body(), Body::Heartbeat(_)));
+    for _ in 0..10 {
+        bus.pause(feed);
+        for _ in 0..14 {
+            bus.run(ms(10));
+            assert!(bus.net.groups_of(desk).is_superset(&groups), "it left a group at {:?}", bus.now());
+        }
+        bus.resume(feed);
+        bus.publish(feed, "t", 1);
+        bus.run(ms(10));
+    }
+    bus.net.heal();
+    bus.run(ms(1000));
+    bus.assert_got_all(desk, feed, "t");
 }
