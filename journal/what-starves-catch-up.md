@@ -31,6 +31,7 @@ The same runs showed a fetch costing its publisher 0.2 to 0.6 ms. By reading, tw
 It would have taken a longer linger for late wake-ups, but a thread that never sleeps has none. The second desk only halved what was left.
 
 **The change.** A publisher that has not been idle for 100 ms takes step 3, if desks are fetching and lanes have most of its turns. The oldest message was then 2.3 s old (one run), against 3.6 to 4.2 s (three runs).
+In the simulator, with a send that costs 150 µs, a cut of 2 s is paid in 1.3 s against 2.5 (one seed).
 It does not if its link is the limit, or if catch-up itself fills the core: the linger would then delay every desk and free little.
 
 ## Copies

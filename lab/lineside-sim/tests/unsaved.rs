@@ -74,6 +74,20 @@ fn a_desk_gets_over_a_cut_though_its_publishers_core_is_full() {
     assert!(report.owed_lost == 0, "it lost {} messages", report.owed_lost);
 }
 
+/// Its packets hold a message or two each, and used to leave catch-up a quarter of the core. That took 2.5 s.
+#[test]
+fn a_publisher_whose_core_is_full_of_small_packets_fills_them_while_a_desk_catches_up() {
+    let text = r#"
+        duration_s = 9
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 8000, zipf = 0 }]
+        desks = [{ name = "cut", count = 1, racks = [1, 1], topics = 16 }, { name = "rest", count = 8, racks = [1, 1], topics = 2, interest = "uniform" }]
+        fault = [{ kind = "link", on = "cut", dir = "both", loss = 1, at_s = 2, for_s = 2 }]
+    "#;
+    let report = judged(text, Charges { send_ns: 1.5e5, receive_ns: 1e5, ..Charges::default() });
+    rules::assert_no_loss(&report);
+    assert!(report.faults[0].catch_up_s.is_some_and(|it| it < 1.8), "it caught up slowly: {report}");
+}
+
 /// They fetch the whole feed until their speeds have climbed, and only then get copies.
 #[test]
 fn desks_without_multicast_on_a_path_that_jitters_get_all_of_a_publisher_that_crashes_after_a_second() {
