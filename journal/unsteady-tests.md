@@ -42,3 +42,9 @@ Two link faults end at 8 s, and the window is 4 s, so those messages expire 1.3 
 On four cores of its own, with three copies at once, the same workload passed 18 times of 18, and recovery took 0.35 to 0.60 s.
 
 So the cause is the lack of CPU. `make test` used to run the simulator on the same cores, and now gives real-clock tests cores of their own. The tests are unchanged, and that one can still fail on a machine that other work overloads.
+
+## A replay that ended before its watch began
+
+`a_replay_deletes_no_keys_for_a_successor_of_which_the_recorder_had_only_one_topic` failed about half the time on a loaded machine. Its recording closed the first epoch at time 0, and a new watch is owed nothing from its first 90 ms.
+So the test raced the replay against the watch's start. By hand, the watcher missed the key in 1 run of 12 when both started together, and in none of 12 with 0.3 s between them.
+The epoch now lives for 2 s, and the assertions are the same. It passed 30 runs of 30 under load. A wrong guess was that the replay crashed the epoch before the watcher could fetch its state: the replay waits for that.

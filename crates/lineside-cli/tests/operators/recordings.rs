@@ -529,15 +529,16 @@ fn a_replay_does_not_complete_a_first_life_one_of_whose_topics_never_came() {
 
 #[test]
 fn a_replay_deletes_no_keys_for_a_successor_of_which_the_recorder_had_only_one_topic() {
+    // The first epoch lives for a while, since a new watch is not owed one that closes in its first 90 ms.
     let lines = [
         json!({"event": "put", "topic": "b", "key": "N19", "seq": null, "value": "danger"}),
         json!({"event": "in_step", "topic": "b", "seq": 1}),
-        json!({"event": "out_of_date", "topic": "b", "cause": "epoch_ended"}),
-        json!({"event": "early", "epoch": "02", "topic": "b", "key": "N21", "seq": 1, "value": "clear"}),
-        json!({"event": "put", "epoch": "02", "key": "N17", "seq": null, "value": "danger"}),
-        json!({"event": "in_step", "epoch": "02", "seq": 1}),
-        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 5_000_000}),
-        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 5_000_000}),
+        json!({"event": "out_of_date", "topic": "b", "cause": "epoch_ended", "at_us": 2_000_000}),
+        json!({"event": "early", "epoch": "02", "topic": "b", "key": "N21", "seq": 1, "value": "clear", "at_us": 2_000_000}),
+        json!({"event": "put", "epoch": "02", "key": "N17", "seq": null, "value": "danger", "at_us": 2_000_000}),
+        json!({"event": "in_step", "epoch": "02", "seq": 1, "at_us": 2_000_000}),
+        json!({"event": "put", "publisher": "other", "epoch": "03", "key": "end", "seq": null, "value": "", "at_us": 7_000_000}),
+        json!({"event": "in_step", "publisher": "other", "epoch": "03", "seq": 1, "at_us": 7_000_000}),
     ];
     rehearse("watch b", &lines, |updates| {
         let told = Vec::from_iter(updates.take_while(|it| it["key"] != "end"));
