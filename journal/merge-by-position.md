@@ -130,6 +130,7 @@ The same rules, in `lab/lineside-oracle`, judge desks and watchers over the real
 | An `Overtaken` notice that spanned delivered messages | Real processes | A topic remembered only its latest subscription |
 | A later `max_age` gave up a gap that was owed to a patient subscription | A ported scene | The pure oracle had demanded that, against the documents |
 | Numbers that began again in one run raised no alarm | Real processes | The new member's streams were placed above the cursor, so its copies were never compared. A young member is now read from its first record |
+| **Messages twice, and out of order,** after `unsubscribe` and a rewind | Real processes, after a pause | The inbox found a topic's waiting messages by a list that assumes rising stamps, and two members' stamps need not rise. It now goes through the queue |
 | A needless `Overtaken` notice | 1 of 900 worlds | A later subscription started 200 ms before an earlier one |
 | A false `Disagreement` | A replay of recordings | A member that had finished its run was compared with the next |
 
@@ -151,4 +152,5 @@ The desk's side has about 2,500 lines, beside the crate's 2,500, where the old m
 - A message that the full reorder buffer refuses does not hurry its gap, so with `max_age` that topic can wait a window.
 - A name that changes between messages and state is two topics, with no order between them.
 - A desk asks one member about 60 streams at a time, so placing thousands of old topics takes many round trips.
+- `unsubscribe` goes through the whole queue if a feed's topic has messages waiting, so thousands of calls behind a long backlog are slow.
 - A member with fewer rights than its feed vouches for no topic, even one that it may publish.

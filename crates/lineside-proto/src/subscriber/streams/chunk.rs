@@ -43,6 +43,17 @@ pub enum Scope {
 pub const UNDATED: Stamp = Stamp(u64::MAX);
 
 impl QueuedEvent {
+    /// The topic in whose order it has a place.
+    pub fn topic(&self) -> Option<TopicId> {
+        match *self {
+            Self::Message { topic, .. }
+            | Self::Loss { topic, .. }
+            | Self::Retired { topic, .. }
+            | Self::Step { topic, .. } => Some(topic),
+            _ => None,
+        }
+    }
+
     /// The topic, stamp and payload of a message.
     #[inline]
     pub fn as_message(&self) -> Option<(TopicId, Stamp, Range<usize>)> {

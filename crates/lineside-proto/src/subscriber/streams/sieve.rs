@@ -16,13 +16,7 @@ pub struct Sequence(Author, StreamKey);
 impl Sequence {
     /// Absent for news of a whole epoch.
     pub fn of(entry: &Entry, authors: &dyn Authors) -> Option<Self> {
-        match entry.event {
-            QueuedEvent::Message { topic, .. }
-            | QueuedEvent::Loss { topic, .. }
-            | QueuedEvent::Retired { topic, .. }
-            | QueuedEvent::Step { topic, .. } => Some(Self(entry.author, authors.of(entry.author).stream(topic))),
-            _ => None,
-        }
+        entry.event.topic().map(|topic| Self(entry.author, authors.of(entry.author).stream(topic)))
     }
 }
 

@@ -414,3 +414,36 @@ fn a_members_earlier_life_is_not_announced_after_its_successor_and_still_serves(
     });
     assert_eq!((lives, numbers), (vec![bus.publisher(successor).0.epoch()], vec![1, 2]));
 }
+
+#[test]
+fn unsubscribing_takes_back_every_waiting_message_though_their_dates_are_out_of_order() {
+    let mut bus = Bus::new();
+    let ([a, b], desk) = (["feed/a", "feed/b"].map(|name| start_member(&mut bus, name)), start_desk(&mut bus, "other"));
+    let id = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(500));
+    // Number 3 is published before the only copy of number 2.
+    publish(&mut bus, a, "t", &[1, 3], false);
+    bus.run(ms(100));
+    publish(&mut bus, b, "t", &[1, 2], false);
+    bus.run(ms(400));
+    bus.unsubscribe(desk, id);
+    bus.subscribe(desk, "t", ms(600));
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), ["t 1.. Unsubscribed", "t 1", "t 2", "t 3"]);
+}
+
+#[test]
+fn a_topic_stays_behind_in_a_cut_when_one_subscription_replaces_another() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+    publish(&mut bus, member, "t", &[1], false);
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    let older = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(1000));
+    assert!(story(&mut bus, desk).contains(&"behind t".to_owned()));
+    bus.subscribe(desk, "t", NOW);
+    bus.unsubscribe(desk, older);
+    bus.run(ms(100));
+    take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
+}

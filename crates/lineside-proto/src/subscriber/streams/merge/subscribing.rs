@@ -26,7 +26,10 @@ impl Feed {
     /// The patterns of those that do not, each with its lag.
     pub fn unstarted(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let waiting = self.voice.subscriptions.values().filter(|it| !it.has_started && self.is_judged());
-        waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now))))
+        // While no member vouches for the present, a young subscription is no better off than the one that it replaces.
+        let is_stale = !self.is_vouched && desk_time(now) >= self.voice.began_at.saturating_add(self.behind_after);
+        let least = if is_stale { self.behind_after } else { Duration::ZERO };
+        waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now)).max(least)))
     }
 
     /// Gives the merge a subscription. One that was made ahead of its time begins now.
@@ -64,17 +67,20 @@ impl Feed {
     /// A subscription has ended. Takes back the waiting messages of the topics that no other selects.
     pub fn unsubscribe(&mut self, id: SubscriptionId, ended: Ended, live: &Subscriptions, out: &mut Output<'_>) {
         let Some(pattern) = self.voice.subscriptions.get(&merge_id(id)).map(|it| it.pattern.clone()) else { return };
-        let (mut withdrawn, mut spots) = (Vec::new(), Vec::new());
+        let (mut withdrawn, mut dropped) = (Vec::new(), Vec::new());
         for key in self.topics_matching(&pattern) {
             let topic = self.voice.topic(key).id;
             if live.join_point(&self.voice.names.entry(topic).name).is_some() {
                 self.limit_ages(key, Stamp::at(desk_time(ended.at)), live);
             } else if self.merge.position(key).is_some() {
-                spots.extend(self.voice.withdraw_from_earlier_runs(topic, out.inbox));
-                let waiting = out.inbox.choose_last(self.slot(), topic);
-                withdrawn.extend(waiting.last().map(|first| (key, Position::new(self.voice.run(), first.seq - 1))));
-                spots.extend(waiting.iter().map(|it| it.spot));
+                dropped.push(topic);
             }
+        }
+        let mut spots = self.voice.withdraw_from_earlier_runs(&dropped, out.inbox);
+        for (topic, waiting) in out.inbox.choose_last_of(out.inbox.author(self.slot()), &dropped) {
+            let handed = waiting.first().map(|first| Position::new(self.voice.run(), first.seq - 1));
+            withdrawn.extend(self.key_of(topic).zip(handed));
+            spots.extend(waiting.iter().map(|it| it.spot));
         }
         withdrawn.sort_unstable();
         spots.sort_unstable();

@@ -163,11 +163,12 @@ impl Voice {
         inbox.vacate(self.slot);
     }
 
-    /// Puts an open notice in the place of a topic's last waiting messages of each earlier run. Returns the others' places.
-    pub(super) fn withdraw_from_earlier_runs(&self, topic: TopicId, inbox: &mut Inbox) -> Vec<Spot> {
+    /// Puts an open notice in the place of each topic's last waiting messages of each earlier run. Returns the others' places.
+    pub(super) fn withdraw_from_earlier_runs(&self, topics: &[TopicId], inbox: &mut Inbox) -> Vec<Spot> {
         let mut spots = Vec::new();
         for &(author, _) in &self.earlier_runs {
-            if let Some((oldest, later)) = inbox.choose_last_of(author, topic).split_last() {
+            for (topic, waiting) in inbox.choose_last_of(author, topics) {
+                let Some((oldest, later)) = waiting.split_first() else { continue };
                 let (scope, first, cause) = (Scope::Stream, oldest.seq, Cause::Unsubscribed);
                 inbox
                     .replace(oldest.spot, QueuedEvent::Loss { topic, scope, first, last: None, cause, since: UNDATED });
