@@ -58,7 +58,7 @@ the tests that they changed, for [members](changed-tests-members-and-queue.md), 
 
 **The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
 
-**Availability.** [Two LANs](two-lans.md) · [feeds with members](merge-by-position.md), and [their first merge](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
+**Availability.** [Two LANs](two-lans.md) · [feeds with members](merge-by-position.md), [their publishers](a-members-publisher.md), and [their first merge](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
 
 **The record.** [What the fixes cost](what-the-fixes-cost.md) · [what is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
 
