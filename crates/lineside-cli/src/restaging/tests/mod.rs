@@ -58,11 +58,6 @@ fn a_whole_replay_of_a_feed_that_release_72cf84a4_recorded_gives_desks_what_the_
 }
 
 #[test]
-fn a_feed_goes_on_into_a_run_whose_members_were_heard_before_those_of_the_last() {
-    check_histories(207..208, false, |_, _| Duration::ZERO..=Duration::MAX);
-}
-
-#[test]
 fn a_change_that_was_recorded_after_the_end_of_a_replay_is_not_played() {
     check_histories(30_541..30_542, false, any_span);
 }

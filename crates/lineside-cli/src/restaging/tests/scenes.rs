@@ -84,6 +84,18 @@ fn a_feed_that_ended_while_loading_and_came_back_with_no_state_leaves_desks_comp
 }
 
 #[test]
+fn a_feed_goes_on_into_a_run_whose_member_was_heard_before_that_of_the_last() {
+    let member = |event, epoch| json!({"event": event, "publisher": "box/a", "epoch": epoch});
+    let members = ["30", "20"].into_iter().flat_map(|epoch| [member("new_epoch", epoch), member("member", epoch)]);
+    let next_run = [
+        member("closed", "20"),
+        json!({"event": "new_epoch", "epoch": "02"}),
+        json!({"event": "message", "epoch": "02", "seq": 1, "payload": "clear"}),
+    ];
+    assert_eq!(last_of(&told(members.chain(next_run)), &["message", "closed"]), Some("message"));
+}
+
+#[test]
 fn desks_get_the_open_notice_of_a_publisher_that_was_given_up_and_came_back() {
     let message = |seq| json!({"event": "message", "seq": seq, "payload": ""});
     let notice = json!({"event": "loss", "first": 2, "last": null, "cause": "publisher_gone"});
