@@ -110,8 +110,8 @@ impl Repeater {
 
     fn write_beacon(&self, buffer: &mut [u8]) -> Option<Transmit> {
         let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&self.copy) else { return None };
-        let (neighbour, sighting, last_end, digest, forwarded, streams) = Default::default();
-        let beacon = Heartbeat { neighbour, sighting, last_end, digest, forwarded, streams, ..beat };
+        let (neighbour, sighting, last_end, digest, forwarded, quotes, streams) = Default::default();
+        let beacon = Heartbeat { neighbour, sighting, last_end, digest, forwarded, quotes, streams, ..beat };
         Some(Transmit::multicast(Group::BEACON, Body::Beacon(beacon).start(epoch, buffer).finish(), Purpose::Control))
     }
 

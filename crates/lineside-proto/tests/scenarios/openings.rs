@@ -179,6 +179,9 @@ fn a_receipt_counts_the_desks_that_had_not_reported() {
     bus.net.lose(move |it| it.to == desk && it.carries_messages());
     bus.publish(feed, &format!("t.{number}"), 1);
     bus.close(feed);
+    // It has yet to fall behind, which it would report anyway.
+    bus.run(ms(230));
+    bus.crash(desk);
     bus.run(ms(2000));
     let receipt = bus.publisher(feed).0.receipt();
     assert_eq!((receipt.confirmed, receipt.unheard), (130, 1));
@@ -282,8 +285,11 @@ fn a_recorded_opening_proves_nothing_beside_a_publisher_whose_clock_has_stood_st
     bus.resume(feeds[0]);
     bus.run(ms(400));
     assert_eq!(bus.story_of(desk, feeds[0]), [NewEpoch(feeds[0])]);
-    let end = Vec::from_iter(tape.into_iter().filter_map(|(at, it)| Some((at.checked_sub(ms(800))?, it))));
-    play(&mut bus, &end, desk);
+    let names_and_end = tape.into_iter().filter_map(|(at, it)| match it.body() {
+        Body::Catalog(_) => Some((ms(100), it)),
+        _ => Some((at.checked_sub(ms(800))?, it)),
+    });
+    play(&mut bus, &Vec::from_iter(names_and_end), desk);
     assert_not_followed(&bus, desk, &feeds[1..]);
 }
 
@@ -295,6 +301,7 @@ fn an_opening_that_was_withheld_from_a_desk_is_not_live_when_played_later() {
     bus.net.lose(move |it| it.to == desk && it.from != survivor);
     bus.run(ms(400));
     assert_eq!(bus.story_of(desk, survivor), [NewEpoch(survivor)]);
+    bus.net.lose(move |it| it.to == desk && matches!(it.body(), Body::Welcome(_)));
     let tape = record_opening(&mut bus, &feeds, desks[0]);
     feeds[1..].iter().for_each(|&feed| bus.crash(feed));
     bus.run(ms(500));
