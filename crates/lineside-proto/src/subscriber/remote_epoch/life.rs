@@ -101,8 +101,11 @@ impl RemoteEpoch {
             && now - self.contact.heard_at() < self.liveness.window()
     }
 
-    /// Whether it has answered, and is still heard or has had its close.
+    /// Whether it has answered, and is still heard or has had its close. One that is heard and has not been asked needs no search either.
     pub fn is_found(&self) -> bool {
+        if self.is_held() {
+            return !self.liveness.is_silent();
+        }
         let is_shut_out = self.given_up_before_a_subscription().is_some() && !self.liveness.is_leaving();
         let is_heard = self.path.reception.is_answering() && !is_shut_out;
         self.contact.token().is_some() && (self.life.standing == Standing::Closed || is_heard)
