@@ -19,6 +19,9 @@ use crate::{Epoch, Instant};
 /// So many hellos go before any has been answered, and no more in a crowd.
 const GREETED_AT_ONCE: usize = 2;
 
+/// Each answer that is quicker than this lets one more be under way. A slower one may be the first sign of a crowd.
+const QUICK_ANSWER: Duration = ms(20);
+
 /// A desk that is older than this has greeted its two already, so publishers that start later need a sample of their own.
 const SETTLED_AFTER: Duration = ms(1000);
 
@@ -41,8 +44,9 @@ impl Subscriber {
             let greeted = heard().filter(is_young).filter(|it| it.is_greeted()).count();
             if heard().any(|it| it.has_been_held_long(now)) { GREETED_AT_ONCE.saturating_sub(greeted) } else { 0 }
         } else {
+            let quick = proven().filter(|it| it.contact.round_trip() < QUICK_ANSWER).count();
             let unanswered = heard().filter(|it| it.is_greeted() && it.contact.token().is_none()).count();
-            (GREETED_AT_ONCE + proven().count()).saturating_sub(unanswered)
+            (GREETED_AT_ONCE + quick).saturating_sub(unanswered)
         };
         // A publisher lays out its first map by its listeners' interests, so some of a known crowd greet it at once.
         let sampled_share = match has_crowd && now - self.desk.started_at > SETTLED_AFTER {
@@ -50,13 +54,14 @@ impl Subscriber {
             true => SHARE_OF_UNCOUNTED,
             false => 0.0,
         };
+        let are_many_young = heard().filter(is_young).count() >= MANY_PUBLISHERS;
         let is_latecomer = has_crowd && !heard().any(RemoteEpoch::is_greeted);
 
         let (mut held, rng) = (Vec::new(), &mut self.desk.rng);
         for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
             if feed.is_new() && is_bus_large && !rng.random_bool(sampled_share) {
                 feed.hold_hello(is_latecomer);
-            } else if feed.is_new() || (feed.is_held() && feed.expects_a_hello()) {
+            } else if feed.is_new() || (feed.is_held() && feed.expects_a_hello(are_many_young)) {
                 feed.greet(now);
                 self.timers.set(slot, feed.deadline());
             }

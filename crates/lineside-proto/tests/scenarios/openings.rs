@@ -87,6 +87,21 @@ fn a_crowd_that_starts_within_a_second_is_live_within_two_and_greets_few_publish
     assert!(locates < DESKS, "{locates}");
 }
 
+/// The first hellos are spread over all the publishers, so that none of them sees a crowd until the second round.
+#[test]
+fn a_crowd_whose_first_hellos_are_slow_does_not_greet_every_publisher() {
+    let mut bus = Bus::new();
+    let (desks, feeds) = (start_desks(&mut bus, DESKS), start_feeds(&mut bus));
+    let (sent, slow) = (bus.net.record(|it| !it.is_multicast), desks.clone());
+    bus.net.filter(move |it, _| if slow.contains(&it.from) { Fate::Late(ms(150)) } else { Fate::Arrives });
+    bus.run(ms(1000));
+    publish_on_each(&mut bus, &feeds);
+    bus.run(ms(5));
+    assert_all_got_all(&bus, &feeds, &desks);
+    let share = share_that_asked(&sent.borrow(), &feeds, &desks);
+    assert!(share < 0.5, "{share}");
+}
+
 #[test]
 fn publishers_that_all_restart_are_greeted_by_a_sample_and_lose_nothing() {
     let mut bus = Bus::new();

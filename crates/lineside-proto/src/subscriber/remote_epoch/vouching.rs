@@ -18,6 +18,9 @@ use crate::{Instant, Transmit};
 /// A publisher that has not been vouched for by then is greeted.
 const HELD_FOR: Duration = ms(1500);
 
+/// The same while it has seen no crowd. One may take two or three round trips to show, and those are slow in a crowd.
+const HELD_WITHOUT_CROWD_FOR: Duration = ms(600);
+
 /// By then the hellos of the desks that started with this one have come, and its heartbeats say what it will do for them.
 const CROWD_SHOWS_WITHIN: Duration = ms(100);
 
@@ -76,8 +79,13 @@ impl RemoteEpoch {
     }
 
     /// Whether one that is held has shown that it will not be vouched for.
-    pub fn expects_a_hello(&self) -> bool {
-        self.liveness.has_closed() || self.heard_for() >= if self.has_crowd() { HELD_FOR } else { CROWD_SHOWS_WITHIN }
+    pub fn expects_a_hello(&self, are_many_young: bool) -> bool {
+        let longest = match self.opening() {
+            Some(opening) if opening.has_crowd => HELD_FOR,
+            None if !are_many_young => CROWD_SHOWS_WITHIN,
+            _ => HELD_WITHOUT_CROWD_FOR,
+        };
+        self.liveness.has_closed() || self.heard_for() >= longest
     }
 
     pub fn greet(&mut self, now: Instant) {
