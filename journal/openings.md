@@ -47,7 +47,15 @@ So **a first hello costs nearly three more.** It makes the desk a listener, whic
 | A request waits for its token at one place | Nothing is guessed from timers, so a hello goes only for a request that was really written | The trial asked whenever any timer was due. That is a likely cause of its hello for each pair, by reading |
 | No report of lanes or of trouble until the first is due | 20 reports of lanes. A passing `Behind` at the start drew 5 more (simulated) | |
 | A sighting of a publisher that is heard starts no search | Knocks: 3.7 to 2.6 (simulated, slow desks, one run each) | |
-SECOND
+| Holding hellos back for 600 ms, and not 100, while no crowd has shown | With hellos 150 ms late, 300 desks greet under half of 16 publishers (fake clock). No gain was seen on real processes | 180 desks of slow publishers released 37 of their 40 hellos before any publisher had read 64 (simulated) |
+
+## At 1,080 desks
+
+**It still collapses.** Six real runs of 6 s on 32 cores, with the later changes to heartbeats, maps and the test network, lost 26 to 74% of their messages. Three had the last part above and lost 70, 53 and 26%. Three lacked it and lost 62, 74 and 37%.
+The order follows how much time the host withheld more than it does the build.
+
+Requests are no longer the cause: a desk sent 22 to 40 hellos in 5 s. Interrupts took 11 to 17 cores, and the test network's bridges dropped 3.6 to 5.1 million packets. Desks were 0.5 to 2.3 s behind their sockets, so they were still joining lanes 4 s after the feeds began.
+
 ## Other ways to the same proof
 
 | Option | Verdict |
