@@ -161,6 +161,10 @@ impl Watches {
             self.table.streams.remove(slot);
         }
         self.table.regroup_all(&self.patterns);
+        // Some of a feed's waiting changes have been withdrawn, so a later watch must not be given the rest.
+        if subscriber.merged_feeds().next().is_some() {
+            self.handle_events(now, subscriber, usize::MAX);
+        }
         self.drop_unwatched_topics(now, subscriber);
         true
     }

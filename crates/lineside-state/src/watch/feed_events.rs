@@ -54,7 +54,7 @@ impl Watches {
             if self.slot_of(&mut topic).is_some_and(|it| self.table.streams[it].replica.values().is_empty()) {
                 let reached = topic.slot.and_then(|slot| self.table.streams[slot].merged).map(|it| it.reached);
                 reached.into_iter().for_each(|reached| self.date(now, subscriber, &mut topic, reached));
-                self.remove_topics_stream(now, &mut topic, Lapse::Retired);
+                self.remove_topics_stream(now, &mut topic, None);
             }
             self.let_go_of(now, &mut topic);
         }
@@ -115,7 +115,7 @@ impl Watches {
             }
             (topic.has_changed, topic.audit) = (false, Audit::after_retirement(now));
             this.date(now, subscriber, topic, (topic.run, retired.seq.0.saturating_sub(1)));
-            this.remove_topics_stream(now, topic, Lapse::Retired);
+            this.remove_topics_stream(now, topic, Some(Lapse::Retired));
             // Whatever was missed before, the topic now has no keys.
             topic.set_progress(Progress::InStep);
             topic.number = retired.seq.0;
@@ -249,10 +249,12 @@ impl Watches {
         }
     }
 
-    pub(super) fn remove_topics_stream(&mut self, now: Instant, topic: &mut FeedTopic, cause: Lapse) {
+    /// There is a `cause` only if an event of the source has ended it.
+    pub(super) fn remove_topics_stream(&mut self, now: Instant, topic: &mut FeedTopic, cause: Option<Lapse>) {
         if let Some(slot) = self.slot_of(topic) {
             topic.slot = None;
-            self.end_stream(now, slot, cause);
+            self.table.streams[slot].ends_with = cause;
+            self.remove_stream(now, slot);
             // A plain publisher that has the feed's name may have been passed over.
             self.topics_seen.clear();
         }
@@ -301,7 +303,7 @@ impl Watches {
         let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
         if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
-            self.remove_topics_stream(now, topic, Lapse::Retired);
+            self.remove_topics_stream(now, topic, None);
         } else if let Some(slot) = self.attach(now, names, topic) {
             // The end of a run is no number that an application knows, and a load may be later than the last change.
             let known = summary.map_or(0, |it| it.last).max(last);

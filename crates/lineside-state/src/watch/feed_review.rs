@@ -255,7 +255,7 @@ impl Watches {
                     && !topic.is_declared(now, feed, members, true) =>
             {
                 self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
-                self.remove_topics_stream(now, topic, Lapse::Retired);
+                self.remove_topics_stream(now, topic, None);
             }
             None if topic.audit.may_ask(now) && topic.is_declared(now, feed, members, false) => {
                 _ = self.show(now, names, topic)

@@ -103,3 +103,16 @@ fn a_topic_is_not_current_while_the_notice_for_the_end_of_its_last_run_waits_unr
         });
     }
 }
+
+#[test]
+fn a_new_watch_is_told_nothing_of_the_events_that_waited_when_the_last_one_ended() {
+    tell(2, |it| {
+        it.viewers[0].slow = (u64::MAX, u64::MAX);
+        it.advance(5);
+        it.viewers[0].watch_again(&mut it.bus, Some(0));
+        (it.viewers[0].slow, it.viewers[0].troubles) = Default::default();
+        it.run(1);
+        assert!(it.viewers[0].panes.is_empty(), "{:?}", it.viewers[0].panes);
+        it.advance(4);
+    });
+}

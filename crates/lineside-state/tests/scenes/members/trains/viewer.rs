@@ -187,7 +187,7 @@ impl Viewer {
                 pane.is_in_step = false;
                 if cause != Lapse::Retired {
                     self.troubles.push(format!("{} {cause:?} at {ms}", origin.topic));
-                } else if pace == Pace::Every && !pane.keys.is_empty() {
+                } else if pace == Pace::Every {
                     let next = truth.between(name, self.judge.accounts.names[name].told, truth.top()).next();
                     require!(next.is_some_and(|it| truth.body(name, it) == Some(None)), SilentGap, update, next);
                 }
