@@ -87,6 +87,21 @@ fn a_crowd_that_starts_within_a_second_is_live_within_two_and_greets_few_publish
     assert!(locates < DESKS, "{locates}");
 }
 
+/// The first hellos are spread over all the publishers, so that none of them sees a crowd until the second round.
+#[test]
+fn a_crowd_whose_first_hellos_are_slow_does_not_greet_every_publisher() {
+    let mut bus = Bus::new();
+    let (desks, feeds) = (start_desks(&mut bus, DESKS), start_feeds(&mut bus));
+    let (sent, slow) = (bus.net.record(|it| !it.is_multicast), desks.clone());
+    bus.net.filter(move |it, _| if slow.contains(&it.from) { Fate::Late(ms(150)) } else { Fate::Arrives });
+    bus.run(ms(1000));
+    publish_on_each(&mut bus, &feeds);
+    bus.run(ms(5));
+    assert_all_got_all(&bus, &feeds, &desks);
+    let share = share_that_asked(&sent.borrow(), &feeds, &desks);
+    assert!(share < 0.5, "{share}");
+}
+
 #[test]
 fn publishers_that_all_restart_are_greeted_by_a_sample_and_lose_nothing() {
     let mut bus = Bus::new();
@@ -179,6 +194,9 @@ fn a_receipt_counts_the_desks_that_had_not_reported() {
     bus.net.lose(move |it| it.to == desk && it.carries_messages());
     bus.publish(feed, &format!("t.{number}"), 1);
     bus.close(feed);
+    // It has yet to fall behind, which it would report anyway.
+    bus.run(ms(230));
+    bus.crash(desk);
     bus.run(ms(2000));
     let receipt = bus.publisher(feed).0.receipt();
     assert_eq!((receipt.confirmed, receipt.unheard), (130, 1));
@@ -282,8 +300,11 @@ fn a_recorded_opening_proves_nothing_beside_a_publisher_whose_clock_has_stood_st
     bus.resume(feeds[0]);
     bus.run(ms(400));
     assert_eq!(bus.story_of(desk, feeds[0]), [NewEpoch(feeds[0])]);
-    let end = Vec::from_iter(tape.into_iter().filter_map(|(at, it)| Some((at.checked_sub(ms(800))?, it))));
-    play(&mut bus, &end, desk);
+    let names_and_end = tape.into_iter().filter_map(|(at, it)| match it.body() {
+        Body::Catalog(_) => Some((ms(100), it)),
+        _ => Some((at.checked_sub(ms(800))?, it)),
+    });
+    play(&mut bus, &Vec::from_iter(names_and_end), desk);
     assert_not_followed(&bus, desk, &feeds[1..]);
 }
 
@@ -295,6 +316,7 @@ fn an_opening_that_was_withheld_from_a_desk_is_not_live_when_played_later() {
     bus.net.lose(move |it| it.to == desk && it.from != survivor);
     bus.run(ms(400));
     assert_eq!(bus.story_of(desk, survivor), [NewEpoch(survivor)]);
+    bus.net.lose(move |it| it.to == desk && matches!(it.body(), Body::Welcome(_)));
     let tape = record_opening(&mut bus, &feeds, desks[0]);
     feeds[1..].iter().for_each(|&feed| bus.crash(feed));
     bus.run(ms(500));
