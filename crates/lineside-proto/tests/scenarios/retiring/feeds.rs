@@ -447,3 +447,21 @@ fn a_topic_stays_behind_in_a_cut_when_one_subscription_replaces_another() {
     bus.run(ms(100));
     take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
 }
+
+#[test]
+fn a_topic_that_is_behind_when_its_run_is_finished_stays_so_until_its_backlog_has_been_read() {
+    let (mut bus, [a, b], desk) = feed();
+    bus.crash(b);
+    let (publisher, now) = bus.publisher(a);
+    publisher.note_source_gone(now).unwrap();
+    bus.run(ms(1000));
+    told(&mut bus, desk);
+    publish(&mut bus, a, "t", &[2], false);
+    finish(&mut bus, a);
+    bus.run(ms(150));
+    let behind = |bus: &mut Bus| bus.subscriber(desk).0.counters().topics_behind;
+    assert_eq!(behind(&mut bus), 2);
+    assert!(story(&mut bus, desk).contains(&"closed 1".to_owned()));
+    bus.run(ms(30));
+    assert_eq!(behind(&mut bus), 0);
+}

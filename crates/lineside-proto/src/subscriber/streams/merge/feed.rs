@@ -46,6 +46,8 @@ pub struct Feed {
     pub(super) room_bytes: usize,
     /// Whether its last run had been finished at the last review.
     pub(super) has_closed: bool,
+    /// It was behind when that happened, and the application has yet to read its last events.
+    pub(super) is_draining: bool,
     /// The [`desk_time`] at which a member last left the merge.
     pub(super) left_at: Duration,
     /// Subscriptions begin no earlier than this, since an earlier merge of the feed served them until then.
@@ -88,6 +90,7 @@ impl Feed {
             behind_after,
             room_bytes: 0,
             has_closed: false,
+            is_draining: false,
             left_at: Duration::ZERO,
 
             owes_from: Instant::default(),

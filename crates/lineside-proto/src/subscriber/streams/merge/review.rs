@@ -40,6 +40,8 @@ impl Feed {
         let (merge, mut teller) = self.teller(out);
         let review = if teller.out.has_watcher { Merge::review_for_watcher } else { Merge::review };
         review(merge, desk_time(now), &mut teller);
+        let was_behind = self.merge.has_closed(desk_time(now)) && self.lags(now).any(|it| it.1 >= self.behind_after);
+        self.is_draining = was_behind && out.inbox.end_of(self.slot()).is_some();
         // The next run of a feed that had finished gets as long to arrive as any new publisher.
         let is_arriving = self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.behind_after);
         self.has_closed =
@@ -121,6 +123,6 @@ impl Feed {
             .map(move |it| (voice.names.entry(it.id).name.as_str(), it.lag.at(now)));
         let unnamed = voice.subscriptions.values().filter(|it| !voice.is_named(it)).map(|it| &it.lag);
         let unnamed = unnamed.chain(topics.filter(is_gone).map(|it| &it.lag)).map(|it| it.at(now)).max();
-        named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged())
+        named.chain(unnamed.map(|lag| (Loss::UNNAMED, lag))).take_while(|_| self.is_judged() || self.is_draining)
     }
 }
