@@ -71,4 +71,3 @@ So what counts is how many separate places a packet or a review touches, and how
 | No probes on quiet lanes while a crowd starts | They were 370 packets a second at each of 540 desks |
 
 Those profiles are of one run each, with 135 to 180 desks on eight cores of a busy machine, so they show where time went and are no measure of the gain.
-FIGURES

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use lineside_proto::wire::Body;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Node, ms};
@@ -148,6 +150,32 @@ fn a_new_desk_that_loses_a_publishers_first_heartbeat_finds_it_before_the_next()
     bus.net.lose(move |it| (it.from, it.to) == (feed, desk) && it.is_multicast);
     bus.run(ms(180));
     assert_eq!(bus.story_of(desk, feed), [NewEpoch(feed)]);
+}
+
+#[test]
+fn damaged_digests_and_forwarded_heartbeats_cause_no_panic() {
+    let (mut bus, feeds, desk) = crowded_bus();
+    feeds.iter().enumerate().for_each(|(number, &feed)| bus.publish(feed, &format!("t.{number}.7"), 200));
+    let beats = bus.net.record(move |it| it.to == desk && is_beat(it));
+    bus.net.cut(desk);
+    bus.run(ms(150));
+    let (beats, mut rng, buffer) = (beats.take(), ChaCha8Rng::seed_from_u64(1), &mut [0; 1472]);
+    let is_forwarding =
+        |it: &Datagram| matches!(it.body(), Body::Heartbeat(beat) if beat.forwarded.clone().count() > 0);
+    assert!(beats.iter().any(is_forwarding));
+    for beat in beats.iter().cycle().take(20_000) {
+        let mut bytes = beat.bytes.to_vec();
+        let (at, byte) = (rng.random_range(11..bytes.len()), [0, 0x7f, 0xff, rng.random()][rng.random_range(0..4)]);
+        bytes[at..].iter_mut().take(rng.random_range(1..9)).for_each(|it| *it = byte);
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.handle_datagram(now, beat.from.address(), &bytes);
+        subscriber.poll_transmit(now, buffer);
+        let (publisher, now) = bus.publisher(feeds[0]);
+        publisher.handle_datagram(now, beat.from.address(), &bytes);
+        publisher.poll_transmit(now, buffer);
+    }
+    let malformed = bus.subscriber(desk).0.counters().dropped_malformed;
+    assert!((1000..19_000).contains(&malformed), "{malformed} were malformed");
 }
 
 #[test]
