@@ -71,3 +71,22 @@ So what counts is how many separate places a packet or a review touches, and how
 | No probes on quiet lanes while a crowd starts | They were 370 packets a second at each of 540 desks |
 
 Those profiles are of one run each, with 135 to 180 desks on eight cores of a busy machine, so they show where time went and are no measure of the gain.
+
+**Not taken: rarer reviews at a desk that naps.** A desk that is behind reviews and surveys every epoch each 25 ms, which also cuts its naps short. A trial made that 75 ms, with and without naps of up to 45 ms.
+With 216 desks on eight cores of a busy machine, all six runs collapsed alike, with or without it. A later run with it did not collapse, so the machine's other work decided more than the change did.
+
+## Together
+
+**Real,** 540 desks on 32 cores, at a thousandth of the rate. The later rows also have other changes of the same time to requests and starts, and come from different machines, so no step's gain in CPU is shown alone.
+
+| Build | Runs | Packets a second at a desk | Heartbeats among them | A desk's CPU, ms a second | Cores busy |
+|---|---|---|---|---|---|
+| Before | 3 | 1,570 to 1,810 | 710 to 870, with beacons | 37 to 43, which was all there was | 29 or more, but for one run |
+| Parts 1 and 2 | 1 | 1,096 | 516 | 23.6 | 17.7 |
+| Parts 1 to 3 | 4 | 1,050 to 1,100 | | 19.5 to 22 | 15.5 to 17 |
+
+**The aim of 1,000 packets and 16 ms was missed,** and 1,080 desks still fill the cores and lose messages. What is left:
+
+- About 540 data packets a second for 420 wanted messages, since thin streams share lanes.
+- About 490 heartbeats. The regular list is a beat of its own, and each request for it brings three more.
+- About 10 µs of the desk's own code for each packet, spread over dozens of places in memory. A large gain needs an epoch's state for calm packets kept together in a few cache lines.
