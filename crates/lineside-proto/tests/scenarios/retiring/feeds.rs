@@ -465,3 +465,18 @@ fn a_topic_that_is_behind_when_its_run_is_finished_stays_so_until_its_backlog_ha
     bus.run(ms(30));
     assert_eq!(behind(&mut bus), 0);
 }
+
+#[test]
+fn a_new_subscription_is_not_current_for_a_moment_while_no_member_vouches() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+    publish(&mut bus, member, "t", &[1], false);
+    let (publisher, now) = bus.publisher(member);
+    publisher.note_source_gone(now).unwrap();
+    bus.run(ms(1000));
+    bus.subscribe(desk, "t", NOW);
+    for _ in 0..500 {
+        bus.run(ms(1));
+        take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
+    }
+}

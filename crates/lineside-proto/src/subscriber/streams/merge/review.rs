@@ -78,6 +78,8 @@ impl Feed {
         // been behind stays so until the application has read all that ended that.
         let earlier_run = voice.last_of_earlier_runs(out.inbox);
         let last_unread = out.inbox.end_of(slot).map(|end| end - 1).or(earlier_run);
+        // While no member vouches for the present, nothing is current, however young its subscription.
+        let is_stale = merge.due(now).is_none() && now >= voice.began_at.saturating_add(*behind_after);
         let mut note_due = |lag: &Lag| {
             let due = lag.fresh_at() + *behind_after;
             first_due = if due > now { first_due.min(due) } else { first_due };
@@ -104,6 +106,9 @@ impl Feed {
             topic.lag.update(fresh_at(position), unread, read);
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);
+            }
+            if is_stale {
+                topic.lag.go_back(now.saturating_sub(*behind_after));
             }
             note_due(&topic.lag);
         }
