@@ -24,7 +24,7 @@ struct Fault { T from, to; string kind; };
 typedef vector<Fault> Faults;
 struct Node { string id; Rec *r, *end; Faults faults; T began = NEVER, opened = NEVER; };
 struct Life : Node {
-    int source, member, number; u64 epoch = 0, run = 0; Rec *receipt = 0; int could_confirm = 0; T finished = NEVER, killed, closed = NEVER, complete = NEVER; bool has_twin = false;
+    int source, member, number; u64 epoch = 0, run = 0; Rec *receipt = 0; int could_confirm = 0, should_confirm = 0; T finished = NEVER, killed, closed = NEVER, complete = NEVER; bool has_twin = false;
     map<uint32_t, T> retired, declared; map<uint32_t, pair<u64, u64>> loaded;
     T ended() { return min(killed, closed); }
 };
@@ -238,7 +238,7 @@ void subscriber(Desk &d) {
                 RULE("notice-order", feed, first > it.front, "%.3f %d.%d #%lu-%lu cause %d after #%lu", sec(t), TOPIC(r->topic), first, last, r->flag, it.front);
                 it.front = max(it.front, last), it.open = 0;
             }
-            if (r->flag == OVERTAKEN && !feed) RULE("overtaken-by-nothing", 0, last < it.front, "%.3f %d.%d #%lu-%lu at #%lu", sec(t), TOPIC(r->topic), first, last, it.front);
+            if (r->flag == OVERTAKEN && !feed) RULE("overtaken-by-nothing", 0, last < max(it.front, it.open), "%.3f %d.%d #%lu-%lu at #%lu", sec(t), TOPIC(r->topic), first, last, it.front);
             bool names_delivered = false, is_first = true;
             for (u64 q = max(first, stream.base); q <= last && q < stream.base + stream.m.size(); q++) {
                 Msg *m = stream.at(q);
@@ -384,6 +384,8 @@ void subscriber(Desk &d) {
     for (Life *l : lives) {
         Told &epoch = told[l->epoch]; vector<pair<T, T>> silences = {{l->killed, NEVER}};
         l->could_confirm += !epoch.has_lost && d.began < l->closed + WINDOW + SEC && d.end[-1].t > l->opened;
+        auto busiest = l->member ? seen.end() : seen.find({&sources[l->epoch], l->source << 16});
+        l->should_confirm += d.faults.empty() && d.is_last && !epoch.has_lost && epoch.closed < NEVER && busiest != seen.end() && busiest->second.got && held(l->source << 16, d.opened + 100 * MS, end);
         for (auto &f : l->faults) if (f.kind == "pause" || f.kind == "cut" || f.kind == "mute") silences.push_back({f.from + 30 * MS, f.to - 100 * MS});
         for (auto [from, to] : silences) if (T due = from + 600 * MS; due < min({to, end, l->closed}) && epoch.announced < from && !l->has_twin && !touched(d.faults, from - 12 * SEC, due) && held(l->source << 16, epoch.announced, due))
             RULE("silent-untold", !!l->member, epoch.silent.at(due) || epoch.over < due || (!epoch.stars.empty() && epoch.stars[0].first < due), "%s since %.3f", l->id.c_str(), sec(from));
@@ -421,7 +423,7 @@ void watcher(Desk &d) {
         Picture &p = pictures[r->topic]; Source *s = source_of(r); bool feed = s && s->is_feed;
         u64 n = r->a;
         if (s && !feed) { auto [number, seq] = s->lives[0]->loaded[r->topic]; n += number - seq; }
-        if (feed && r->kind <= IN_STEP) n = s->streams.count(r->topic) ? s->streams[r->topic].place_up_to(r->a) : 0;
+        if (feed && r->kind <= IN_STEP) n = s->streams[r->topic].base ? s->streams[r->topic].place_up_to(r->a) : 0;
 #undef AT
 #define AT sec(t), TOPIC(r->topic), n
         if (r->kind == PUT || r->kind == DELETE) {
@@ -517,6 +519,7 @@ int main(int count, char **v) {
     for (Life *l : lives) if (who = l->id, l->receipt && !l->member) {
         int watchers = count_if(desks.begin(), desks.end(), [&](Desk *d) { return d->kind != "sub" && d->r < d->end && d->began < (T)l->receipt->t && (T)d->end[-1].t > l->opened; });
         RULE("receipt-false", 0, (int)l->receipt->b <= l->could_confirm + watchers, "confirms %lu, and only %d lacked nothing", l->receipt->b, l->could_confirm + watchers);
+        if (!touched(l->faults, l->closed, l->receipt->t)) RULE("receipt-short", 0, (int)l->receipt->b >= l->should_confirm, "confirms %lu, and %d desks with no fault had everything", l->receipt->b, l->should_confirm);
     }
     for (auto &[name, tally] : rules) if (tally.tried) {
         printf("rule %s %lu %lu", name.c_str(), tally.tried, tally.broken);

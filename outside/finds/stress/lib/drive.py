@@ -38,9 +38,9 @@ class Options:
     rest: float = 5.0  # The longest wait for a publisher's next fault. With 0 there are no faults.
     every: int = 1  # Only one plain publisher in so many has faults.
     overlap: int = 0  # With 1, the members of a feed may fail together.
-    brief: int = 0  # With 1, source 1 is killed or closed every second or so.
+    brief: int = 0  # So many sources, from 1 on, fail every second or so. The small desks want all their topics.
     crowd: int = 0  # With 1, desks fail together.
-    more: int = 0  # With 1, publishers move, members miss part of their source, watches are renewed and keys rotate.
+    more: int = 0  # With 1, hosts move or are half cut off, members skip, watches are renewed and keys rotate.
 
 
 draw = random.Random(int(sys.argv[3]))
@@ -137,12 +137,12 @@ def add_feed(bed: Bed, source: int, load: dict, harms: str) -> None:
 def add_publishers(bed: Bed) -> None:
     load = dict(rate=the.rate // the.sources, topics=the.topics, states=the.states, surge=1)
     load |= dict(trains=int(the.trains > 0), train_rate=the.trains)
-    harms = the.harms.replace(",", " ") + " down" * the.more
+    harms = the.harms.replace(",", " ") + " down halfdeaf halfmute" * the.more
     for source in range(the.sources - the.feeds):
         start = 0.3 + draw.random() * the.spread
         publisher = bed.publisher(source, at=start, **load)
-        if source == 1 and the.brief:
-            deal(bed, [publisher], "kill kill close", 2, longest=0.7, t=start + 1.7)
+        if 1 <= source <= the.brief:
+            deal(bed, [publisher], "kill kill kill close close pause cut deaf mute", 2, longest=0.7, t=start + 1.7)
         else:
             deal(bed, [publisher], harms, the.rest * (source > 0 and source % the.every == 0), t=start + 1.7)
     for source in range(the.sources - the.feeds, the.sources):
@@ -175,10 +175,11 @@ def add_desks(bed: Bed) -> None:
     faulty += fickle + [bed.desk("watch", [with_state[-1 - n % len(with_state)]]) for n in range(the.watchers)]
     for n in range(0, the.desks, 4):  # Four share a host, and every third such host has faults.
         host = bed.host()
-        small = [bed.desk(wants=few()[::4], host=host) for _ in range(min(4, the.desks - n))]
+        brief = [(it + 1, ANY_NUMBER) for it in range(the.brief)]
+        small = [bed.desk(wants=few()[::4] + brief, host=host) for _ in range(min(4, the.desks - n))]
         faulty += small[:1] * (n % 12 == 0)
     for group in [faulty] if the.crowd else [[it] for it in faulty]:
-        harms = "kill pause pause cut cut deaf mute flap hang slow lossy" + " down" * the.more
+        harms = "kill pause pause cut cut deaf mute flap hang slow lossy" + " down halfdeaf halfmute" * the.more
         harms += " nomc" * all("peers" not in it.settings for it in group)
         deal(bed, group, harms, the.rest * (0.7 if the.crowd else 1.5), together=bool(the.crowd))
     for desk in faulty[2:4] + fickle:
