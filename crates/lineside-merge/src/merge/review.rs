@@ -22,9 +22,14 @@ impl Merge {
     }
 
     fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
+        // One that started first could deliver what follows the start of an earlier one, which would then need a notice.
+        let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(now, self.config.patience));
+        let waits_from = awaited.map(|it| it.since).min().unwrap_or(Duration::MAX);
         for index in 0..self.subscriptions.len() {
             if let Phase::Locating(locating) = &self.subscriptions[index].phase
-                && let Some(asked) = locating.decide(now, self.config.patience)
+                && self.subscriptions[index].since <= waits_from
+                && let Some(asked) =
+                    locating.decide(now, self.config.patience, || self.reached_by(self.subscriptions[index].since))
             {
                 self.start(index, asked, sink);
             }
@@ -44,6 +49,11 @@ impl Merge {
             self.advance(&deadlines, sink);
         }
         self.check_stalls_and_drop(&deadlines, sink);
+    }
+
+    /// The highest position that the starts of subscriptions show the source to have reached by this time.
+    fn reached_by(&self, time: Duration) -> Option<Position> {
+        self.subscriptions.iter().filter(|it| it.since <= time).filter_map(|it| Some(it.unnamed()?.asked)).max()
     }
 
     fn advance(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {

@@ -43,6 +43,8 @@ pub(super) struct Locating {
 /// The matching names that have no cursor of their own.
 #[derive(Debug, Clone, Copy, Hash)]
 pub(super) struct Unnamed {
+    /// Where members said that it begins, and where order allowed it to.
+    pub asked: Position,
     pub start: Position,
     pub cursor: Cursor,
     /// None of them has any keys at the cursor, so a state topic that begins here needs no snapshot.
@@ -71,10 +73,15 @@ impl Locating {
     }
 
     /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
-    pub fn decide(&self, now: Duration, patience: Duration) -> Option<Position> {
+    pub fn decide(
+        &self,
+        now: Duration,
+        patience: Duration,
+        known: impl FnOnce() -> Option<Position>,
+    ) -> Option<Position> {
         let is_decided = self.has_level_answer || now >= self.first_answer_at? + patience;
-        let highest = self.highest.unwrap_or(Position::ORIGIN);
-        is_decided.then(|| highest.min(self.at_most.unwrap_or(highest)))
+        let highest = is_decided.then(|| self.highest.max(known()).unwrap_or(Position::ORIGIN))?;
+        Some(highest.min(self.at_most.unwrap_or(highest)))
     }
 }
 
@@ -85,6 +92,11 @@ impl Subscription {
 
     pub fn unnamed_mut(&mut self) -> Option<&mut Unnamed> {
         if let Phase::Started(unnamed) = &mut self.phase { Some(unnamed) } else { None }
+    }
+
+    /// Whether it has had an answer, and waits only for a better one.
+    pub fn is_about_to_start(&self, now: Duration, patience: Duration) -> bool {
+        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && it.decide(now, patience, || None).is_none())
     }
 
     /// The member has left. Its answer still counts.

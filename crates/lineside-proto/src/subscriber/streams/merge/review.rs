@@ -44,7 +44,7 @@ impl Feed {
         let is_arriving = self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.behind_after);
         self.has_closed =
             self.merge.has_closed(desk_time(now)) || (is_arriving && self.merge.is_between_runs(desk_time(now)));
-        self.voice.last_unnamed = None;
+        self.voice.told_unnamed.clear();
         if std::mem::take(&mut self.voice.has_lost) {
             members().for_each(|member| out.inbox.note_loss(member.slot));
         }
@@ -94,11 +94,11 @@ impl Feed {
         for topic in voice.topics.iter_mut().flatten() {
             let Some(position) = merge.position(topic.key) else { continue };
             if let Some(start) = topic.entered_at.take() {
-                topic.lag.update(fresh_at(start), earlier_run.filter(|_| topic.lag.at(now) >= *behind_after), read);
+                topic.lag.update(fresh_at(start), earlier_run, read);
             }
             topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
-            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after);
+            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after).or(earlier_run);
             topic.lag.update(fresh_at(position), unread, read);
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);

@@ -26,7 +26,10 @@ impl Feed {
     /// The patterns of those that do not, each with its lag.
     pub fn unstarted(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let waiting = self.voice.subscriptions.values().filter(|it| !it.has_started && self.is_judged());
-        waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now))))
+        // While no member vouches for the present, a young subscription is no better off than the one that it replaces.
+        let is_stale = !self.is_vouched && desk_time(now) >= self.voice.began_at.saturating_add(self.behind_after);
+        let least = if is_stale { self.behind_after } else { Duration::ZERO };
+        waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now)).max(least)))
     }
 
     /// Gives the merge a subscription. One that was made ahead of its time begins now.
@@ -56,7 +59,7 @@ impl Feed {
     /// A subscription has begun that no member is left to serve. Gives the open notice if it reaches back to their time.
     pub fn tell_of_short_rewind(&mut self, join: JoinPoint, out: &mut Output<'_>) {
         if owed_from(join) < self.left_at && !join.rewind.is_zero() {
-            self.voice.last_unnamed = None;
+            self.voice.told_unnamed.clear();
             self.teller(out).1.tell_of_unnamed(Cause::PublisherGone);
         }
     }
@@ -64,24 +67,27 @@ impl Feed {
     /// A subscription has ended. Takes back the waiting messages of the topics that no other selects.
     pub fn unsubscribe(&mut self, id: SubscriptionId, ended: Ended, live: &Subscriptions, out: &mut Output<'_>) {
         let Some(pattern) = self.voice.subscriptions.get(&merge_id(id)).map(|it| it.pattern.clone()) else { return };
-        let (mut withdrawn, mut spots) = (Vec::new(), Vec::new());
+        let (mut withdrawn, mut dropped) = (Vec::new(), Vec::new());
         for key in self.topics_matching(&pattern) {
             let topic = self.voice.topic(key).id;
             if live.join_point(&self.voice.names.entry(topic).name).is_some() {
                 self.limit_ages(key, Stamp::at(desk_time(ended.at)), live);
             } else if self.merge.position(key).is_some() {
-                spots.extend(self.voice.withdraw_from_earlier_runs(topic, out.inbox));
-                let waiting = out.inbox.choose_last(self.slot(), topic);
-                withdrawn.extend(waiting.last().map(|first| (key, Position::new(self.voice.run(), first.seq - 1))));
-                spots.extend(waiting.iter().map(|it| it.spot));
+                dropped.push(topic);
             }
+        }
+        let mut spots = self.voice.withdraw_from_earlier_runs(&dropped, out.inbox);
+        for (topic, waiting) in out.inbox.choose_last_of(out.inbox.author(self.slot()), &dropped) {
+            let handed = waiting.first().map(|first| Position::new(self.voice.run(), first.seq - 1));
+            withdrawn.extend(self.key_of(topic).zip(handed));
+            spots.extend(waiting.iter().map(|it| it.spot));
         }
         withdrawn.sort_unstable();
         spots.sort_unstable();
         out.inbox.remove(&spots);
         let was_owed_any = desk_time(ended.at).saturating_sub(owed_from(ended.join)) > GRACE;
         self.settled_ends = if self.is_judged() { ended.count } else { self.settled_ends };
-        self.voice.last_unnamed = None;
+        self.voice.told_unnamed.clear();
         let (parting_cause, (merge, teller)) = (was_owed_any.then_some(Cause::Unsubscribed), self.teller(out));
         merge.unsubscribe(
             desk_time(ended.at),
