@@ -207,7 +207,7 @@ impl Watches {
             }
         }
         let Some(cursor) = feed.cursor(topic.id) else { return };
-        if topic.slot.is_none() && survey.live.iter().any(|it| it.may_publish(names.1)) {
+        if topic.slot.is_none() && !survey.live.is_empty() && members.iter().any(|it| it.may_publish(names.1)) {
             // It is shown as having no keys, which is no fresher than its cursor.
             let at =
                 feed.lag_at(now, cursor).filter(|_| topic.is_in_step()).map_or_else(Instant::default, |lag| now - lag);
