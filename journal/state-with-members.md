@@ -1,6 +1,6 @@
 # Keyed state over the merge by position
 
-This is the watcher's half of [the merge by position](merge-by-position.md). All figures are simulated.
+This is the watcher's half of [the merge by position](merge-by-position.md). [The oracle over the protocol](the-oracle-over-the-protocol.md) checks both. All figures are simulated.
 
 ## The problem
 
