@@ -157,7 +157,13 @@ impl Subscriber {
         {
             blind_for = blind_for.max(Some(DEAF_AFTER));
         }
-        self.hearsay.poll_knocks(now).for_each(|address| self.peers.knock_at(address));
+        // One whose heartbeats come is being sent hellos. A knock would tell nothing new, and take their ration.
+        let is_being_greeted = |address: &SocketAddrV4| {
+            all()
+                .filter(|it| it.contact.address == *address && it.contact.token().is_none())
+                .any(|it| it.path.reception.has_had_multicast() && !it.path.reception.misses_heartbeats())
+        };
+        self.hearsay.poll_knocks(now).filter(|it| !is_being_greeted(it)).for_each(|it| self.peers.knock_at(it));
         self.peers.search_sources(now, is_found);
         for seeker in all().filter(|feed| feed.life.elders.are_knocks_due()) {
             let namesakes = all().filter(|feed| feed.name_hash == seeker.name_hash);
