@@ -1,5 +1,6 @@
 //! A publisher sets the pace of its desks' requests, so that its work has a ceiling and lateness breeds none.
 
+use lineside_proto::Group;
 use lineside_proto::wire::Body;
 
 use crate::harness::{Bus, Node, ms};
@@ -73,23 +74,30 @@ fn the_slight_debts_of_a_crowd_are_each_paid_for_one_fetch() {
 }
 
 #[test]
-fn desks_stay_in_the_groups_of_a_starved_publisher_whose_lanes_seem_silent() {
+fn a_silent_lane_is_joined_again_only_once_its_publisher_is_no_longer_starved() {
     let (mut bus, feed, desks) = crowd(200);
-    bus.enlarge_socket(feed);
-    starve(&mut bus, feed, 10);
-    let (desk, groups) = (desks[0], bus.net.groups_of(desks[0]).clone());
-    bus.net.lose(move |it| it.to == desk && it.is_multicast && !matches!(it.body(), Body::Heartbeat(_)));
-    for _ in 0..10 {
-        bus.pause(feed);
-        for _ in 0..14 {
-            bus.run(ms(10));
-            assert!(bus.net.groups_of(desk).is_superset(&groups), "it left a group at {:?}", bus.now());
-        }
-        bus.resume(feed);
+    let (desk, other) = (desks[0], desks[1]);
+    let hellos = bus.net.record(move |it| it.from == other && matches!(it.body(), Body::Hello(_)));
+    bus.run(ms(6000));
+    let hello = hellos.borrow()[0].bytes.clone();
+    let run_late = |bus: &mut Bus| {
+        let (publisher, now) = bus.publisher(feed);
+        publisher.handle_waiting_datagram(now, ms(300), other.address(), &hello);
+        bus.run(ms(25));
+    };
+    (0..20).for_each(|_| run_late(&mut bus));
+    let lanes = Vec::from_iter(bus.net.groups_of(desk).iter().copied().filter(|&it| it != Group::CONTROL));
+    lanes.into_iter().for_each(|group| bus.net.forget(desk, group));
+    let arrived = bus.net.record(move |it| it.to == desk && it.is_multicast && matches!(it.body(), Body::Data(_)));
+    for _ in 0..15 {
         bus.publish(feed, "t", 1);
-        bus.run(ms(10));
+        (0..6).for_each(|_| run_late(&mut bus));
     }
-    bus.net.heal();
-    bus.run(ms(1000));
+    assert!(arrived.borrow().is_empty(), "it reminded the switch");
+    for _ in 0..15 {
+        bus.publish(feed, "t", 1);
+        bus.run(ms(150));
+    }
+    assert!(!arrived.borrow().is_empty(), "it never did");
     bus.assert_got_all(desk, feed, "t");
 }
