@@ -1,6 +1,7 @@
 //! A bus with so many streams that most heartbeats have a digest in place of their list.
 
-use lineside_proto::wire::Body;
+use lineside_proto::StreamId;
+use lineside_proto::wire::{Body, Digest, Heartbeat, List, Packet};
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, NOW, Node, ms};
@@ -44,6 +45,27 @@ fn a_lone_message_that_its_lane_lost_is_fetched_after_the_next_digest() {
         bus.run(ms(313));
         bus.assert_got_all(desk, feed, &format!("t.{number}.3"));
     }
+}
+
+/// No publisher sends that, but a stream must not be left at rest with a message that it knows of.
+#[test]
+fn a_heartbeat_with_both_a_digest_and_a_list_has_its_list_read() {
+    let (mut bus, feeds, desk) = large_bus("t.>");
+    let feed = feeds[0];
+    let lists = bus.net.record(move |it| (it.from, it.to) == (feed, desk) && has_list(it));
+    bus.net.lose(move |it| it.from == feed && it.is_multicast);
+    bus.net.lose(|it| matches!(it.body(), Body::Knock(_)));
+    bus.publish(feed, "t.0.3", 1);
+    bus.run(ms(1100));
+    let genuine = lists.borrow().last().cloned().unwrap();
+    let Ok(Packet { epoch, body: Body::Heartbeat(beat) }) = Packet::parse(&genuine.bytes) else { unreachable!() };
+    let digest = Digest { since: NOW, until: NOW, forgotten: 0, first_stream: StreamId(0), moves: List::default() };
+    let buffer = &mut [0; 1472];
+    let len = Body::Heartbeat(Heartbeat { digest: Some(digest), ..beat }).start(epoch, buffer).finish();
+    let (subscriber, now) = bus.subscriber(desk);
+    subscriber.handle_datagram(now, feed.address(), &buffer[..len]);
+    bus.run(ms(200));
+    bus.assert_got_all(desk, feed, "t.0.3");
 }
 
 #[test]

@@ -54,16 +54,14 @@ impl RemoteEpoch {
         let (is_over, clocks) = (self.is_over(), Clocks { contact: &self.contact, proven: &self.survey.clock });
         let beat = &self.streams.follow_turnover((beat, is_over), clocks, desk.for_names());
         self.survey.hear(beat, &self.streams);
+        self.streams.hear_list(beat);
         let lacks_list = match &beat.digest {
             Some(_) if self.is_over() || self.liveness.is_silent() => false,
             Some(digest) => {
                 let knows_all_names = is_recent && beat.topics <= self.directory().topic_count();
                 self.streams.hear_digest(digest, beat.uptime, knows_all_names)
             }
-            None => {
-                self.streams.hear_list(beat);
-                false
-            }
+            None => false,
         };
         if lacks_list {
             self.discovery.lookup.ask_for_list(now);
