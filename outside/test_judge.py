@@ -12,7 +12,7 @@ from exercise import judge_exercise
 from judge import *
 from scenes import LOAD, PLOT
 
-T0, STAR, ALL, EXPIRED, GONE, OVERTAKEN = 10**12, 0xFFFF, 255, 1, 2, 5
+T0, STAR, ALL, EXPIRED, GONE, OVERTAKEN, OVERLOADED = 10**12, 0xFFFF, 255, 1, 2, 5, 15
 Event = collections.namedtuple("Event", "t kind epoch topic seq x y flag", defaults=[0] * 6)
 
 
@@ -188,6 +188,21 @@ def test_an_open_notice_overtakes_only_what_came_before_it(
     s.tell(7, SUB, topic=0, seq=1, x=ns(7), y=round(rewind * 1e9))
     s.tell(7.01, LOSS, 1, 0, 1, 44, flag=OVERTAKEN)
     assert ("order" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("expired_at", "is_wrong"),
+    [([12, 16, 20, 24], False), ([20, 24], True), ([12], True), ([12, 24], True), ([], True)],
+)
+def test_a_backlog_is_given_up_only_after_a_whole_window_of_losses(
+    s: Story, expired_at: list[float], is_wrong: bool
+) -> None:
+    s.life(0.5, 30)
+    s.skip(0, 24.95)
+    for seq, t in enumerate(expired_at, 1):
+        s.tell(t, LOSS, 1, 0, seq, seq, flag=EXPIRED)
+    s.tell(24.95, LOSS, 1, 0, len(expired_at) + 1, 244, flag=OVERLOADED)
+    assert ("early-loss" in s.broken()) == is_wrong
 
 
 def test_a_desk_that_is_killed_a_window_after_a_crash_was_owed_its_notices(s: Story) -> None:
