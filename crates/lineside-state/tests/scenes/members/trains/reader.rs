@@ -401,10 +401,15 @@ impl Reader {
         let stale_through = if self.epochs > 0 { truth.top_at(stale_at) } else { Position::ORIGIN };
         self.judge.read(truth, Item::Unsubscribed { id: ended.id, stale_through })?;
         // A name that goes on keeps its place, even if the rewind of the subscription that is left has yet to begin.
+        // It is still owed the backlog of the one that has ended, unless that call's notice covers it.
         for (name, is_open, owed_from) in going_on {
-            let latest = self.judge.accounts.latest_start(truth, name);
-            let account = &mut self.judge.accounts.names[name];
-            (account.is_open, account.owed_from) = (is_open, owed_from.max(latest));
+            let accounts = &mut self.judge.accounts;
+            let latest = owed_from.max(accounts.latest_start(truth, name));
+            let lacked = owed_from.zip(latest).and_then(|(from, to)| accounts.first_unsettled(truth, name, from, to));
+            let notices = || parting.iter().filter(|it| it.0.map_or(!is_open, |other| other == name));
+            let lacked = lacked.filter(|&lacked| notices().all(|it| lacked <= it.1));
+            let owed_from = lacked.map(|it| Position::new(it.run, it.number.saturating_sub(1))).or(latest);
+            (accounts.names[name].is_open, accounts.names[name].owed_from) = (is_open, owed_from);
         }
         Ok(())
     }

@@ -130,3 +130,17 @@ fn each_kind_of_wrong_answer_breaks_its_rule() {
         assert!(message.is_some_and(|it| it.starts_with(rule)), "{spoiler:?} should break {rule}: {message:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "SilentGap")]
+fn a_backlog_is_still_owed_after_its_subscription_is_replaced() {
+    let mut it = Railway::with_members(1, 1);
+    it.readers[0].spoiler = Spoiler::DropsAMessage;
+    it.advance(1);
+    it.cut_desks_off(true);
+    it.advance(2);
+    it.subscribe(0);
+    it.cut_desks_off(false);
+    it.run(4000);
+    it.assert_all_is_well();
+}
