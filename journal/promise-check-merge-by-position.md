@@ -4,12 +4,12 @@ Feeds with members got [a new merge](merge-by-position.md). Large buses got dige
 Someone who wrote none of this listed what is promised, recorded real clients while nodes failed, and held the records against that list.
 
 **Feeds gave three wrong answers and one hang that the simulated worlds had missed.** All four needed a subscription or watch that was dropped and made again, and all are fixed.
-No run had a silent gap or a wrong picture. Plain publishers gave no wrong answer, on small buses or large.
+No run had a wrong picture. The only gap with no notice was five messages just before an `unsubscribe` (find 10). Plain publishers gave no wrong answer, on small buses or large.
 **The runs prove little about time, or about losses with a notice,** because most had nearly full cores.
 
 ## What is promised, and what held
 
-The wording is in [promises.md](../docs/promises.md) and [availability.md](../docs/availability.md). Counts are of all 46 runs. The last column is of the seven runs at 67a4a29e, which has the fixes.
+The wording is in [promises.md](../docs/promises.md) and [availability.md](../docs/availability.md). Counts are of the first 46 runs, and the last column is of the seven at 67a4a29e, which has the fixes. [Two more](#two-later-runs) followed.
 
 | Promise | Trials, plain | Trials, feeds | Breaches | At 67a4a29e |
 |---|---|---|---|---|
@@ -46,10 +46,11 @@ Scripts are in `outside/finds/stress`.
 | 3 | A desk that is cut off drops a feed's topic and takes it up again. It is told `Current` for the rest of the cut. So it was if one subscription replaced another, or after the notice for `>`. `a-renewed-subscription-is-current-in-a-cut` | In 12 runs | Fixed by 13d0109b and 67a4a29e |
 | 4 | A watch of a feed with retired topics, made again during an outage, never becomes complete | In 9 of the 18 runs that renewed watches before the fix | Fixed by 0ade388b |
 | 5 | A member that begins again from 1 in the same run is dropped as a copy, with no `Disagreement` | Each time | Fixed by 1097e8d9 |
-| 6 | A new subscription that knows only a member which closed long ago is told `Current` for 5 ms, as its start is fixed | Seen once, by reading a record | **Open** |
+| 6 | A new subscription that knows only a member which closed long ago is told `Current` for 5 ms, as its start is fixed | Seen once, by reading a record | 8d0c5865 aims at it. The case was not run again |
 | 7 | A subscription that no member can answer starts at the last position that was heard, up to 10 s before the call | 7,015 messages in 13 runs | **Open** |
 | 8 | A feed's `Overtaken` notice names delivered messages, or is open. The script of find 3 has the case that was fixed | 4 notices in two of the last seven runs, and 3 open ones in another | **Open** |
 | 9 | A member's closed life is announced after its successor | 2 in one of the last seven runs, and in 16 of the 39 before | **Open** |
+| 10 | A desk drops a topic while the leading member is cut off, and the other trails by 150 ms. Five messages have no notice. The first member had published them 250 to 321 ms before the call, and the second under 175 ms before it | Once, in seed 352 | **Open.** The desk could not have known of the earlier time |
 
 ## The runs
 
@@ -71,6 +72,11 @@ With 25 sources and 92 subscribing processes on eight cores that were 58% busy, 
 
 Seeds 320 to 322 are left out. Their cores were so full that members published past the end of the driver's log of the source, which spoilt the checker's numbering. Seed 324 stopped on an error in the driver.
 
+### Two later runs
+
+Seeds 352 and 353 ran at 7df6f852, on four cores that were 71 and 75% busy, with 249 faults and 644,000 deliveries. They had no duplicate, disorder, wrong picture or false freshness, and showed finds 7 to 10.
+A healthy desk was up to 1.8 and 5.3 s late on feeds whose members failed together. That was not traced, and may be the stated wait for a silent member.
+
 ## The checker
 
 Each member works out its source's whole log, so the checker knows every event, even those that no member published. `spoil.py` spoils a good record in 33 ways, and the right rule noticed each.
@@ -79,6 +85,7 @@ That showed one weakness, which is mended: a feed's gap went unjudged if its mem
 The rule on `Current` was added after a record showed find 3. The old rules looked only at messages that were owed and missing, and took an open notice as the end of that. Find 4 resisted three small scenes, and was then reproduced in the simulator.
 
 `outside/check.c` called an `Overtaken` notice out of order if the stream had had only an open notice. That was the judge's error in the scene `churn-faults`. Such a notice must now end before the open one begins.
+In two runs of that scene at 67a4a29e the rule held. `join-late` broke in both, by up to 134 ms, and `healthy-p99.9` in one, with 56 ms.
 
 ## Members from the documents
 
