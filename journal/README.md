@@ -7,11 +7,11 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 ## Since 72cf84a4
 
-- **Load and latency.** [Where the time goes at full size](where-the-time-goes.md) · [the collapse under load](collapse-under-load.md) · [linger steps](linger-steps.md) · [cheaper calm desks](calm-desks.md) · [the pace of requests](request-pacing.md) · [fewer and shorter heartbeats](fewer-heartbeats.md) · [a start with few handshakes](openings.md) · [the figures after all three](figures-at-b69ed894.md) · [trying segmentation offload](trains-are-tried-with-filler.md)
+- **Load and latency.** [Where the time goes at full size](where-the-time-goes.md) · [the collapse under load](collapse-under-load.md) · [linger steps](linger-steps.md) · [cheaper calm desks](calm-desks.md) · [the pace of requests](request-pacing.md) · [fewer and shorter heartbeats](fewer-heartbeats.md) · [a start with few handshakes](openings.md) · figures at [b69ed894](figures-at-b69ed894.md) and [67a4a29e](figures-at-67a4a29e.md) · [trying segmentation offload](trains-are-tried-with-filler.md)
 - **Answers that need evidence.** [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md) · [overdue notices](overdue-notices.md) · [rewinds that fall short](rewinds-that-fall-short.md) · [receipts at a close](close-receipts.md) ·
   [listed peers](listed-peers.md) · [scopes](scopes.md) · [deaf publishers](a-deaf-publisher-is-always-named.md) · [ages that err old](ages-that-err-old.md) · [ages in recordings](ages-in-recordings.md)
 - **Security.** [False congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
-- **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md) · [state with members](state-with-members.md) · [the split of `Feed`](remote-epoch.md)
+- **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md) · [state with members](state-with-members.md) · [the oracle over the protocol](the-oracle-over-the-protocol.md) · [the split of `Feed`](remote-epoch.md)
 - **Checks.** [Exact expected failures](exact-expected-failures.md) · the tests that changed [after 72cf84a4](changed-tests-after-72cf84a4.md) and [after 0d76491d](changed-tests-after-0d76491d.md) · [a check of the promises](promise-check-wire-format-10.md), and [another after the merge by position](promise-check-merge-by-position.md)
 
 ## Ten to read first
