@@ -54,3 +54,5 @@ Of those, a topic that one member retires and another keeps now raises an alarm 
 ## Not checked
 
 The self-test of `outside/` on real processes was not run, and neither were the ported scripts. The new checker in `outside/finds/stress`, the C and Rust helpers of `outside/finds`, and tests that are wholly new were not read.
+
+After this reading, `when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed` became an ordinary test with the same world and limit. It passed on its own seed and 24 other draws. Which change cured it was not traced.

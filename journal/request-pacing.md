@@ -49,6 +49,7 @@ It remains for what no publisher can pace, such as knocks. The ration of the way
 - **That stating the delay would be enough.** A publisher that is prompt, and whose answers are lost, states none. So unanswered requests also back off to an interval that grows with the audience.
 - **One rate for all reports.** Two congested hosts among 300 were then heard too late, and froze (simulated). Complaints have their own rate.
 - **Having the publisher forgive late reports** by the delay that it had asked for. Desks that ignored the delay then kept a dead one in the count. A desk now announces its longest hold, and keeps to it.
+- **Stating no delay after a close,** so that receipts are not held. That released every held report in the same 10 ms: 102 among 1,000 desks (fake clock). The delay now stands, and only a receipt is let past it.
 - **Naps of 60 or 140 ms** on a very full machine. The survey of freshness still woke desks 37 to 46 times a second. With that put off too, which would make `Behind` late, they woke 19 to 24 times and took as much CPU.
   Five such runs at 1,080 lost 3 to 16%, and one without lost 10%. It was left out.
 - **That a late publisher must be taught to read its socket dry,** and answer only the newest request. It did both already.

@@ -136,11 +136,8 @@ fn a_convoy_stays_together_until_it_is_back_on_the_lanes() {
 /// With so few groups, none is kept for a convoy.
 #[test]
 fn when_fetching_gains_no_ground_the_lanes_rerun_what_was_missed() {
-    let bug = KnownBug::new("With few multicast groups, catching up a large crowd freezes healthy desks");
-    bug.breaks("froze for 50 ms or more", 1).in_one_seed(|| {
-        let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
-        assert_freeze_below(&report, 50.0);
-    });
+    let report = run(&NEARLY_ALL_CUT_OFF.replace("host_gbit = 0.1", "host_gbit = 0.1, max_groups = 5"));
+    assert_freeze_below(&report, 50.0);
 }
 
 /// Seven publishers share an uplink with room for their lanes nearly twice, but not for the feeds once a desk. None

@@ -254,9 +254,7 @@ impl Publisher {
 
     /// Without its list.
     pub(super) fn heartbeat(&self, now: Instant) -> Heartbeat<'_> {
-        // A publisher that has closed is waiting for reports.
-        let [report_delay, complaint_delay] =
-            if self.life == Life::Open { self.request_pace.report_delays(now) } else { Default::default() };
+        let [report_delay, complaint_delay] = self.request_pace.report_delays(now);
         Heartbeat {
             bus: Tag(self.settings.bus_tag()),
             name: &self.name,

@@ -51,7 +51,9 @@ impl RemoteEpoch {
             let receipts = u32::from(self.proven_audience()) * desk.counters.publishers.clamp(1, 1000) as u32;
             let stay = self.liveness.leaves_at().map_or(Duration::MAX, |at| at - now);
             let spread = (RECEIPT_INTERVAL * receipts).min(stay / SHARE_OF_LINGER);
-            self.contact.report_by(now, now + spread.mul_f32(desk.rng.random()));
+            let at = now + spread.mul_f32(desk.rng.random());
+            self.contact.report_by(now, at);
+            self.contact.hold_no_later_than(at);
             self.wake_at = now;
         }
     }
@@ -84,6 +86,7 @@ impl RemoteEpoch {
             self.receipt.note_welcome(welcome, token);
             if self.owes_receipt(now, desk) {
                 self.report_soon(now);
+                self.contact.hold_no_later_than(now);
             }
         }
     }
