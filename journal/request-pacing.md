@@ -87,3 +87,7 @@ By reading, these stand in the way of 10,000:
 - **Repairs grow with the audience.** Each chance loss costs a request and a unicast answer, and parity begins only at 80,000 NAKs a second.
 - **Two LANs.** Every desk on both reports each second, and no delay holds that back.
 - **Tables.** A publisher counts 8,192 listeners, and has room for 4,096 fetching desks and as many waiting answers.
+
+## The trials' code
+
+The census of a real run's packets is at fba84383, and the longer naps are at 9c5af531. Reviews every 75 ms are at 949cc67d, and the switches for heartbeats at 8c3ed490. All are in the history, and none ships.
