@@ -13,8 +13,15 @@ use crate::growth::push_sparingly;
 const LEAST_LACKS: usize = 4096;
 
 #[derive(Debug, Default)]
+struct Listed {
+    newest: u64,
+    /// The last message that a digest counted while no topic of the stream was wanted.
+    unwanted: u64,
+}
+
+#[derive(Debug, Default)]
 pub struct Listings {
-    newest: Vec<u64>,
+    streams: Vec<Listed>,
     /// Where each run begins, ascending from 0, and an uptime. Its streams' `newest` count all that was published before.
     runs: Vec<(usize, Duration)>,
     /// Messages that were lacking when they were first listed, with that time. They may expire before another page comes.
@@ -25,21 +32,32 @@ impl Listings {
     /// Adds a stream that had no message before this uptime.
     pub fn add_stream(&mut self, born_after: Duration) {
         if self.runs.last().is_none_or(|run| run.1 != born_after) {
-            self.runs.push((self.newest.len(), born_after));
+            self.runs.push((self.streams.len(), born_after));
         }
-        push_sparingly(&mut self.newest, 0);
+        push_sparingly(&mut self.streams, Listed::default());
     }
 
-    /// Says whether that is news.
+    /// Returns how many messages are news.
     #[inline]
-    pub fn note(&mut self, stream: StreamId, newest: u64) -> bool {
-        let known = &mut self.newest[stream.index()];
-        std::mem::replace(known, newest.max(*known)) < newest
+    pub fn note(&mut self, stream: StreamId, newest: u64) -> u64 {
+        let known = &mut self.streams[stream.index()].newest;
+        newest.saturating_sub(std::mem::replace(known, newest.max(*known)))
+    }
+
+    /// No subscription so far is owed any message of the stream that has been listed.
+    pub fn pass_over(&mut self, stream: StreamId) {
+        let listed = &mut self.streams[stream.index()];
+        listed.unwanted = listed.newest;
+    }
+
+    /// The last message that has been passed over.
+    pub fn passed_over(&self, stream: StreamId) -> u64 {
+        self.streams[stream.index()].unwanted
     }
 
     /// It keeps at least as many as there are streams. Any others wait for their turn in the heartbeats.
     pub fn note_lack(&mut self, published_by: Duration, stream: StreamId, newest: u64) {
-        if self.lacked.len() < self.newest.len().max(LEAST_LACKS) {
+        if self.lacked.len() < self.streams.len().max(LEAST_LACKS) {
             self.lacked.push_back((published_by, stream, newest));
         }
     }
@@ -50,7 +68,7 @@ impl Listings {
 
     /// An uptime, and a message that the stream had not passed by then.
     pub fn of(&self, stream: StreamId) -> (Duration, u64) {
-        (self.runs[self.runs.partition_point(|run| run.0 <= stream.index()) - 1].1, self.newest[stream.index()])
+        (self.runs[self.runs.partition_point(|run| run.0 <= stream.index()) - 1].1, self.streams[stream.index()].newest)
     }
 
     /// Every move that these streams made between two uptimes has been noted. That helps those known as far as the first.
@@ -61,14 +79,14 @@ impl Listings {
     }
 
     pub fn runs(&self) -> impl Iterator<Item = (Range<usize>, Duration)> {
-        let ends = self.runs.iter().skip(1).map(|run| run.0).chain([self.newest.len()]);
+        let ends = self.runs.iter().skip(1).map(|run| run.0).chain([self.streams.len()]);
         self.runs.iter().zip(ends).map(|(&(start, until), end)| (start..end, until))
     }
 
     /// Returns the place of the run that begins with this stream.
     fn split_at(&mut self, stream: usize) -> usize {
         let place = self.runs.partition_point(|run| run.0 < stream);
-        if stream < self.newest.len() && self.runs.get(place).is_none_or(|run| run.0 > stream) {
+        if stream < self.streams.len() && self.runs.get(place).is_none_or(|run| run.0 > stream) {
             self.runs.insert(place, (stream, self.runs[place - 1].1));
         }
         place

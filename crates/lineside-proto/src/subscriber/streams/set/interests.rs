@@ -156,7 +156,12 @@ impl Streams {
             return id;
         }
         let ((until, newest), is_retired) = (self.listings.of(id), self.directory.is_retired(topic));
+        let passed_over = self.listings.passed_over(id);
         let stream = self.wake(id);
+        if stream.interest() == Interest::None {
+            stream.learn_of(newest);
+            stream.pass_over(passed_over);
+        }
         // A later topic of its name has left the older messages out of account.
         if is_retired && stream.interest() != Interest::Following {
             stream.progress.go_back(join.since, join.rewind, join.start(clocks.contact));

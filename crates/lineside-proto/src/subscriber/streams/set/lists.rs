@@ -68,17 +68,20 @@ impl Streams {
                 }
             }
             let is_news = self.hear_of(id, digest.until, listed.newest);
-            let stream = &mut self.streams[id.index()];
-            // One that is awake may have been listed while its epoch was taken for dead.
-            if is_news || self.awake.contains(id) {
-                stream.learn_of(listed.newest);
+            // Most streams are not wanted. Those catch up with their listings when they are taken up.
+            if !self.awake.contains(id) {
+                if is_news && knows_all_names {
+                    self.listings.pass_over(id);
+                }
+                continue;
             }
+            // Even if it is no news, since it may have been listed while its epoch was taken for dead.
+            let stream = &mut self.streams[id.index()];
+            stream.learn_of(listed.newest);
             if is_news {
-                self.routes.note_move(id, listed.newest, self.listings.of(id).0..digest.until);
+                self.routes.note_use(id, self.listings.of(id).0..digest.until);
                 if stream.has_hole() {
                     self.listings.note_lack(digest.until.max(digest.since).max(beat_uptime), id, listed.newest);
-                } else if knows_all_names && stream.interest() == Interest::None {
-                    stream.pass_over(listed.newest);
                 }
             }
         }
@@ -102,7 +105,9 @@ impl Streams {
             stream.progress.note_claim(earlier, before, stream.next().seq);
             stream.progress.note_claim(until, newest, stream.next().seq);
         }
-        self.listings.note(id, newest)
+        let messages = self.listings.note(id, newest);
+        self.routes.count(id, messages, self.awake.contains(id));
+        messages > 0
     }
 
     /// Takes in a heartbeat's list, and gives up on whatever has left the window.
