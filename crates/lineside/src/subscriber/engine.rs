@@ -57,7 +57,7 @@ pub(crate) struct Engine {
 /// What a wait on the sockets needs to know of its thread.
 pub(crate) trait Waiter {
     /// It is about to block for up to so long.
-    fn before_wait(&mut self, timeout: Duration);
+    fn before_wait(&mut self, now: Instant, timeout: Duration);
     fn after_wait(&mut self, waited: Duration);
 }
 
@@ -144,6 +144,11 @@ impl Engine {
         timers_at.min(next_read).min(now + TEND_INTERVAL)
     }
 
+    /// The end of a nap that is for the sake of other processes, or else a time long past.
+    pub(super) fn yields_until(&self) -> Instant {
+        self.load.yields_until()
+    }
+
     /// How long to let datagrams gather.
     pub(super) fn nap(&self, now: Instant) -> Duration {
         self.load.nap(now)
@@ -170,7 +175,7 @@ impl Engine {
         loop {
             let patience = timeout.saturating_sub(now - start).min(self.next_turn(now) - now);
             let nap = self.load.nap(now).min(patience);
-            waiter.before_wait(patience);
+            waiter.before_wait(now, patience);
             // A wait on sockets that are always readable lets no signal in, so all but the first follow a look for one.
             let is_interrupted = (now > start || !nap.is_zero()) && signals.come_within(nap);
             let outcome = if is_interrupted {

@@ -79,10 +79,12 @@ impl Standby {
         }
         let Self { shared, armed_at, last_wait, .. } = self;
         shared.away_from.store(Instant::NEVER.as_nanos(), SeqCst);
-        let mut attendance = Attendance { shared, armed_at, last_wait };
+        let mut attendance = Attendance { shared, armed_at, last_wait, yields_until: Instant::default() };
         let mut engine = shared.lock()?;
         shared.note_memory(&engine);
-        engine.failure.take().map_or_else(|| work(&mut engine, &mut attendance), Err)
+        let outcome = engine.failure.take().map_or_else(|| work(&mut engine, &mut attendance), Err);
+        attendance.yields_until = engine.yields_until();
+        outcome
     }
 
     /// Something may be due sooner than the thread knows.
@@ -114,6 +116,8 @@ pub(crate) struct Attendance<'a> {
     shared: &'a Shared,
     armed_at: &'a mut Instant,
     last_wait: &'a mut Duration,
+    /// On a crowded machine the thread would nap until then, so it need not begin sooner.
+    yields_until: Instant,
 }
 
 impl Attendance<'_> {
@@ -129,8 +133,10 @@ impl Attendance<'_> {
 
 impl Waiter for Attendance<'_> {
     /// A timer that went off during a long wait would wake the thread for nothing. On a busy bus no wait is long.
-    fn before_wait(&mut self, timeout: Duration) {
-        if timeout.min(*self.last_wait) >= STANDBY_AFTER && std::mem::take(self.armed_at) != Instant::default() {
+    fn before_wait(&mut self, now: Instant, timeout: Duration) {
+        let likely_wait = timeout.min(*self.last_wait);
+        let would_go_off = likely_wait >= STANDBY_AFTER && *self.armed_at <= now + likely_wait + 2 * STANDBY_AFTER;
+        if would_go_off && std::mem::take(self.armed_at) != Instant::default() {
             self.shared.timer.clear();
         }
     }
@@ -142,11 +148,12 @@ impl Waiter for Attendance<'_> {
 
 impl Drop for Attendance<'_> {
     fn drop(&mut self) {
-        self.shared.away_from.store((clock::now() + STANDBY_AFTER).as_nanos(), SeqCst);
+        let grace = STANDBY_AFTER.max(self.yields_until - clock::now());
+        self.shared.away_from.store((clock::now() + grace).as_nanos(), SeqCst);
         // The clock is read again, in case the timer went off just before that store.
         let now = clock::now();
-        if *self.armed_at < now + STANDBY_AFTER {
-            *self.armed_at = now + 2 * STANDBY_AFTER;
+        if *self.armed_at < now + grace || *self.armed_at > now + 2 * grace {
+            *self.armed_at = now + 2 * grace;
             self.shared.timer.set(*self.armed_at);
         }
     }
