@@ -98,7 +98,8 @@ impl Subscriber {
         if matches!(body, Body::Catalog(_)) || feed.liveness.is_silent() {
             self.monitor.note_news();
         }
-        if matches!(body, Body::Data(_) | Body::Replay(_)) {
+        let has_messages = matches!(body, Body::Data(_) | Body::Replay(_));
+        if has_messages {
             self.data_heard_at = now;
         }
         self.dormancy.wake(slot);
@@ -133,7 +134,10 @@ impl Subscriber {
         let has_news_of_clock =
             feed.survey.clock.is_unsure() && (is_welcome || (lacked_boot && feed.life.boot.is_some()));
         self.timers.set(slot, feed.deadline());
-        let ends_rest = self.rests.has(slot) && feed.rests_until(now).is_none();
+        // Messages are most of what comes, and can end a rest only by showing a hole.
+        let rests_until =
+            (self.rests.has(slot) && (!has_messages || feed.is_fetching())).then(|| feed.rests_until(now));
+        let is_unsettled = rests_until == Some(None) && !feed.is_settled(now);
         if let Some(freeze) = feed.contact.freeze.take() {
             self.share_freeze(now, freeze);
         } else if may_be_admitted && feed.contact.token().is_some() {
@@ -148,9 +152,16 @@ impl Subscriber {
         if has_news_of_clock {
             self.narrow_ages(now, slot);
         }
-        if ends_rest {
-            self.rests.end(slot);
-            self.end_rest(now);
+        match rests_until {
+            Some(Some(until)) => self.rests.renew(slot, until),
+            Some(None) => {
+                self.rests.end(slot);
+                self.review_soon(now);
+            }
+            None => {}
+        }
+        if is_unsettled {
+            self.monitor.survey_by(now);
         }
     }
 

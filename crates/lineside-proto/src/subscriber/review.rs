@@ -93,20 +93,26 @@ impl Subscriber {
         let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).max(STEP);
         let read = self.reading.take(now);
         self.dormancy.begin_review(now, listened, read);
-        self.rests.begin_review(now);
-        self.forget_feeds(now);
+        self.rests.begin_review(now, elapsed, read);
+        let is_whole = self.rests.count() == 0 || !self.are_all_settled(now);
+        let since_whole = is_whole.then(|| self.rests.begin_whole_review(read));
+        if is_whole {
+            self.forget_feeds(now);
+        }
         self.expire_events(now);
         self.desk.hold.review();
         self.desk.ring.review();
         self.listened += read.length;
         self.desk.hears_heartbeats = read.until - self.beat_heard_at < HEARTBEAT_INTERVAL;
         self.other_formats.review(read.length);
-        self.review_width(now, elapsed, read);
+        if let Some((since, read)) = since_whole {
+            self.review_width(now, since, self.desk.rest + since.saturating_sub(elapsed), read);
+        }
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
         let mut signs = Signs::default();
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
-        signs.queue = catch_up::Queue::of_desk(self.dormancy.active(&self.feeds).filter_map(RemoteEpoch::queue));
+        signs.queue = catch_up::Queue::of_desk(self.awake_feeds().filter_map(RemoteEpoch::queue));
         // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
         let own_queue = self.desk.unread.review();
         if !self.desk.controller.has_just_stopped() {
@@ -115,8 +121,10 @@ impl Subscriber {
         }
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);
-        let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
-        self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
+        if is_whole {
+            let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
+            self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
+        }
         for (slot, feed) in self.feeds.iter_mut().enumerate() {
             if !self.dormancy.has(slot)
                 && let Some((listened, since)) = self.rests.since_review_of(slot, listened, read)
@@ -128,6 +136,31 @@ impl Subscriber {
                 self.timers.set(slot, feed.deadline());
             }
         }
+        match since_whole {
+            Some((_, read)) => self.review_whole(now, read),
+            None => self.desk.groups.review(now),
+        }
+        self.desk.rest = self.plan_rests(now, &signs);
+        let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
+        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
+        if surveys_rest && is_whole {
+            // The two then share a wake-up.
+            self.monitor.survey_by(now);
+        }
+    }
+
+    /// The epochs that are neither dormant nor resting.
+    fn awake_feeds(&self) -> impl Iterator<Item = &RemoteEpoch> {
+        let awake = self.feeds.iter().enumerate().filter(|it| !self.dormancy.has(it.0) && !self.rests.has(it.0));
+        awake.filter_map(|it| it.1.as_ref())
+    }
+
+    fn are_all_settled(&self, now: Instant) -> bool {
+        self.awake_feeds().all(|feed| feed.is_settled(now))
+    }
+
+    /// The work that spans all epochs. The desk has `read` all that came for so long since the last time.
+    fn review_whole(&mut self, now: Instant, read: Listened) {
         if self.has_rivals
             || self.active_feeds().any(|it| {
                 it.life.standing != Standing::Current || it.life.may_follow_freeze.is_some() || it.liveness.is_silent()
@@ -159,12 +192,6 @@ impl Subscriber {
         self.desk.counters.deaf =
             self.hearing.deafness().map_or(0, |why| if why == Deafness::OtherKey { 2 } else { 1 });
         self.dormancy.end_review(now, &self.feeds);
-        self.desk.rest = self.plan_rests(now, &signs);
-        self.monitor.set_rest(now, self.desk.rest);
-        if !self.desk.rest.is_zero() {
-            // The two then share a wake-up.
-            self.monitor.survey_by(now);
-        }
     }
 
     /// Works out the sums over all epochs: the gauges, and this desk's share of the bus's limit on knocks and reminders.
@@ -202,19 +229,26 @@ impl Subscriber {
         for (slot, feed) in self.dormancy.active_mut(&mut self.feeds) {
             if !self.rests.has(slot) {
                 match feed.rests_until(now).filter(|&until| until > now + STEP) {
-                    Some(until) => self.rests.begin(now, slot, until),
+                    Some(until) => self.rests.begin(now, slot, until, feed.contact.extra_interval),
                     None => are_all_resting = false,
                 }
             }
         }
-        if are_all_resting { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO }
+        if are_all_resting { self.rests.first_ends_at() - (now + STEP) } else { Duration::ZERO }
     }
 
+    /// Subscriptions have changed, so neither the next review nor the next survey is put off.
     pub(super) fn end_rest(&mut self, now: Instant) {
+        self.monitor.set_rest(now, Duration::ZERO);
         if !self.desk.rest.is_zero() {
-            self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+            self.review_soon(now);
             self.monitor.survey_by(now);
         }
+    }
+
+    /// The next review is not put off any longer.
+    pub(super) fn review_soon(&mut self, now: Instant) {
+        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
     }
 
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
@@ -231,14 +265,14 @@ impl Subscriber {
         }
     }
 
-    fn review_width(&mut self, now: Instant, elapsed: Duration, read: Listened) {
+    fn review_width(&mut self, now: Instant, elapsed: Duration, rest: Duration, read: Listened) {
         let live = self.dormancy.active(&self.feeds).filter(|feed| !feed.is_over() && !feed.liveness.is_silent());
         let heard = || live.clone().filter(|feed| feed.is_being_heard(now));
         let (bus, is_queued) =
             (live.clone().map(RemoteEpoch::bytes_per_second).sum(), heard().any(RemoteEpoch::has_queue));
         let is_late = live.clone().any(RemoteEpoch::are_merged_lanes_late);
         // Neither a pause nor a socket that stays full or overflows leaves that much.
-        let is_all_read = read.length > elapsed / 2 && elapsed < STEP * 4 + self.desk.rest;
+        let is_all_read = read.length > elapsed / 2 && elapsed < STEP * 4 + rest;
         self.desk.width.review(now, elapsed, Traffic { bus, is_queued, is_late, is_all_read });
     }
 }

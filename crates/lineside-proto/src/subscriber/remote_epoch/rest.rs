@@ -28,21 +28,30 @@ impl RemoteEpoch {
             && self.life.may_follow_freeze.is_none()
     }
 
-    /// If it is thin and all is well with it, the time until which nothing but a datagram can change that.
+    /// If it is settled and is not being fetched from, the time until which nothing but a datagram can change that.
     /// Late packets do not count against it, since a desk that is short of CPU must not do more work for that.
     pub fn rests_until(&self, now: Instant) -> Option<Instant> {
-        let is_asking = self.recovery.catch_up.is_fetching()
-            || self.discovery.lookup.is_waiting()
+        (!self.is_fetching() && self.is_settled(now))
+            .then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3 + self.contact.extra_interval)
+    }
+
+    #[inline]
+    pub fn is_fetching(&self) -> bool {
+        self.recovery.catch_up.is_fetching()
+    }
+
+    /// Whether it is thin and all is well with it, but for any holes. Those concern no other epoch.
+    pub fn is_settled(&self, now: Instant) -> bool {
+        let is_asking = self.discovery.lookup.is_waiting()
             || self.discovery.locator.is_waiting()
             || !self.discovery.snapshots.is_empty();
         let is_changing = now - self.life.answered_at < SETTLED_AFTER
             || self.liveness.has_closed()
             || self.streams.routes().is_moving()
             || self.live.silent_lanes.has_suspects();
-        let is_well = self.life.standing == Standing::Current
+        self.life.standing == Standing::Current
             && !(is_asking || is_changing || self.survey.is_merged)
             && self.bytes_per_second() < LEAST_FEED
-            && !(self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way());
-        is_well.then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3 + self.contact.extra_interval)
+            && !(self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way())
     }
 }

@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::StreamId;
 use crate::growth::push_sparingly;
 
@@ -23,7 +25,7 @@ struct Listed {
 pub struct Listings {
     streams: Vec<Listed>,
     /// Where each run begins, ascending from 0, and an uptime. Its streams' `newest` count all that was published before.
-    runs: Vec<(usize, Duration)>,
+    runs: SmallVec<[(usize, Duration); 2]>,
     /// Messages that were lacking when they were first listed, with that time. They may expire before another page comes.
     lacked: VecDeque<(Duration, StreamId, u64)>,
 }
