@@ -1,9 +1,9 @@
 //! Takes in the heartbeats that one publisher forwards for others, in case ours were lost.
 
-use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::parts::Subscriber;
+use super::presence::Awaited;
 use crate::time::ms;
 use crate::wire::{Forwarded, List};
 use crate::{Epoch, Instant};
@@ -16,14 +16,6 @@ const LONGEST_DISCOVERY: Duration = ms(310);
 
 /// Others are not kept track of.
 const MOST_AWAITED: usize = 64;
-
-/// A publisher that a new desk has known only by a forwarded heartbeat.
-#[derive(Debug)]
-pub(super) struct Awaited {
-    epoch: Epoch,
-    /// Present until it has been knocked at, which waits for the carrier in this slot to answer.
-    lead: Option<(SocketAddrV4, usize)>,
-}
 
 impl Subscriber {
     pub(super) fn awaits_a_forwarded_publisher(&self) -> bool {
