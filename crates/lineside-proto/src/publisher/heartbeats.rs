@@ -110,6 +110,7 @@ impl Publisher {
             self.heartbeat_timer.list_all();
         }
         self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
+        self.lanes.is_crowd_starting = self.opening.to_wire().is_some_and(|it| it.has_crowd);
     }
 
     fn tidy(&mut self, now: Instant) {

@@ -120,6 +120,20 @@ fn every_desk_has_reported_after_25_seconds() {
 }
 
 #[test]
+fn quiet_lanes_send_a_crowd_no_probes_until_the_opening_is_over() {
+    let (mut bus, feeds, desks) = opening_bus();
+    let probes = [ms(1500), ms(4000)].map(|wait| {
+        bus.run(wait);
+        let before = bus.publisher(feeds[0]).0.counters().probes_sent;
+        publish_on_each(&mut bus, &feeds);
+        bus.run(ms(200));
+        bus.publisher(feeds[0]).0.counters().probes_sent - before
+    });
+    assert_eq!(probes, [0, 1]);
+    assert_all_got_all(&bus, &feeds, &desks);
+}
+
+#[test]
 fn a_token_is_fetched_for_the_first_repair() {
     let (mut bus, feeds, _) = opening_bus();
     let (desk, ungreeted) = join(&mut bus, &feeds);
