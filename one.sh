@@ -17,4 +17,4 @@ fi
 sed '1,/END CENSUS/d' $t/out > $t/rep; cp $t/rep /tmp/pace-last-report
 grep -E "${SHOW:-^ *(all|Violations|FAILED|PASSED|LATE)|^ +[a-z_]+ +[0-9,]+$|switching and lost}" $t/rep | tr -s ' ' | cut -c1-150 | head -8
 [ -s $t/rep ] || tail -3 $t/err
-rm -rf $t
+[ -n "$KEEP" ] && cp $t/perf $KEEP; rm -rf $t

@@ -130,13 +130,13 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
     let (desk, feed, mut text) = (mean("desk"), mean("feed"), String::new());
     let total = |row: &[f64; COLUMNS], from: usize| row[from..from + 64].iter().sum::<f64>();
     let cpus = std::thread::available_parallelism().unwrap().get() as f64;
-    text += "s usr sys irq idl|desk ms wait in out nak fet/cong/empty hel join leave/shad/cure msg old|pub ms wait adv in out\n";
-    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [1, 2, 3, 4, 6, 9, 13, 17].contains(&it.0)) {
+    text += "s usr sys irq idl|desk ms wait in out nak fet/cong/empty hel join leave/shad/cure/rem msg old|pub ms wait adv in out\n";
+    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [0, 1, 2, 3, 5, 8, 12].contains(&it.0)) {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
-            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0}",
-            index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[CONGESTED], d[EMPTY], d[SENT + 17], d[JOINS], d[LEAVES], d[SHADOW_LEAVES], d[STEP_OUTS],
+            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0}",
+            index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[CONGESTED], d[EMPTY], d[SENT + 17], d[JOINS], d[LEAVES], d[SHADOW_LEAVES], d[STEP_OUTS], d[REMINDERS],
             d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT),
         );
     }

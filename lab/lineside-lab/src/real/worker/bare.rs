@@ -13,7 +13,7 @@ pub fn run(worker: &mut Worker, orders: &str) -> anyhow::Result<()> {
     let [beat, nap] = Vec::from_iter(orders.split(',').map(|it| it.parse::<Nanos>().unwrap() * MILLISECOND))[..] else {
         anyhow::bail!("LAB_BARE is two numbers")
     };
-    let (plan, clock, (_, mut transport)) = (worker.plan.clone(), worker.clock, worker.connect()?);
+    let (plan, clock, (_, mut transport)) = (worker.plan.clone(), worker.clock, worker.connect(None)?);
     match worker.orders.process {
         Process::Publisher(index) => {
             let (mut schedule, mut payload) = (plan.schedule(index, 0, worker.span.from).peekable(), Vec::new());
