@@ -99,7 +99,14 @@ impl Network {
         let hosts = plan.hosts.iter().enumerate().map(|(index, host)| {
             Host::new(index, host.rack, (0..plan.hosts.len()).filter(|&other| !(host.leaf && plan.hosts[other].leaf)))
         });
-        Self::joining(hosts.collect::<io::Result<_>>()?, plan.mtu)
+        let network = Self::joining(hosts.collect::<io::Result<_>>()?, plan.mtu)?;
+        if std::env::var("TRIALS").is_ok_and(|it| it.contains("all") && !it.contains("-isolate")) {
+            let leaves = plan.hosts.iter().enumerate().filter(|it| it.1.leaf).map(|it| Link::Host(it.0));
+            let racks = network.racks.iter().filter(|&&rack| plan.hosts.iter().all(|it| it.rack != rack || it.leaf));
+            let lines = leaves.chain(racks.map(|&it| Link::Rack(it))).map(|it| format!("link set {} type bridge_slave isolated on\n", it.port()));
+            network.switches.batch("ip", &String::from_iter(lines))?;
+        }
+        Ok(network)
     }
 
     /// Another network of the same shape, which shares only the hosts. Each is on it by `eth1`, in 10.202.0.0/16.
