@@ -14,12 +14,12 @@ use crate::wire::Verdict;
 /// A shorter wait is an ordinary late wake-up.
 const SLIGHT: Duration = ms(10);
 
-/// Reports and complaints each come at 200 a second, and each takes longer by one part in so many of the delay of requests.
-const REPORT_INTERVAL: Duration = ms(5);
+/// Reports come at 100 a second, and complaints at 200. Each takes longer by one part in so many of the delay of requests.
+const REPORT_INTERVALS: [Duration; 2] = [ms(10), ms(5)];
 const SLOWED_BY_ONE_IN: u32 = 8;
 
-/// The reports of so long may come at once.
-const REPORT_BURST: Duration = ms(1000);
+/// So many may come at once.
+const REPORT_BURST: u32 = 200;
 
 #[derive(Debug, Default)]
 pub struct RequestPace {
@@ -37,11 +37,11 @@ impl RequestPace {
     }
 
     pub fn count_report(&mut self, now: Instant, verdict: Verdict) {
-        let interval = REPORT_INTERVAL + self.request_delay / SLOWED_BY_ONE_IN;
+        let class = usize::from(verdict != Verdict::Content);
+        let interval = REPORT_INTERVALS[class] + self.request_delay / SLOWED_BY_ONE_IN;
         // A desk waits for half of the delay on average, so this is enough to hold them all to the rate.
-        let longest = REPORT_BURST + interval * self.audience * 2;
-        let ends_at = &mut self.ends_at[usize::from(verdict != Verdict::Content)];
-        *ends_at = ((*ends_at).max(now) + interval).min(now + longest);
+        let longest = REPORT_INTERVALS[class] * REPORT_BURST + interval * self.audience * 2;
+        self.ends_at[class] = (self.ends_at[class].max(now) + interval).min(now + longest);
     }
 
     /// Call it before each heartbeat. The delay can only double from one to the next, so that a single pause slows nobody.
@@ -59,7 +59,7 @@ impl RequestPace {
 
     /// Those of reports and of complaints.
     pub fn report_delays(&self, now: Instant) -> [Duration; 2] {
-        self.ends_at.map(|at| at - (now + REPORT_BURST))
+        [0, 1].map(|class| self.ends_at[class] - (now + REPORT_INTERVALS[class] * REPORT_BURST))
     }
 }
 

@@ -10,7 +10,7 @@ use crate::wire::{Heartbeat, Tag};
 const SPACING_FOR_A_PAIR: Duration = Duration::from_micros(400);
 
 /// No heartbeat is believed to ask for more. It holds 12,000 desks to the rate of reports.
-const LONGEST_REPORT_DELAY: Duration = Duration::from_secs(120);
+const LONGEST_REPORT_DELAY: Duration = Duration::from_secs(240);
 
 #[derive(Debug, Default)]
 pub struct Pace {
