@@ -4,7 +4,7 @@ export PATH=$PATH:/usr/sbin:/sbin; here=$(dirname $0); t=$(mktemp -d)
 sed "s/^duration_s = 20/duration_s = ${2:-20}/" $here/workloads/peak.toml > $t/w.toml
 drops() { awk '{s+=("0x"$2)+0} END {print s}' /proc/net/softnet_stat; }
 bin=${BIN:-$here/target/release/lineside-lab}
-echo "== div $1 $TRIALS $LAB_BARE"
+echo "== div $1 $TRIALS $DEEP $LAB_BARE"
 if [ -n "$PERF" ]; then ( for i in $(seq 600); do grep -q 'census begins' $t/err 2>/dev/null && break; sleep 0.2; done; sleep $PERF; perf record -q -a -F 199 -o $t/perf -- sleep ${PERF_FOR:-4} ) >/dev/null 2>&1 & fi
 LAB_CENSUS=1 timeout -k 5 130 $bin run $t/w.toml --net multicast --rate-div ${RATE_DIV:-1000} --desk-div $1 --seed $RANDOM > $t/out 2> $t/err
 wait

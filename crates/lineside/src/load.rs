@@ -109,7 +109,12 @@ impl Load {
     pub(crate) fn note_wake_up(&mut self, late_by: Duration) {
         // A busy desk already reads in batches, so longer naps would save it little.
         let is_quiet = self.read_interval.is_zero();
-        self.crowding = if is_quiet && late_by >= LATE {
+        static DEEP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("DEEP").map_or(0, |it| it.parse().unwrap()));
+        self.crowding = if *DEEP > 0 && is_quiet && late_by >= Duration::from_millis(4) {
+            (self.crowding + Duration::from_millis(4)).min(FORGIVEN + Duration::from_millis(*DEEP))
+        } else if self.crowding > FORGIVEN + LONGEST_NAP {
+            self.crowding - NAP_STEP
+        } else if is_quiet && late_by >= LATE {
             (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP)
         } else if is_quiet && self.crowding > FORGIVEN {
             self.crowding - NAP_STEP / PROMPT_WAKE_UPS_PER_STEP

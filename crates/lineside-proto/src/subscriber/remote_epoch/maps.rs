@@ -30,7 +30,7 @@ impl RemoteEpoch {
             if desk.hears_heartbeats { self.contact.extra_interval } else { Duration::ZERO };
         if self.path.review(listened, self.liveness.window()) {
             let needs = self.path.needs();
-            if needs.lacks_multicast && !before.lacks_multicast && self.contact.token().is_some() && !self.is_over() {
+            if !(crate::trial!("calm") && !self.contact.pace.request_delay().is_zero()) && needs.lacks_multicast && !before.lacks_multicast && self.contact.token().is_some() && !self.is_over() {
                 desk.groups.remind_of_all(now, self.live.lanes.groups(), self.live.lanes.source, self.live.is_routed);
             }
             self.contact.report_soon(now);
@@ -65,7 +65,7 @@ impl RemoteEpoch {
         }));
         if let Some(cure) = self.live.silent_lanes.review(now, &lanes) {
             desk.counters.times_forgotten += u64::from(cure.is_forgotten);
-            if desk.ration.try_spend(now, Urgency::Needed) {
+            if !(crate::trial!("calm") && !self.contact.pace.request_delay().is_zero()) && desk.ration.try_spend(now, Urgency::Needed) {
                 desk.groups.cure(&cure, self.live.lanes.source, self.live.is_routed);
             }
         }
