@@ -15,6 +15,7 @@ else
   sed '/END CENSUS/,$d' $t/out | grep . | grep -vE "${HIDE:-^$}"
 fi
 sed '1,/END CENSUS/d' $t/out > $t/rep; cp $t/rep /tmp/pace-last-report
-grep -E "${SHOW:-^ *(all|Violations|FAILED|PASSED|LATE)|^ +[a-z_]+ +[0-9,]+$|switching and lost}" $t/rep | tr -s ' ' | cut -c1-150 | head -8
+grep -E "${SHOW:-^ *(all|Violations|FAILED|PASSED|LATE)}" $t/rep | tr -s ' ' | cut -c1-150 | head -8
+grep -A8 "^Violations by" $t/rep | tr -s " " | cut -c1-30 | tr "\n" " "
 [ -s $t/rep ] || tail -3 $t/err
 [ -n "$KEEP" ] && cp $t/perf $KEEP; rm -rf $t

@@ -140,7 +140,7 @@ impl Engine {
         };
         // On a crowded machine, requests wait for the end of a nap too.
         let timers_at =
-            self.protocol.next_turn().max(self.load.yields_until().min(self.protocol.freshness_holds_until()));
+            self.protocol.next_turn().max(self.load.yields_until().min(if proto::trial!("x-late") { Instant::NEVER } else { self.protocol.freshness_holds_until() }));
         timers_at.min(next_read).min(now + TEND_INTERVAL)
     }
 
