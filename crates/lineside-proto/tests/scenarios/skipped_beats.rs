@@ -1,5 +1,6 @@
 //! A bus of so many thin publishers that each leaves out every other heartbeat, and has two others forward its own.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lineside_proto::wire::Body;
@@ -148,6 +149,39 @@ fn a_new_desk_that_loses_a_publishers_first_heartbeat_finds_it_before_the_next()
     bus.net.lose(move |it| (it.from, it.to) == (feed, desk) && it.is_multicast);
     bus.run(ms(180));
     assert_eq!(bus.story_of(desk, feed), [NewEpoch(feed)]);
+}
+
+/// How many times the desk's timers fall due in the next 3 s.
+fn count_deadlines(bus: &mut Bus, desk: Node) -> usize {
+    let deadlines = (0..3000).map(|_| {
+        bus.run(ms(1));
+        bus.subscriber(desk).0.next_deadline()
+    });
+    BTreeSet::from_iter(deadlines).len()
+}
+
+#[test]
+fn a_desk_that_naps_and_is_behind_runs_its_timers_far_less_often() {
+    let deadlines = [false, true].map(|naps| {
+        let (mut bus, feeds, desk) = crowded_bus();
+        bus.subscriber(desk).0.note_naps(naps);
+        bus.pause(feeds[0]);
+        bus.run(ms(1000));
+        count_deadlines(&mut bus, desk)
+    });
+    assert!(deadlines[1] * 2 < deadlines[0], "{deadlines:?}");
+}
+
+#[test]
+fn a_desk_that_naps_is_told_behind_within_250_ms() {
+    let (mut bus, feeds, desk) = crowded_bus();
+    bus.subscriber(desk).0.note_naps(true);
+    for (number, &feed) in feeds.iter().enumerate().take(8) {
+        bus.pause(feed);
+        bus.run(ms(250));
+        assert!(bus.screen(desk).is_behind(&format!("t.{number}.0")));
+        bus.run(ms(37));
+    }
 }
 
 #[test]
