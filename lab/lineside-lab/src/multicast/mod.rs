@@ -15,7 +15,7 @@ use lineside_workload::{Effect, MARGIN, Nanos, Plan, Process, START, seconds};
 
 use self::link_faults::{LinkFaults, is_delay_made};
 use crate::real::resources::CPU_WAIT_COUNTER;
-use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
+use crate::real::{Attachment, Crew, RunClock, Setup, View, census, records};
 
 /// What a frame takes on a wire beyond what a port counts: preamble, checksum and gap.
 const FRAMING_BYTES: u64 = 24;
@@ -57,6 +57,8 @@ pub fn run(
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
+    let cores = census::IS_ON.then(|| census::watch_cores(clock, (plan.duration / lineside_workload::SECOND).min(60) as usize + 1));
+    census::IS_ON.then(|| eprintln!("census begins, with time 0 at {:.3} s of the monotonic clock", clock.origin_ns as f64 / 1e9));
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
     let (mut run, changed_at) = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
@@ -81,6 +83,9 @@ pub fn run(
     })?;
 
     drop(operator);
+    if let Some(cores) = cores {
+        println!("{}", census::report(directory.path(), &cores.join().expect("it only reads")));
+    }
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();
     run.caveats = caveats(plan);
