@@ -85,6 +85,18 @@ pub fn run(
     drop(operator);
     if let Some(cores) = cores {
         println!("{}", census::report(directory.path(), &cores.join().expect("it only reads")));
+        for (is_desk, names) in [
+            (true, &["packets_missed", "packets_mended", "records_duplicate", "times_forgotten", "socket_overflow_drops", "without_multicast", "groups", "dropped_stale"][..]),
+            (false, &["naks_redundant", "naks_refused", "dropped_too_frequent", "socket_overflow_drops", "cheapest", "lanes", "copies_sent", "catch_up_shared"][..]),
+        ] {
+            let of_role = Vec::from_iter(run.usage.iter().filter(|it| matches!(it.process, Process::Subscriber(_)) == is_desk));
+            for name in names {
+                let mean = of_role.iter().filter_map(|it| it.counters.get(*name)).sum::<u64>() as f64 / of_role.len() as f64;
+                if mean >= 0.05 { print!("{} {mean:.1} ", &name[name.len().saturating_sub(11)..]); }
+            }
+            print!("| ");
+        }
+        println!("\nEND CENSUS");
     }
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();

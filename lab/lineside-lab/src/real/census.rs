@@ -27,15 +27,16 @@ pub const BYTES: usize = 134;
 const CPU_US: usize = 135;
 const SLEEPS: usize = 136;
 const GROUPS: usize = 137;
-const COLUMNS: usize = 138;
+pub const WAITED: usize = 138;
+const COLUMNS: usize = 139;
 
 static COUNTS: [[AtomicU64; COLUMNS]; SECONDS] = [const { [const { AtomicU64::new(0) }; COLUMNS] }; SECONDS];
 static READ_FOR: AtomicI64 = AtomicI64::new(0);
 
-const KINDS: [(usize, &str); 17] = [
+const KINDS: [(usize, &str); 20] = [
     (1, "data"), (2, "resend"), (3, "probe"), (4, "parity"), (5, "nak"), (16, "beat"), (17, "hello"), (18, "welcome"),
     (19, "lookup"), (20, "catalog"), (21, "locate"), (22, "located"), (24, "knock"), (25, "greeting"), (31, "beacon"),
-    (32, "fetch"), (33, "replay"),
+    (23, "digest"), (29, "recall"), (30, "ends"), (32, "fetch"), (33, "replay"),
 ];
 
 fn second(now: Nanos) -> usize {
@@ -116,31 +117,31 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
     let (desk, feed, mut text) = (mean("desk"), mean("feed"), String::new());
     let total = |row: &[f64; COLUMNS], from: usize| row[from..from + 64].iter().sum::<f64>();
     let cpus = std::thread::available_parallelism().unwrap().get() as f64;
-    text += "second  cores: busy user  sys  irq steal | desk: ms wakes    in  out joins leaves remind held  msgs  old behind | feed: ms wakes    in   out\n";
-    for (index, [user, system, irq, idle, stolen]) in cores.iter().enumerate() {
+    text += "s usr sys irq idl|desk ms wait in out nak fet hel join leave msg old|pub ms wait in out\n";
+    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [1, 2, 3, 4, 6, 9, 13, 17].contains(&it.0)) {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
-            "{:6} {:12.1} {user:4.1} {system:4.1} {irq:4.1} {stolen:5.1} | {:8.1} {:5.0} {:5.0} {:4.0} {:5.0} {:6.0} {:6.0} {:4.0} {:5.0} {:4.0} {:6.1} | {:8.1} {:5.0} {:5.0} {:5.0}",
-            index as i64 - 1, cpus - idle, d[CPU_US] / 1e3, d[SLEEPS], total(d, 0), total(d, SENT), d[JOINS], d[LEAVES],
-            d[REMINDERS], d[GROUPS], d[MESSAGES], d[OLD_MESSAGES], d[BEHIND], f[CPU_US] / 1e3, f[SLEEPS], total(f, 0), total(f, SENT),
+            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0}",
+            index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[SENT + 17], d[JOINS], d[LEAVES],
+            d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), total(f, 0), total(f, SENT),
         );
     }
     let steady = cores.len() / 2..cores.len() - 1;
-    for (phase, range, divisor) in [("START (sum of 5 s)", 0..5, 1.0), ("STEADY (a second)", steady.clone(), steady.len() as f64)] {
+    for (phase, range, divisor) in [("START(4s)", 0..5, 1.0), ("STEADY/s", steady.clone(), steady.len() as f64)] {
         let busy = range.clone().map(|it| cpus - cores[it][3]).sum::<f64>() / range.len() as f64;
-        _ = writeln!(text, "{phase}: {busy:.2} of {cpus} cores busy");
+        _ = writeln!(text, "{phase}: {busy:.1} cores");
         for (role, rows) in [("desk", &desk), ("feed", &feed)] {
             let of = |column: usize| rows[range.clone()].iter().map(|row| row[column]).sum::<f64>() / divisor;
             _ = writeln!(
                 text,
-                "  {role}: {:.1} ms, {:.0} wakes, {:.0} kB in, {:.0} joins, {:.0} leaves, {:.0} reminders, {:.0} messages, {:.1} old, {:.2} behind",
-                of(CPU_US) / 1e3, of(SLEEPS), of(BYTES) / 1e3, of(JOINS), of(LEAVES), of(REMINDERS), of(MESSAGES), of(OLD_MESSAGES), of(BEHIND),
+                "{role} {:.1}ms {:.0}wk",
+                of(CPU_US) / 1e3, of(SLEEPS),
             );
-            for (way, offset) in [("in ", 0), ("out", SENT)] {
-                _ = write!(text, "  {role} {way} {:.0}:", (0..64).map(|kind| of(offset + kind)).sum::<f64>());
-                for (kind, name) in KINDS.into_iter().filter(|it| of(offset + it.0) >= 0.05) {
-                    _ = write!(text, " {name} {:.1}", of(offset + kind));
+            for (way, offset) in [("in", 0), ("out", SENT)].into_iter().skip(usize::from(role == "feed")) {
+                _ = write!(text, " {way} {:.0}:", (0..64).map(|kind| of(offset + kind)).sum::<f64>());
+                for (kind, name) in KINDS.into_iter().filter(|it| of(offset + it.0) >= 0.5) {
+                    _ = write!(text, " {name} {:.0}", of(offset + kind));
                 }
                 text += "\n";
             }

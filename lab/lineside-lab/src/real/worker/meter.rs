@@ -107,6 +107,7 @@ impl Transport for Metered {
         census::sample(now, || self.transport.counters().groups_joined);
         let deliver = &mut |lan: usize, from: SocketAddrV4, bytes: &[u8], waited: Duration| {
             census::packet(now, 0, bytes);
+            census::add(now, census::WAITED, waited.as_micros() as u64);
             census::add(now, census::BYTES, bytes.len() as u64);
             deliver(lan, from, bytes, waited);
         };
