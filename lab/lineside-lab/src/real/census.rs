@@ -28,7 +28,12 @@ const CPU_US: usize = 135;
 const SLEEPS: usize = 136;
 const GROUPS: usize = 137;
 pub const WAITED: usize = 138;
-const COLUMNS: usize = 139;
+pub const SHADOW_LEAVES: usize = 139;
+pub const STEP_OUTS: usize = 140;
+pub const CONGESTED: usize = 141;
+pub const DELAY: usize = 142;
+pub const EMPTY: usize = 143;
+const COLUMNS: usize = 144;
 
 static COUNTS: [[AtomicU64; COLUMNS]; SECONDS] = [const { [const { AtomicU64::new(0) }; COLUMNS] }; SECONDS];
 static READ_FOR: AtomicI64 = AtomicI64::new(0);
@@ -48,6 +53,14 @@ pub fn add(now: Nanos, column: usize, count: u64) {
 }
 
 pub fn packet(now: Nanos, offset: usize, bytes: &[u8]) {
+    use lineside_proto::wire::{Body, Packet};
+    if offset == SENT {
+        match Packet::parse(bytes).map(|it| it.body) {
+            Ok(Body::Fetch(it)) => { add(now, CONGESTED, it.is_congested.into()); add(now, EMPTY, it.wants.as_bytes().is_empty().into()) }
+            Ok(Body::Heartbeat(it)) => add(now, DELAY, it.request_delay.as_millis() as u64),
+            _ => {}
+        }
+    }
     add(now, offset + usize::from(bytes.get(2).map_or(0, |kind| kind & 63)), 1);
 }
 
@@ -117,14 +130,14 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
     let (desk, feed, mut text) = (mean("desk"), mean("feed"), String::new());
     let total = |row: &[f64; COLUMNS], from: usize| row[from..from + 64].iter().sum::<f64>();
     let cpus = std::thread::available_parallelism().unwrap().get() as f64;
-    text += "s usr sys irq idl|desk ms wait in out nak fet hel join leave msg old|pub ms wait in out\n";
+    text += "s usr sys irq idl|desk ms wait in out nak fet/cong/empty hel join leave/shad/cure msg old|pub ms wait adv in out\n";
     for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [1, 2, 3, 4, 6, 9, 13, 17].contains(&it.0)) {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
-            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0}",
-            index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[SENT + 17], d[JOINS], d[LEAVES],
-            d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), total(f, 0), total(f, SENT),
+            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0}",
+            index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[CONGESTED], d[EMPTY], d[SENT + 17], d[JOINS], d[LEAVES], d[SHADOW_LEAVES], d[STEP_OUTS],
+            d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT),
         );
     }
     let steady = cores.len() / 2..cores.len() - 1;

@@ -142,6 +142,8 @@ impl Transport for Metered {
         let column = match change {
             Join(_) | JoinSource(..) => census::JOINS,
             Remind(..) => census::REMINDERS,
+            StepOut(_) => census::STEP_OUTS,
+            Leave(group) if group.0 >= 1024 => census::SHADOW_LEAVES,
             _ => census::LEAVES,
         };
         census::add(self.meter.clock.now(), column, 1);
