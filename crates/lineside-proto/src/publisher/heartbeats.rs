@@ -58,7 +58,7 @@ impl Publisher {
     }
 
     pub(crate) fn is_one_of_a_crowd(&self) -> bool {
-        self.map.group_range.publishers() >= CROWD_OF_PUBLISHERS
+        crate::trial!("skip") && self.map.group_range.publishers() >= CROWD_OF_PUBLISHERS
     }
 
     /// Whether it is a thin feed among many. A pledge has deadlines that need every beat, and a desk that names its

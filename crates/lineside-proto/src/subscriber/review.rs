@@ -20,6 +20,10 @@ const LONGEST_LISTEN: Duration = ms(200);
 const IDLE_AFTER: Duration = ms(2000);
 const HEARTBEATS_IN_A_BATCH: u32 = 20;
 
+/// A desk of many publishers that is short of CPU puts every review and regular survey off by at least this. When it is
+/// behind, they would otherwise take most of its time, and keep it behind.
+const REST_WHILE_NAPPING: Duration = ms(50);
+
 /// About two seconds of them.
 const UNREACHABLE_AFTER_HELLOS: u32 = 20;
 
@@ -140,10 +144,12 @@ impl Subscriber {
             Some((_, read)) => self.review_whole(now, read),
             None => self.desk.groups.review(now),
         }
-        self.desk.rest = self.plan_rests(now, &signs);
+        let is_sparing = crate::trial!("spare") && self.desk.naps && self.slots.len() >= MANY_PUBLISHERS;
+        self.monitor.least_rest = if is_sparing { REST_WHILE_NAPPING } else { Duration::ZERO };
+        self.desk.rest = self.plan_rests(now, &signs).max(self.monitor.least_rest);
         let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
         self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
-        if surveys_rest && is_whole {
+        if (surveys_rest || is_sparing) && is_whole {
             // The two then share a wake-up.
             self.monitor.survey_by(now);
         }
@@ -246,9 +252,9 @@ impl Subscriber {
         }
     }
 
-    /// The next review is not put off any longer.
+    /// The next review is put off no longer than a shortage of CPU calls for.
     pub(super) fn review_soon(&mut self, now: Instant) {
-        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+        self.desk.rest = self.desk.rest.min((now - (self.reviewed_at + STEP)).max(self.monitor.least_rest));
     }
 
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
