@@ -175,9 +175,10 @@ impl Headroom {
             }
             before.saturating_sub(*part)
         };
-        update(&mut self.claimed_bytes, &self.pool.claimed_bytes, claimed_bytes);
-        // The application may take what has been freed, so the last look no longer vouches for it.
-        if let freed @ 1.. = update(&mut self.held_bytes, &self.pool.held_bytes, held_bytes) {
+        let unclaimed = update(&mut self.claimed_bytes, &self.pool.claimed_bytes, claimed_bytes);
+        // The last look no longer vouches for these. A claim that has ended may have been spent on copies, which are not
+        // counted as held, and the application may take what has been freed.
+        if let freed @ 1.. = update(&mut self.held_bytes, &self.pool.held_bytes, held_bytes).max(unclaimed) {
             self.pool.allowed_bytes.update(Relaxed, Relaxed, |it| it.saturating_sub(freed));
         }
     }
@@ -249,6 +250,20 @@ mod tests {
         headroom.note_usage(Usage::default(), 0);
         while publish(&mut headroom, 60, MESSAGE_BYTES) {}
         assert!(LIMIT_BYTES - USED_BYTES.get() >= margin_of(LIMIT_BYTES) / 4);
+    }
+
+    /// Each burst is accepted before the thread runs. Its copies then stay in the tray and the lanes, where no usage counts them.
+    #[test]
+    fn claims_that_have_become_copies_are_not_granted_again_without_a_look() {
+        let (mut headroom, burst) = (Headroom::of(pool()), (LIMIT_BYTES / 5) / MESSAGE_BYTES);
+        for _ in 0..10 {
+            let accepted =
+                (0..burst).filter(|_| headroom.admit(MESSAGE_BYTES, false, Instant::default).is_ok()).count();
+            USED_BYTES.set(USED_BYTES.get() + accepted * MESSAGE_BYTES * COPIES_OF_A_MESSAGE);
+            assert!(USED_BYTES.get() < LIMIT_BYTES);
+            let window_bytes = headroom.usage.window_bytes + accepted * MESSAGE_BYTES;
+            headroom.note_usage(Usage { window_bytes, ..Usage::default() }, 0);
+        }
     }
 
     #[test]
