@@ -48,3 +48,19 @@ So the cause is the lack of CPU. `make test` used to run the simulator on the sa
 `a_replay_deletes_no_keys_for_a_successor_of_which_the_recorder_had_only_one_topic` failed about half the time on a loaded machine. Its recording closed the first epoch at time 0, and a new watch is owed nothing from its first 90 ms.
 So the test raced the replay against the watch's start. By hand, the watcher missed the key in 1 run of 12 when both started together, and in none of 12 with 0.3 s between them.
 The epoch now lives for 2 s, and the assertions are the same. It passed 30 runs of 30 under load. A wrong guess was that the replay crashed the epoch before the watcher could fetch its state: the replay waits for that.
+
+## Sixteen publishers that ran out of memory
+
+`sixteen_publishers_of_one_process_are_refused_before_it_runs_out_of_memory` failed once in CI. The test was right: the process aborted. Each row is real, with twelve copies at once on twelve cores.
+
+| Build | Aborts |
+|---|---|
+| 0d76491d | 20 of 300 |
+| 0e631530 | 26 of 300 |
+| That, with twice the allowance for the lanes' copies of unsent messages (a wrong guess, left out) | 30 of 300 |
+| A claim that ends is no longer granted again without a look at the limits | 15 of 600 |
+| And publishers may have again only what they have held, not what they have claimed | 0 of 600 |
+
+A log of each look showed the first cause. When the publishers' threads run late, about 100 MB of claims become copies in trays and lanes, which are neither held nor claimed. The application could then claim that memory again, with no look.
+The second was found by reading: the highest sum of claims passed for memory that the allocator still had, though much of it had never been allocated.
+Now a publisher near its limit may be refused slightly sooner. The cost of the extra looks was not measured.

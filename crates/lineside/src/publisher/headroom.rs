@@ -37,8 +37,8 @@ struct Pool {
     claimed_bytes: AtomicUsize,
     /// Claims may reach this without another look.
     allowed_bytes: AtomicUsize,
-    /// What is freed may stay with the allocator, and count as used. So publishers can have again what they have had.
-    most_claimed_bytes: AtomicUsize,
+    /// What is freed may stay with the allocator, and count as used. So publishers can have again what they have held.
+    most_held_bytes: AtomicUsize,
 }
 
 /// What a look at the limits found.
@@ -58,7 +58,7 @@ impl Pool {
             held_bytes: AtomicUsize::new(0),
             claimed_bytes: AtomicUsize::new(0),
             allowed_bytes: AtomicUsize::new(0),
-            most_claimed_bytes: AtomicUsize::new(0),
+            most_held_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -67,7 +67,7 @@ impl Pool {
         let each = (self.read_limits)().into_iter().map(|it| {
             let (margin, free) = (margin_of(it.bytes), it.free_bytes());
             // With half of the margin gone, the allocator has shown that it has nothing put by.
-            let had = if free > margin / 2 { self.most_claimed_bytes.load(Relaxed) } else { 0 };
+            let had = if free > margin / 2 { self.most_held_bytes.load(Relaxed) } else { 0 };
             (held.saturating_add(free).saturating_sub(margin).max(had), margin / 4, it.set_by)
         });
         let (ceiling_bytes, step, limit) = each.min().expect("the host's RAM is always a limit");
@@ -143,7 +143,6 @@ impl Headroom {
                 });
             }
         }
-        self.pool.most_claimed_bytes.fetch_max(wanted_bytes, Relaxed);
         self.unspent_bytes = bytes + GRAIN_BYTES;
         self.tell_pool();
         Ok(())
@@ -166,7 +165,7 @@ impl Headroom {
     }
 
     fn tell_pool(&mut self) {
-        let held_bytes = self.usage.window_bytes + self.usage.state_bytes;
+        let (held_before, held_bytes) = (self.held_bytes, self.usage.window_bytes + self.usage.state_bytes);
         let claimed_bytes = held_bytes + self.usage.bytes_to_come + self.accepted_bytes + self.unspent_bytes;
         let update = |part: &mut usize, sum: &AtomicUsize, bytes: usize| {
             let before = std::mem::replace(part, bytes.next_multiple_of(GRAIN_BYTES));
@@ -180,6 +179,9 @@ impl Headroom {
         // counted as held, and the application may take what has been freed.
         if let freed @ 1.. = update(&mut self.held_bytes, &self.pool.held_bytes, held_bytes).max(unclaimed) {
             self.pool.allowed_bytes.update(Relaxed, Relaxed, |it| it.saturating_sub(freed));
+        }
+        if self.held_bytes > held_before {
+            self.pool.most_held_bytes.fetch_max(self.pool.held_bytes.load(Relaxed), Relaxed);
         }
     }
 }
