@@ -40,6 +40,7 @@ local layouts = {
             [19] = "typical_loss_ppm number", [20] = "askers number", [21] = "replayed number",
             [22] = "shadow_speed number", [23] = "linger_step number", [24] = "is_merged flag", [25] = "is_hurried flag",
             [26] = "scope text", [27] = "other_scope text", [28] = "others_on_host number",
+            [29] = "keeps_history flag",
             [30] = "request_delay time", [31] = "report_delay time", [32] = "complaint_delay time",
             [40] = "digest Digest", [41] = "skips_beats flag", [42] = "forwarded *Forwarded",
             [44] = "opening Opening", [45] = "quotes Quotes",

@@ -103,7 +103,53 @@ pub enum StepChange {
     Dropped,
 }
 
-impl Event<'_> {
+impl<'a> Event<'a> {
+    /// For a layer that copies events: the same event with this payload, and other text for each of its own, in a fixed order.
+    #[doc(hidden)]
+    pub fn map_text<'b>(self, payload: &'b [u8], mut text: impl FnMut(&'a str) -> &'b str) -> Event<'b> {
+        let text = &mut text;
+        match self {
+            Self::Message(Message { source, topic, topic_id, kind, stream, seq, payload: _, age }) => {
+                let (source, topic, stream) = (source.map(text), text(topic), text(stream));
+                Event::Message(Message { source, topic, topic_id, kind, stream, seq, payload, age })
+            }
+            Self::Loss(Loss { source, stream, topic, first, last, cause }) => {
+                let (source, stream, topic) = (source.map(text), text(stream), topic.map(text));
+                Event::Loss(Loss { source, stream, topic, first, last, cause })
+            }
+            Self::NewEpoch(it) => Event::NewEpoch(it.map(text)),
+            Self::Silent(it) => Event::Silent(it.map(text)),
+            Self::Back(it) => Event::Back(it.map(text)),
+            Self::Closed(it) => Event::Closed(it.map(text)),
+            Self::NameConflict(it) => Event::NameConflict(it.map(text)),
+            Self::Unicast(it) => Event::Unicast(it.map(text)),
+            Self::OverBudget(it) => Event::OverBudget(it.map(text)),
+            Self::Multicast(it) => Event::Multicast(it.map(text)),
+            Self::Behind(it) => Event::Behind(Behind::new(text(it.topic), it.lag)),
+            Self::Current(it) => Event::Current(Current::new(text(it.topic))),
+            Self::Deaf(why) => Event::Deaf(why),
+            Self::Hearing => Event::Hearing,
+            Self::OtherFormat(it) => Event::OtherFormat(it.map(text)),
+            Self::Blackout(length) => Event::Blackout(length),
+            Self::PathDown(it, fault) => {
+                Event::PathDown(Path { source: it.source.map(text), interface: text(it.interface) }, fault)
+            }
+            Self::PathUp(it) => Event::PathUp(Path { source: it.source.map(text), interface: text(it.interface) }),
+            Self::SpareLost(it) => Event::SpareLost(it.map(text)),
+            Self::SpareBack(it) => Event::SpareBack(it.map(text)),
+            Self::Disagreement(it) => {
+                Event::Disagreement(Disagreement::new(it.source.map(text), text(it.topic), it.seq))
+            }
+            Self::Refused(it) => Event::Refused(Offence::new(it.source.map(text), text(it.host), text(it.topic))),
+            Self::Retired(Retired { source, topic, topic_id, seq }) => {
+                Event::Retired(Retired { source: source.map(text), topic: text(topic), topic_id, seq })
+            }
+            Self::Step(Step { source, topic, topic_id, change }) => {
+                Event::Step(Step { source: source.map(text), topic: text(topic), topic_id, change })
+            }
+        }
+    }
+
     /// Whether its kind always comes ahead of the messages that wait.
     #[doc(hidden)]
     pub fn overtakes(&self) -> bool {
@@ -188,6 +234,12 @@ pub struct Source<'a> {
     pub publisher: &'a str,
     /// Which of its lives.
     pub epoch: Epoch,
+}
+
+impl<'a> Source<'a> {
+    fn map<'b>(self, text: &mut impl FnMut(&'a str) -> &'b str) -> Source<'b> {
+        Source { publisher: text(self.publisher), epoch: self.epoch }
+    }
 }
 
 /// A delivered message.

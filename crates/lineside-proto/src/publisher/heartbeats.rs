@@ -291,6 +291,7 @@ impl Publisher {
             neighbour_uptime: None,
             scope: self.scope.to_wire(),
             sighting_scope: None,
+            keeps_history: self.tap.is_some(),
             others_on_host: self.witness.others_on_host,
             keepers: Some(self.witness.keepers).filter(|&it| it > 0),
             sighting: None,

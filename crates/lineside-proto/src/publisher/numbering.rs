@@ -9,7 +9,7 @@ use super::parts::{Life, Publisher};
 use super::presence::Reply;
 use crate::member::{MAX_MESSAGE_BYTES, MAX_NUMBER};
 use crate::wire::{self, Account, Body, List, Locate, Located, Placed, Placing, Pledge, Prefix, Reached, Reaching};
-use crate::{Error, Instant, Seq, TopicId, TopicKind, TopicMap};
+use crate::{Accepted, Error, Instant, Seq, TopicId, TopicKind, TopicMap};
 
 /// What a [`Located`] takes besides the items of its two sections.
 const LOCATED_BYTES: usize = 40;
@@ -51,23 +51,25 @@ impl Publisher {
         if payload.len() > MAX_MESSAGE_BYTES {
             return Err(Error::MessageTooLarge { bytes: payload.len(), limit: MAX_MESSAGE_BYTES });
         }
-        self.store_record((now, published_at), topic, number, Some(payload))
+        let seq = self.store_record((now, published_at), topic, number, Some(payload))?;
+        self.tell_tap(published_at, Accepted::Message { topic, seq: Seq(number), payload });
+        Ok(seq)
     }
 
     /// Like [`retire`](Self::retire), for a member. A retirement is an event of its source, and has a number.
     pub fn retire_numbered(&mut self, now: Instant, topic: TopicId, number: u64) -> Result<(), Error> {
         self.store_record((now, now), topic, number, None)?;
-        self.end_topic(now, topic)
+        self.end_topic(now, topic, Some(number))
     }
 
     /// A member's source has no events from the last number up to and including this one.
     pub fn skip_to(&mut self, at: Instant, number: u64) -> Result<(), Error> {
-        self.move_on(at, number, Ledger::skip_to)
+        self.move_on(at, number, Ledger::skip_to).inspect(|()| self.tell_tap(at, Accepted::SkipTo(number)))
     }
 
     /// A member reads on from the event after this number, and knows nothing of any that it has passed over.
     pub fn resume_after(&mut self, at: Instant, number: u64) -> Result<(), Error> {
-        self.move_on(at, number, Ledger::resume_after)
+        self.move_on(at, number, Ledger::resume_after).inspect(|()| self.tell_tap(at, Accepted::ResumeAfter(number)))
     }
 
     /// A member is loading a key as it stood at this number. That is no event, and all its keys are as of one number.
@@ -91,6 +93,7 @@ impl Publisher {
     /// A member's run has no more events.
     pub fn finish(&mut self, at: Instant) -> Result<(), Error> {
         self.move_on(at, 0, |ledger, _| ledger.finish())?;
+        self.tell_tap(at, Accepted::Finish);
         self.heartbeat_timer.hurry();
         Ok(())
     }

@@ -49,6 +49,7 @@ pub struct Publisher {
     pub(super) watchdog: Option<Watchdog>,
     /// Present in a member of a feed.
     pub(super) member: Option<Box<Member>>,
+    pub(super) tap: Option<Box<dyn super::Tap>>,
     pub(super) life: Life,
     /// The latest time that it was told while it was open.
     pub(super) open_until: Instant,
@@ -129,6 +130,7 @@ impl Publisher {
             is_deaf: false,
             watchdog: None,
             member: None,
+            tap: None,
             life: Life::Open,
             open_until: now,
             closed_at: None,

@@ -6,7 +6,7 @@ use super::parts::{Life, Publisher};
 use super::presence::LiveTopic;
 use super::watchdog::Watchdog;
 use super::window::Window;
-use crate::{Error, Instant, MAX_MESSAGE_BYTES, Seq, TopicId};
+use crate::{Accepted, Error, Instant, MAX_MESSAGE_BYTES, Seq, TopicId};
 
 impl Publisher {
     /// Adds a message to the window. Nothing that any subscriber does affects this call.
@@ -28,6 +28,7 @@ impl Publisher {
             return Err(Error::NeedsNumber);
         }
         let seq = self.store(now, published_at, topic, payload)?;
+        self.tell_tap(published_at, Accepted::Message { topic, seq, payload });
         self.note_alive(self.date_of(published_at));
         Ok(seq)
     }

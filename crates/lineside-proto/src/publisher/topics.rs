@@ -2,7 +2,7 @@
 
 use super::parts::{Life, Publisher};
 use super::snapshots::SHORTEST_SNAPSHOT_LIFE;
-use crate::{Error, Instant, Seq, StreamId, TopicId, TopicKind};
+use crate::{Accepted, Error, Instant, Seq, StreamId, TopicId, TopicKind};
 
 impl Publisher {
     /// Promises to declare at most so many more topics. A desk that has all their names then needs no notice for `>`.
@@ -29,6 +29,9 @@ impl Publisher {
         topics.iter().try_for_each(|topic| self.scope.check(topic))?;
         let ids = self.catalog.declare(now, stream, topics)?;
         self.member.iter_mut().for_each(|it| it.declare(ids[0], stream, TopicKind::Plain));
+        for (&topic, name) in ids.iter().zip(topics) {
+            self.tell_tap(now, Accepted::Topic { topic, name, stream, kind: TopicKind::Plain });
+        }
         self.open_new_streams(now);
         if self.announcer.has_news(&self.catalog) {
             self.heartbeat_timer.hurry();
@@ -47,6 +50,7 @@ impl Publisher {
         self.scope.check(topic)?;
         let id = self.catalog.declare_state(now, topic)?;
         self.member.iter_mut().for_each(|it| it.declare(id, topic, TopicKind::State));
+        self.tell_tap(now, Accepted::Topic { topic: id, name: topic, stream: topic, kind: TopicKind::State });
         self.snapshots.add(self.snapshot_stream(id), id);
         self.open_new_streams(now);
         self.heartbeat_timer.hurry();
@@ -55,10 +59,10 @@ impl Publisher {
 
     /// Ends a topic. Its messages stay repairable for their window, and it is forgotten another window later.
     pub fn retire(&mut self, now: Instant, topic: TopicId) -> Result<(), Error> {
-        if self.is_member() { Err(Error::NeedsNumber) } else { self.end_topic(now, topic) }
+        if self.is_member() { Err(Error::NeedsNumber) } else { self.end_topic(now, topic, None) }
     }
 
-    pub(super) fn end_topic(&mut self, now: Instant, topic: TopicId) -> Result<(), Error> {
+    pub(super) fn end_topic(&mut self, now: Instant, topic: TopicId, number: Option<u64>) -> Result<(), Error> {
         if self.life != Life::Open {
             return Err(Error::Closed);
         }
@@ -67,6 +71,7 @@ impl Publisher {
             self.snapshots.remove(live.stream.snapshots(), &mut self.window);
         }
         self.catalog.retire(now, topic, self.window.newest(live.stream));
+        self.tell_tap(now, Accepted::Retirement { topic, number });
         self.open_until = now;
         self.heartbeat_timer.hurry();
         Ok(())

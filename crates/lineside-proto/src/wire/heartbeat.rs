@@ -95,6 +95,8 @@ layout! {
         27 => pub sighting_scope: Option<&'a str>,
         /// How many other lives on its own host have answered it, and are open. Some may have ports that nobody knocks at.
         28 => pub others_on_host: u16,
+        /// It keeps a history, and serves that by TCP on the port of its unicast socket.
+        29 => pub keeps_history: bool,
         /// About the longest that requests have lately waited for it. Subscribers leave twice this before a repeat.
         30 => pub request_delay: Duration,
         /// More reports are coming than it wants. Subscribers hold each back for a random part of this.

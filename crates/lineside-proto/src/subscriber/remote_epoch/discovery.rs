@@ -23,6 +23,10 @@ pub(in crate::subscriber) struct Discovery {
     pub keepers: u16,
     /// How many other publishers it counts on its own host.
     pub others_on_host: u16,
+    /// It has said that it keeps a history.
+    pub keeps_history: bool,
+    /// Present if it is a member of a feed.
+    pub run: Option<u64>,
     pub snapshots: SnapshotRequests,
 }
 
@@ -40,6 +44,8 @@ impl Discovery {
             state_topics: 0,
             keepers: 0,
             others_on_host: 0,
+            keeps_history: false,
+            run: None,
             snapshots: SnapshotRequests::new(),
         }
     }

@@ -40,6 +40,8 @@ impl RemoteEpoch {
                 self.hear_scope(now, beat.scope, desk);
                 self.hear_opening(now, &beat, &mut desk.rng);
                 self.discovery.others_on_host = beat.others_on_host;
+                self.discovery.keeps_history |= beat.keeps_history;
+                self.discovery.run = beat.pledge.and_then(|it| it.member).map(|it| it.run).or(self.discovery.run);
                 self.handle_heartbeat(now, from, &beat, desk);
             }
             Body::Welcome(welcome) => self.handle_welcome(now, &welcome, desk),

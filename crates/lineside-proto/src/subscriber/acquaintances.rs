@@ -1,0 +1,44 @@
+//! Who is on the bus and where, for a layer that reads publishers' histories.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use super::parts::Subscriber;
+use super::state_source::StateSource;
+use crate::Source;
+
+/// An epoch that a subscriber knows of.
+#[derive(Debug, Clone, Copy)]
+pub struct Acquaintance<'a> {
+    /// Its own name, which for a member is not the feed's.
+    pub source: Source<'a>,
+    /// Present if it is a member of a feed.
+    pub run: Option<u64>,
+    /// Whether its heartbeats say so.
+    pub keeps_history: bool,
+    /// Once it has answered: where it is heard from, on each of two LANs or twice on one.
+    pub addresses: Option<[SocketAddrV4; 2]>,
+    /// The addresses by which the list of publishers judges it.
+    pub hosts: Option<[Ipv4Addr; 2]>,
+    /// Whether it ought to answer now: it has neither fallen silent nor left.
+    pub is_heard: bool,
+    /// Whether it has closed, though it may linger.
+    pub is_closed: bool,
+    /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
+    pub is_of_concern: bool,
+}
+
+impl Subscriber {
+    /// Every epoch in its table, living or not.
+    pub fn acquaintances(&self, now: crate::Instant) -> impl Iterator<Item = Acquaintance<'_>> {
+        self.feeds.iter().flatten().map(move |it| Acquaintance {
+            source: it.source(),
+            run: it.discovery.run,
+            keeps_history: it.discovery.keeps_history,
+            addresses: it.contact.answered_from.map(|address| it.contact.heard_from(address)),
+            hosts: StateSource(it, &self.desk.inbox).hosts(),
+            is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
+            is_closed: it.liveness.is_leaving(),
+            is_of_concern: !it.is_of_no_concern(),
+        })
+    }
+}
