@@ -56,7 +56,20 @@ void poll_once(uint64_t until) {
     }
 }
 
+// Appends a line with the counters that are not zero.
+void write_counters(const char *path) {
+    lineside_counter all[256];
+    size_t count = 0;
+    OK(publisher ? lineside_publisher_counters(publisher, all, std::size(all), &count)
+                 : lineside_subscriber_counters(subscriber, all, std::size(all), &count));
+    std::string line = publisher ? "publisher" : "desk";
+    for (const lineside_counter *c = all; c < all + count; c++)
+        if (c->value) line += " " + std::string(c->name.data, c->name.size) + "=" + std::to_string(c->value);
+    if (FILE *file = fopen(path, "a")) fprintf(file, "%s\n", line.c_str()), fclose(file);
+}
+
 void close_all() {
+    if (const char *path = getenv("SHOOTOUT_COUNTERS")) write_counters(path);
     lineside_publisher_close(publisher);
     lineside_subscriber_close(subscriber);
 }
