@@ -41,6 +41,7 @@ pub struct Rights {
     patterns: Vec<CompactString>,
     /// The most tokens that any of them has.
     depth: usize,
+    has_addresses: bool,
     /// The grants that have each name.
     by_name: FxHashMap<CompactString, Vec<usize>>,
 }
@@ -68,10 +69,16 @@ impl Rights {
         grant.names.iter().flatten().for_each(|name| self.by_name.entry(name.into()).or_default().push(index));
         let node = pattern.split('.').fold(&mut self.root, |node, token| node.next.entry(token.into()).or_default());
         node.grants.push(index);
+        self.has_addresses |= grant.addresses.is_some();
         self.grants.push(grant);
         self.patterns.push(pattern.into());
         self.depth = self.depth.max(pattern.split('.').count());
         Ok(())
+    }
+
+    /// Whether any rule goes by address.
+    pub(crate) fn has_addresses(&self) -> bool {
+        self.has_addresses
     }
 
     /// Whether a publisher of this name, on this host, may publish the topic.

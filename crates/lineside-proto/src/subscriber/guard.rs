@@ -35,6 +35,11 @@ pub(super) struct Guard {
 }
 
 impl Guard {
+    /// Whether every publisher must prove its address, which only an answer from there does.
+    pub fn needs_addresses(&self) -> bool {
+        self.rights.as_ref().is_some_and(|it| it.has_addresses())
+    }
+
     /// Tells the application, unless it knows. `told` counts the times.
     pub fn report(&mut self, source: Source<'_>, host: Ipv4Addr, topic: &str, told: &mut u64, notices: &mut Notices) {
         let key = (source.publisher.into(), host);

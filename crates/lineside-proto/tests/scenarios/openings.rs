@@ -214,6 +214,32 @@ fn the_list_of_publishers_holds_for_those_that_were_never_greeted() {
     assert_eq!(bus.account(desk, stray, &format!("t.{stray_number}")), [RefusedFrom(stray, 1)]);
 }
 
+/// The source of a heartbeat is only a claim.
+#[test]
+fn a_list_with_addresses_lets_in_only_a_publisher_that_has_answered() {
+    let (mut bus, feeds, _) = opening_bus();
+    let (desk, mute) = (bus.start_subscriber("t.>"), feeds[0]);
+    let addresses = feeds.iter().map(|it| (*it.address().ip()).into()).collect();
+    set_grants(&mut bus, desk, [(">", Grant { names: None, addresses: Some(addresses) })]);
+    start_desks(&mut bus, 60);
+    bus.net.filter(move |it, _| if (it.from, it.to) == (desk, mute) { Fate::Lost } else { Fate::Arrives });
+    bus.run(ms(700));
+    publish_on_each(&mut bus, &feeds);
+    bus.run(ms(100));
+    assert_eq!(bus.story_of(desk, mute), []);
+    (1..PUBLISHERS).for_each(|number| bus.assert_got_all(desk, feeds[number], &format!("t.{number}")));
+}
+
+#[test]
+fn a_new_list_with_addresses_has_every_publisher_greeted() {
+    let (mut bus, feeds, _) = opening_bus();
+    let (desk, ungreeted) = join(&mut bus, &feeds);
+    let sent = bus.net.record(move |it| it.from == desk && matches!(it.body(), Body::Hello(_)));
+    set_grants(&mut bus, desk, [(">", Grant { names: None, addresses: Some(vec!["0.0.0.0/0".parse().unwrap()]) })]);
+    bus.run(ms(100));
+    assert!(ungreeted.iter().all(|&(_, feed)| sent.borrow().iter().any(|it| it.to == feed)));
+}
+
 /// The harness fails any test in which a message is older than its stated age.
 #[test]
 fn ages_err_old_along_a_chain_of_quotes_with_delays_drift_and_pauses() {

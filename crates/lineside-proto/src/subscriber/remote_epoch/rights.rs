@@ -50,6 +50,10 @@ impl RemoteEpoch {
     /// Applies the desk's list to all its topics, and to those to come.
     pub fn judge(&mut self, now: Instant, desk: &mut Desk) {
         self.review_concern(now, desk);
+        if desk.guard.needs_addresses() && !self.contact.has_token() {
+            self.greet(now);
+            self.contact.need_token(now);
+        }
         let Some((rights, address)) = desk.guard.rights.clone().zip(self.contact.answered_from) else { return };
         let met_as = self.streams.refusals.pass.as_ref().map_or(address, |it| it.met_as);
         let mut pass = Pass { rights, publisher: self.name.clone(), hosts: self.proven_hosts(address), met_as };

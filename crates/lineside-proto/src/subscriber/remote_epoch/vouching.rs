@@ -142,6 +142,7 @@ impl RemoteEpoch {
             && !self.contact.has_token()
             && self.survey.clock.is_unsure()
             && !desk.has_two_lans
+            && !desk.guard.needs_addresses()
     }
 
     /// The heartbeat that has just been taken in does for a welcome, but for the token.
