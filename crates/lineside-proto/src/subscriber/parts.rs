@@ -138,6 +138,7 @@ impl Subscriber {
                 behind_by: None,
                 incomplete_since: None,
                 unnamed_state: UnnamedState::default(),
+                told_since_subscribing: Default::default(),
                 inbox: Inbox::default(),
                 merger: Merger::new(settings.behind_after),
                 hold: Hold::new(settings.held_bytes),

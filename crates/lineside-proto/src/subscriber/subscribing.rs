@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::desk::Desk;
 use super::parts::Subscriber;
 use super::streams::JoinPoint;
 use crate::time::ms;
@@ -50,6 +51,10 @@ impl Subscriber {
     ) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
         let id = self.desk.subscriptions.add(pattern, join, max_age);
+        // A notice that the application has yet to be handed serves this subscription too.
+        let Desk { told_since_subscribing, inbox, .. } = &mut self.desk;
+        let is_waiting = |slot: &usize| inbox.lent == 0 && inbox.has_loss_of_unnamed(*slot);
+        told_since_subscribing.retain(|epoch| self.slots.get(epoch).is_some_and(is_waiting));
         self.unpin();
         self.feeds.iter().flatten().for_each(|feed| feed.repeat_open_notice(pattern, &mut self.desk));
         self.each_feed(|feed, desk| feed.subscribe(now, pattern, join, desk));

@@ -149,3 +149,35 @@ fn a_rewind_to_before_any_known_publisher_is_told_that_time_as_a_blackout() {
     assert!(matches!(blackouts[..], [length] if (ms(15_000)..ms(15_100)).contains(&length)), "{blackouts:?}");
     assert!(!bus.subscriber(desk).0.cuts().has_ended_blackout, "it was taken for a cut");
 }
+
+/// A desk follows "a" of a publisher that has just crashed and restarted, beside a witness.
+fn just_after_a_restart(is_away: bool) -> (Bus, Node, Node) {
+    let mut bus = Bus::new();
+    bus.start_publisher("witness");
+    let (desk, old) = (bus.start_subscriber("a"), bus.start_publisher("feed"));
+    bus.subscribe(desk, "unknown", NOW);
+    bus.publish(old, "a", 5);
+    bus.run(ms(5000));
+    bus.set_away(desk, is_away);
+    bus.crash(old);
+    bus.start_publisher("feed");
+    bus.run(ms(400));
+    (bus, desk, old)
+}
+
+#[test]
+fn a_witness_does_not_repeat_the_notice_that_a_rewind_has_had() {
+    let (mut bus, desk, old) = just_after_a_restart(false);
+    bus.subscribe(desk, "b", ms(3000));
+    bus.run(ms(5000));
+    assert_eq!(bus.account(desk, old, ">"), [unnamed(old), unnamed(old)]);
+}
+
+#[test]
+fn a_notice_that_is_still_unread_serves_a_rewind_too() {
+    let (mut bus, desk, old) = just_after_a_restart(true);
+    bus.subscribe(desk, "b", ms(3000));
+    bus.set_away(desk, false);
+    bus.run(ms(5000));
+    assert_eq!(bus.account(desk, old, ">"), [unnamed(old)]);
+}

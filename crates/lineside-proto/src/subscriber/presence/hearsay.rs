@@ -15,7 +15,7 @@ use crate::{Epoch, Instant, topic};
 const MAX_SOUGHT: usize = 256;
 
 /// Beyond this many, a life that another publisher tells of again has its notice again.
-const MAX_TOLD: usize = 16_384;
+pub const MAX_TOLD: usize = 16_384;
 
 /// After an outage, a life may be named just before its own heartbeat comes.
 const UNHEARD_AFTER: Duration = ms(300);

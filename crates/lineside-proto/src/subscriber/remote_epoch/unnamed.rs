@@ -54,6 +54,7 @@ impl RemoteEpoch {
             self.notices.has_told_of_unnamed = true;
         } else if self.notices.tell_of_unnamed(&mut desk.inbox) {
             desk.counters.loss_notices += 1;
+            desk.note_told_of_unnamed(self.epoch);
             self.list_unnamed_state(desk);
         }
     }
