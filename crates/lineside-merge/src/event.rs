@@ -86,6 +86,13 @@ pub enum Event<'a> {
         /// Where it begins.
         after: Position,
     },
+    /// A late answer has shown that a subscription started too early. The subject passes over what was before it.
+    NotOwed {
+        /// A subscription's unnamed topics, or a topic of which nothing has been told since it became wanted.
+        subject: Subject,
+        /// The source had reached this position before every subscription that wants the subject.
+        through: Position,
+    },
     /// This comes before any other event of the topic.
     Opened {
         /// The key by which later events name it.

@@ -177,7 +177,7 @@ fn dropping_one_topic_does_not_shorten_a_rewind_of_another() {
     scene.merge.unsubscribe(ms(0), SUBSCRIPTION, &mut scene.seen);
     scene.review(100);
     scene.merge.subscribe(ms(100), SubscriptionId(2), "b", ms(0), None);
-    scene.merge.answer(ms(100), A, SubscriptionId(2), Some(Located { through: 0, was_level: true }));
+    scene.merge.answer(ms(100), A, SubscriptionId(2), Some(Located { through: 0, was_level: true }), &mut scene.seen);
     scene.review(100);
     assert_eq!(scene.seen.notices, []);
     assert_eq!(scene.merge.unnamed_position(SubscriptionId(2)), Some(Position::start_of(1)));
@@ -188,10 +188,10 @@ fn a_later_subscription_starts_no_lower_than_an_earlier_one_though_no_member_rem
     let mut scene = Scene::new();
     scene.merge.unsubscribe(ms(0), SUBSCRIPTION, &mut scene.seen);
     scene.merge.subscribe(ms(10), SubscriptionId(2), "", ms(10), None);
-    scene.merge.answer(ms(10), A, SubscriptionId(2), Some(Located { through: 7, was_level: true }));
+    scene.merge.answer(ms(10), A, SubscriptionId(2), Some(Located { through: 7, was_level: true }), &mut scene.seen);
     scene.review(10);
     scene.merge.subscribe(ms(20), SubscriptionId(3), "", ms(20), None);
-    scene.merge.answer(ms(20), A, SubscriptionId(3), None);
+    scene.merge.answer(ms(20), A, SubscriptionId(3), None, &mut scene.seen);
     scene.review(300);
     assert_eq!(scene.merge.unnamed_position(SubscriptionId(3)), Some(Position::new(1, 7)));
 }
@@ -202,7 +202,7 @@ fn a_subscription_does_not_overtake_one_that_reaches_further_back_and_is_about_t
     scene.merge.unsubscribe(ms(0), SUBSCRIPTION, &mut scene.seen);
     for (id, since, through, was_level) in [(2, 10, 3, false), (3, 20, 7, true)] {
         scene.merge.subscribe(ms(20), SubscriptionId(id), "", ms(since), None);
-        scene.merge.answer(ms(20), A, SubscriptionId(id), Some(Located { through, was_level }));
+        scene.merge.answer(ms(20), A, SubscriptionId(id), Some(Located { through, was_level }), &mut scene.seen);
     }
     let starts = |scene: &Scene| [2, 3].map(|id| scene.merge.unnamed_position(SubscriptionId(id)).map(|it| it.number));
     scene.review(20);

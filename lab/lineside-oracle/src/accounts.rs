@@ -21,6 +21,9 @@ pub struct Account {
     pub is_open: bool,
     /// Every event above this is owed.
     pub owed_from: Option<Position>,
+    /// For an application that is not told of starts: the latest right start of the subscriptions that have ended while
+    /// another kept the name.
+    pub inherited_start: Option<Position>,
     /// The end of its last delivery or notice.
     pub told: Position,
     /// The end of the last notice that included it as an unnamed topic, unless a later subscription has asked again.
@@ -59,6 +62,7 @@ impl Accounts {
             }
             Item::Unsubscribed { id, stale_through } => self.unsubscribed(source, id, stale_through)?,
             Item::Started { id, after } => self.started(source, id, after)?,
+            Item::NotOwed { about, through } => self.not_owed(source, about, through)?,
             Item::Opened(name) => self.names[name].is_open = true,
             Item::Dropped(name) => {
                 let account = &mut self.names[name];
@@ -103,7 +107,7 @@ impl Accounts {
     /// The latest start that would be right for every subscription that wants this name. One of them has started there
     /// or earlier by the time that the application is told anything of the name.
     pub fn latest_start(&self, source: &Source, name: Name) -> Option<Position> {
-        self.wanting(name).map(|it| source.top_at(it.request.since)).max()
+        self.wanting(name).map(|it| source.top_at(it.request.since)).max().max(self.names[name].inherited_start)
     }
 
     /// For an application that is not told of starts: the name is evidently followed from this position, or an earlier.
@@ -256,6 +260,21 @@ impl Accounts {
                 let lacked = self.first_unsettled(source, name, start, out_of_reach);
                 require!(lacked.is_none(), SilentRewind, request, start, name, lacked);
             }
+        }
+        Ok(())
+    }
+
+    fn not_owed(&mut self, source: &Source, about: About, through: Position) -> Verdict {
+        if let About::Unnamed(id) = about {
+            let index = self.index(id);
+            let subscription = &mut self.subscriptions[index];
+            require!(through <= source.top_at(subscription.request.since), LateStart, subscription, through);
+            subscription.start = subscription.start.max(Some(through));
+        }
+        for name in self.names_of(about) {
+            let (start, account) = (self.lowest_start(name), &mut self.names[name]);
+            require!(about != About::Topic(name) || Some(through) <= start, LateStart, name, through);
+            account.owed_from = account.owed_from.max(start.min(Some(through)));
         }
         Ok(())
     }

@@ -38,6 +38,10 @@ pub enum Item {
         id: SubscriptionId,
         after: Position,
     },
+    NotOwed {
+        about: About,
+        through: Position,
+    },
     Opened(Name),
     Dropped(Name),
     Delivered {

@@ -28,7 +28,7 @@ pub enum Rule {
     AfterUnsubscribe,
     /// A subscription ends while it lacks old events, with no open notice.
     SilentUnsubscribe,
-    /// A subscription's end gives a notice for a topic that was current, or gives two.
+    /// A subscription's end gives a notice for a current topic that had all that any member may have published, or two.
     NeedlessUnsubscribeNotice,
     /// A member's record is delivered while it has no right to the topic.
     Forbidden,

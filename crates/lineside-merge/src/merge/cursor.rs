@@ -11,6 +11,8 @@ pub(super) struct Cursor {
     pub at: Position,
     /// Every event above this position, up to the cursor, has been delivered.
     pub unbroken_from: Position,
+    /// An open notice has been given here, for a gap that only an absent member could fill.
+    doubted_at: Option<Position>,
 }
 
 /// Gives one open notice for each spell in which a cursor is a window or more behind.
@@ -33,6 +35,8 @@ pub(super) struct Deadlines {
     pub within_window: Option<Position>,
     /// For a reader of keys: a gap waits for a member only if that has been heard since this time, and is at work on it.
     pub impatient_since: Option<Duration>,
+    /// A member of the present run has left the merge, but may only be cut off.
+    pub has_absentee: bool,
 }
 
 /// Positions above a cursor that nothing accounts for yet.
@@ -40,14 +44,15 @@ pub(super) struct Deadlines {
 pub(super) struct Gap {
     /// Where a member or a held record takes up again.
     pub through: Position,
-    /// Whether a member that was heard within a window may yet fill it.
+    /// Whether a member that was heard within a window may yet fill it, and whether one that was not may.
     pub may_fill: bool,
+    pub awaits_absentee: bool,
     pub cause: Cause,
 }
 
 impl Cursor {
     pub fn new(at: Position) -> Self {
-        Self { at, unbroken_from: at }
+        Self { at, unbroken_from: at, doubted_at: None }
     }
 
     /// The furthest that one member's range takes this cursor. `progress` says how far a member has been read.
@@ -82,7 +87,17 @@ impl Cursor {
             })
         };
         let may_fill = members.iter().filter(is_heard).filter(is_awaited).any(|it| offer(it) == Some(self.at));
-        Some(Gap { through, may_fill, cause })
+        // What has left one member's window has left an absent one's too. Nor does that hold up a later run.
+        let awaits_absentee = deadlines.has_absentee && !was_read && through < Position::end_of(self.at.run);
+        Some(Gap { through, may_fill, awaits_absentee, cause })
+    }
+
+    /// A member that has been unheard for a window is probably dead, so a gap that only it could fill has an open notice.
+    pub fn doubt(&mut self, subject: Subject, gap: Gap, deadlines: &Deadlines, sink: &mut impl Sink) {
+        let is_doubtful = !gap.may_fill && gap.through <= deadlines.patience_old;
+        if is_doubtful && self.doubted_at.replace(self.at) != Some(self.at) {
+            sink.push(Event::OpenLoss { subject, after: self.at, cause: Cause::Stalled });
+        }
     }
 
     /// Passes over a gap, or the part of it in this cursor's run, with a notice for exactly the positions passed.
@@ -95,7 +110,8 @@ impl Cursor {
 
 impl Gap {
     pub fn is_overdue(&self, deadlines: &Deadlines) -> bool {
-        self.through <= if self.may_fill { deadlines.window_old } else { deadlines.patience_old }
+        self.through
+            <= if self.may_fill || self.awaits_absentee { deadlines.window_old } else { deadlines.patience_old }
     }
 }
 

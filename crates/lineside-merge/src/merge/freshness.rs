@@ -84,6 +84,12 @@ impl Freshness {
         Some(self.highs[begun.checked_sub(if self.rose_at < time { 1 } else { 2 })?].1)
     }
 
+    /// The position in the member's first voucher from this time on.
+    pub fn first_vouched_since(&self, member: MemberId, time: Duration) -> Option<Position> {
+        let later = self.vouchers.range(self.vouchers.partition_point(|it| it.sent_at < time)..);
+        later.filter(|it| it.member == member).map(|it| it.through).next()
+    }
+
     /// The lowest position whose [lag](Self::lag) is under `limit`.
     pub fn due(&self, now: Duration, limit: Duration) -> Option<Position> {
         let valid = self.vouchers.iter().filter(|voucher| self.age_of(voucher, now) < limit);

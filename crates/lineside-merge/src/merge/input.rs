@@ -38,6 +38,11 @@ impl Merge {
         self.subscriptions.iter_mut().for_each(|subscription| subscription.forget_answer(id));
     }
 
+    /// Gives the runs of the members that have left, and may have published what no other has. A gap still waits for them.
+    pub fn set_absent(&mut self, runs: impl IntoIterator<Item = u64>) {
+        self.absent_runs = runs.into_iter().collect();
+    }
+
     /// The names that a member may publish have changed. None of its records is delivered until it is given again, and
     /// its catalog [must be declared again](Self::needs_catalog).
     pub fn set_rights(&mut self, id: MemberId, rights: Rights) {
@@ -199,7 +204,11 @@ impl Merge {
         // A notice never names a record that has been taken.
         let through = topic.first_held().map_or(read, |held| read.min(Position::new(held.run, held.number - 1)));
         if topic.cursor.at.run == read.run && topic.cursor.at < through {
-            topic.cursor.give_up(Subject::Topic(key), Gap { through, may_fill: true, cause: Cause::TooOld }, sink);
+            topic.cursor.give_up(
+                Subject::Topic(key),
+                Gap { through, may_fill: true, awaits_absentee: false, cause: Cause::TooOld },
+                sink,
+            );
             topic.last_told = through;
             topic.tracks.iter_mut().for_each(|track| track.progress = None);
             topic.jump_to(through, sink);

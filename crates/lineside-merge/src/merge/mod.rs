@@ -17,6 +17,8 @@ mod topic;
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use self::cursor::{Cursor, StallAlarm};
 use self::digests::Digests;
 use self::freshness::Freshness;
@@ -100,6 +102,8 @@ pub struct Merge {
     /// The highest position told on any topic that has been dropped. No rewind goes below it, or it might repeat one.
     dropped_through: Position,
     freshness: Freshness,
+    /// The runs of the members that have left, and may have published what no other has.
+    absent_runs: SmallVec<[u64; 2]>,
 }
 
 impl Merge {
@@ -114,6 +118,7 @@ impl Merge {
             is_run_closed: false,
             dropped_through: Position::ORIGIN,
             freshness: Freshness::new(config.behind_after),
+            absent_runs: SmallVec::new(),
         }
     }
 
@@ -140,52 +145,65 @@ impl Merge {
             alarm,
             phase,
             since,
-            started_by: Default::default(),
+            answered_by: SmallVec::new(),
+            is_settled: false,
         });
     }
 
     /// The subscriptions for which this member should be asked how far it had read, each with the time to ask about.
     pub fn questions(&self, member: MemberId) -> impl Iterator<Item = (SubscriptionId, Duration)> {
         let may_answer = self.member(member).is_some_and(Member::speaks_for_feed);
-        self.subscriptions.iter().filter_map(move |subscription| match &subscription.phase {
-            Phase::Locating(it) if may_answer && !it.answered.contains(&member) => {
-                Some((subscription.id, subscription.since))
-            }
-            _ => None,
-        })
+        let open = self.subscriptions.iter().filter(move |it| may_answer && it.has_question_for(member));
+        open.map(|it| (it.id, it.since))
     }
 
-    /// Takes a member's answer, from [`Ledger::locate`](crate::Ledger::locate). The next review acts on it.
-    pub fn answer(&mut self, now: Duration, member: MemberId, id: SubscriptionId, answer: Option<Located>) {
-        if let Some(member) = self.members.iter().find(|it| it.id == member && it.speaks_for_feed())
-            && let Some(subscription) = self.subscriptions.iter_mut().find(|it| it.id == id)
-            && let Phase::Locating(locating) = &mut subscription.phase
-        {
-            locating.hear(now, member, answer);
-            subscription.started_by.clone_from(&locating.answered);
+    /// Takes a member's answer, from [`Ledger::locate`](crate::Ledger::locate). The next review starts the subscription.
+    /// If it has had to start without a level member's answer, this one may move its start forward at once.
+    pub fn answer(
+        &mut self,
+        now: Duration,
+        member: MemberId,
+        id: SubscriptionId,
+        answer: Option<Located>,
+        sink: &mut impl Sink,
+    ) {
+        let Some(member) = self.members.iter().find(|it| it.id == member && it.speaks_for_feed()) else { return };
+        let Some(index) = self.subscriptions.iter().position(|it| it.id == id) else { return };
+        let (subscription, reached) = (&mut self.subscriptions[index], answer.map(|it| member.position(it.through)));
+        if !subscription.has_question_for(member.id) {
+            return;
+        }
+        subscription.answered_by.push(member.id);
+        subscription.is_settled |= answer.is_some_and(|it| it.was_level);
+        match &mut subscription.phase {
+            Phase::Locating(locating) => locating.hear(now, reached),
+            Phase::Started(_) => reached.into_iter().for_each(|reached| self.start_later(index, reached, sink)),
         }
     }
 
     /// A clock has stood still, so this member was asked about too late a time. The subscriptions from `after` on that it
     /// answered for are located again, and go back as a rewind would.
     pub fn locate_again(&mut self, member: MemberId, after: Duration) {
-        let misled = |it: &&mut Subscription| it.alarm.wanted_since >= after && it.started_by.contains(&member);
+        let misled = |it: &&mut Subscription| it.alarm.wanted_since >= after && it.answered_by.contains(&member);
         for subscription in self.subscriptions.iter_mut().filter(misled) {
             let mut locating = Locating::new(self.freshness.surely_announced_before(subscription.since));
             locating.at_most = match &subscription.phase {
                 Phase::Locating(earlier) => earlier.at_most,
                 Phase::Started(unnamed) => Some(unnamed.cursor.at),
             };
-            (subscription.phase, subscription.started_by) = (Phase::Locating(locating), Default::default());
+            subscription.phase = Phase::Locating(locating);
+            (subscription.answered_by, subscription.is_settled) = Default::default();
         }
     }
 
-    /// Ends a subscription. Topics that no other matches stop at once, with an open notice for each that is not current.
+    /// Ends a subscription. Topics that no other matches stop at once. Each gets an open notice if it is not current, or
+    /// may lack what some member had published [`Config::owed_until`] ago.
     pub fn unsubscribe(&mut self, now: Duration, id: SubscriptionId, sink: &mut impl Sink) {
         let Some(index) = self.subscriptions.iter().position(|it| it.id == id) else { return };
         let ended = self.subscriptions.remove(index);
         let due = self.freshness.due(now, self.config.behind_after.min(self.config.owed_until));
         let due = due.or(self.has_closed(now).then_some(Position::end_of(self.delivery.run)));
+        let due = due.map(|due| due.max(self.most_published_by(now.saturating_sub(self.config.owed_until))));
         let notice = |(subject, after)| {
             due.is_none_or(|due| after < due).then_some(Event::OpenLoss { subject, after, cause: Cause::Unsubscribed })
         };
@@ -289,6 +307,34 @@ impl Merge {
         self.members.iter_mut().find(|member| member.id == id)
     }
 
+    /// No known member can have published more than this by that time. Those that are heard may trail one that is not.
+    fn most_published_by(&self, time: Duration) -> Position {
+        let of_member = |member: &Member| {
+            let is_bounded = member.sent_at.is_none_or(|at| at >= time) || member.pledge.is_closed;
+            let latest = if is_bounded { member.pledge.through().unwrap_or(0) } else { Position::END };
+            self.freshness.first_vouched_since(member.id, time).unwrap_or(member.position(latest))
+        };
+        let of_members = self.members.iter().filter(|it| it.speaks_for_feed()).map(of_member);
+        of_members.chain(self.absent_runs.iter().map(|&run| Position::end_of(run))).max().unwrap_or_default()
+    }
+
+    /// The source had reached this position before a subscription that has started. It is owed nothing up to there.
+    fn start_later(&mut self, index: usize, reached: Position, sink: &mut impl Sink) {
+        let subscription = &mut self.subscriptions[index];
+        let Some(unnamed) = subscription.unnamed_mut().filter(|it| it.start < reached) else { return };
+        (unnamed.asked, unnamed.start) = (reached, reached);
+        if unnamed.cursor.at < reached {
+            (unnamed.cursor, unnamed.is_empty) = (Cursor::new(reached), false);
+        }
+        sink.push(Event::NotOwed { subject: Subject::Unnamed(subscription.id), through: reached });
+        let pattern = &self.subscriptions[index].pattern;
+        for topic in self.topics.iter_mut().filter(|it| it.is_wanted && (self.config.matches)(pattern, &it.name)) {
+            let starts = matching(&self.subscriptions, &self.config, &topic.name).filter_map(Subscription::unnamed);
+            let start = starts.map(|it| it.start).min().unwrap_or_default();
+            topic.begin_later(start, &mut self.delivery, sink);
+        }
+    }
+
     /// Starts a subscription at `asked`, or as near to it as order allows.
     fn start(&mut self, index: usize, asked: Position, sink: &mut impl Sink) {
         let (id, delivery) = (self.subscriptions[index].id, &mut self.delivery);
@@ -309,8 +355,15 @@ impl Merge {
         if asked < wished && run > 1 {
             sink.push(Event::Loss { subject, after: asked, through: wished, cause: Cause::Unobserved });
         }
-        if wished < start {
-            sink.push(Event::Loss { subject, after: wished, through: start, cause: Cause::Overtaken });
+        // The notice for a pattern that is one known name leaves out what that topic has been told.
+        let named = Vec::from_iter(self.topics.iter().filter(|it| it.name == self.subscriptions[index].pattern));
+        let overtaken = if let [topic] = named[..] { topic.unaccounted(wished, start) } else { vec![(wished, start)] };
+        for (after, through) in overtaken {
+            let is_between_runs =
+                after.number == Position::END && through == Position::start_of(after.run.saturating_add(1));
+            if after < through && !is_between_runs {
+                sink.push(Event::Loss { subject, after, through, cause: Cause::Overtaken });
+            }
         }
         let unnamed = Unnamed { asked, start, cursor: Cursor::new(start), is_empty: false };
         self.subscriptions[index].phase = Phase::Started(unnamed);

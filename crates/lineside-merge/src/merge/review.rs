@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::cursor::{Cursor, Deadlines};
 use super::state::{has_ended, try_align};
-use super::subscription::Phase;
 use super::topic::Topic;
 use super::{Merge, matching};
 use crate::{Cause, Event, Position, Sink, Subject};
@@ -26,15 +25,18 @@ impl Merge {
         let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(now, self.config.patience));
         let waits_from = awaited.map(|it| it.since).min().unwrap_or(Duration::MAX);
         for index in 0..self.subscriptions.len() {
-            if let Phase::Locating(locating) = &self.subscriptions[index].phase
-                && self.subscriptions[index].since <= waits_from
+            let subscription = &self.subscriptions[index];
+            if subscription.since <= waits_from
                 && let Some(asked) =
-                    locating.decide(now, self.config.patience, || self.reached_by(self.subscriptions[index].since))
+                    subscription.decide(now, self.config.patience, || self.reached_by(subscription.since))
             {
                 self.start(index, asked, sink);
             }
         }
         let window = self.config.window;
+        for subscription in self.subscriptions.iter_mut().filter(|it| it.unnamed().is_some()) {
+            subscription.is_settled |= now >= subscription.alarm.wanted_since + window;
+        }
         self.freshness.trim(now, window);
         let deadlines = Deadlines {
             now,
@@ -43,6 +45,7 @@ impl Merge {
             patience_old: self.freshness.announced(now, self.config.patience),
             within_window: self.freshness.due(now, window),
             impatient_since,
+            has_absentee: false,
         };
         self.advance(&deadlines, sink);
         while self.change_run(&deadlines, sink) {
@@ -58,6 +61,8 @@ impl Merge {
 
     fn advance(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
         let (members, run) = (&self.members, self.delivery.run);
+        let has_absentee = self.absent_runs.contains(&run) && deadlines.impatient_since.is_none();
+        let deadlines = &Deadlines { has_absentee, ..*deadlines };
         for topic in self.topics.iter_mut().filter(|it| it.is_wanted && it.cursor.at.run == run) {
             topic.advance(members, &mut self.delivery, sink);
             while topic.cursor.at < Position::end_of(run)

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::cursor::{Cursor, Deadlines, StallAlarm};
 use super::member::Member;
 use super::state::empty_at;
-use crate::{Located, MemberId, Position, Sink, Subject, SubscriptionId};
+use crate::{MemberId, Position, Sink, Subject, SubscriptionId};
 
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Subscription {
@@ -17,9 +17,11 @@ pub(super) struct Subscription {
     pub max_age: Option<Duration>,
     pub alarm: StallAlarm,
     pub phase: Phase,
-    /// The time that members are asked about, and those whose answers decided where it began.
+    /// The time that members are asked about, and those that have answered.
     pub since: Duration,
-    pub started_by: SmallVec<[MemberId; 2]>,
+    pub answered_by: SmallVec<[MemberId; 2]>,
+    /// A member that was level has answered, or that time has left every window. Until then its start may be too early.
+    pub is_settled: bool,
 }
 
 #[derive(Debug, Clone, Hash)]
@@ -33,11 +35,9 @@ pub(super) enum Phase {
 pub(super) struct Locating {
     /// Where its cursor was, if it is being located again.
     pub at_most: Option<Position>,
-    pub answered: SmallVec<[MemberId; 2]>,
     first_answer_at: Option<Duration>,
     /// Every answer is a position that the source had reached by `since`, so the highest is the closest.
     highest: Option<Position>,
-    has_level_answer: bool,
 }
 
 /// The matching names that have no cursor of their own.
@@ -54,24 +54,16 @@ pub(super) struct Unnamed {
 impl Locating {
     /// `announced` is a position that the subscriber had heard of by then.
     pub fn new(announced: Option<Position>) -> Self {
-        Self {
-            at_most: None,
-            answered: SmallVec::new(),
-            first_answer_at: None,
-            highest: announced,
-            has_level_answer: false,
-        }
+        Self { at_most: None, first_answer_at: None, highest: announced }
     }
 
-    pub fn hear(&mut self, now: Duration, member: &Member, answer: Option<Located>) {
-        if !self.answered.contains(&member.id) {
-            self.answered.push(member.id);
-        }
+    pub fn hear(&mut self, now: Duration, reached: Option<Position>) {
         self.first_answer_at.get_or_insert(now);
-        self.highest = self.highest.max(answer.map(|it| member.position(it.through)));
-        self.has_level_answer |= answer.is_some_and(|it| it.was_level);
+        self.highest = self.highest.max(reached);
     }
+}
 
+impl Subscription {
     /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
     pub fn decide(
         &self,
@@ -79,13 +71,16 @@ impl Locating {
         patience: Duration,
         known: impl FnOnce() -> Option<Position>,
     ) -> Option<Position> {
-        let is_decided = self.has_level_answer || now >= self.first_answer_at? + patience;
-        let highest = is_decided.then(|| self.highest.max(known()).unwrap_or(Position::ORIGIN))?;
-        Some(highest.min(self.at_most.unwrap_or(highest)))
+        let Phase::Locating(locating) = &self.phase else { return None };
+        let is_decided = self.is_settled || now >= locating.first_answer_at? + patience;
+        let highest = is_decided.then(|| locating.highest.max(known()).unwrap_or(Position::ORIGIN))?;
+        Some(highest.min(locating.at_most.unwrap_or(highest)))
     }
-}
 
-impl Subscription {
+    pub fn has_question_for(&self, member: MemberId) -> bool {
+        (self.unnamed().is_none() || !self.is_settled) && !self.answered_by.contains(&member)
+    }
+
     pub fn unnamed(&self) -> Option<&Unnamed> {
         if let Phase::Started(unnamed) = &self.phase { Some(unnamed) } else { None }
     }
@@ -96,14 +91,12 @@ impl Subscription {
 
     /// Whether it has had an answer, and waits only for a better one.
     pub fn is_about_to_start(&self, now: Duration, patience: Duration) -> bool {
-        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && it.decide(now, patience, || None).is_none())
+        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && self.decide(now, patience, || None).is_none())
     }
 
     /// The member has left. Its answer still counts.
     pub fn forget_answer(&mut self, member: MemberId) {
-        if let Phase::Locating(locating) = &mut self.phase {
-            locating.answered.retain(|it| *it != member);
-        }
+        self.answered_by.retain(|it| *it != member);
     }
 
     /// The subject of an open notice, and how far it has been told.
@@ -121,14 +114,15 @@ impl Subscription {
         while cursor.at.run == run && cursor.at < Position::end_of(run) {
             if let Some(end) = cursor.range_end(members, Member::unlisted) {
                 cursor.at = end;
-            } else if let Some(gap) = cursor.gap(members, Member::unlisted, None, deadlines)
-                && gap.is_overdue(deadlines)
-            {
-                cursor.give_up(subject, gap, sink);
-                *is_empty = false;
-            } else {
+                continue;
+            }
+            let Some(gap) = cursor.gap(members, Member::unlisted, None, deadlines) else { break };
+            if !gap.is_overdue(deadlines) {
+                cursor.doubt(subject, gap, deadlines, sink);
                 break;
             }
+            cursor.give_up(subject, gap, sink);
+            *is_empty = false;
         }
         *is_empty |= cursor.at.run == run && members.iter().any(|member| empty_at(cursor, member).is_some());
     }

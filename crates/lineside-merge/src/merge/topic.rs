@@ -66,6 +66,8 @@ pub(super) struct Topic {
     pub owed_from: Position,
     /// The end of the last delivery or notice. The cursor never goes back beyond it.
     pub last_told: Position,
+    /// `last_told` as the topic became wanted. It is absent once a subscription has left its backlog to another.
+    told_when_wanted: Option<Position>,
     /// The last thing told was a message or a change, so the application takes the topic to exist.
     pub is_live: bool,
     /// Once no subscription matches it, it is kept only so that a rewind repeats nothing.
@@ -92,8 +94,8 @@ impl Topic {
             name_hash: xxh3_64(name.as_bytes()),
             cursor: Cursor::new(at),
             owed_from: at,
-
             last_told: Position::ORIGIN,
+            told_when_wanted: Some(Position::ORIGIN),
             is_live: false,
             is_wanted: true,
             max_age: None,
@@ -184,7 +186,10 @@ impl Topic {
         let gap = match self.max_age_at_cursor() {
             _ if gap.is_overdue(deadlines) => gap,
             Some(max_age) if held_after.is_some() && is_urgent(max_age) => Gap { cause: Cause::TooOld, ..gap },
-            _ => return false,
+            _ => {
+                self.cursor.doubt(Subject::Topic(self.key), gap, deadlines, sink);
+                return false;
+            }
         };
         self.cursor.give_up(Subject::Topic(self.key), gap, sink);
         self.last_told = self.cursor.at;
@@ -196,6 +201,7 @@ impl Topic {
     pub fn note_ending(&mut self, announced: Position) {
         let max_age = self.max_age_at_cursor();
         self.endings.get_or_insert_default().max_age = (announced, max_age);
+        self.told_when_wanted = None;
     }
 
     /// The most patient counts of the subscriptions that are owed the next position.
@@ -230,6 +236,9 @@ impl Topic {
     /// A subscription that matches the topic begins at `start`.
     pub fn begin_at(&mut self, start: Position, delivery: &mut Delivery, sink: &mut impl Sink) {
         let was_wanted = std::mem::replace(&mut self.is_wanted, true);
+        if !was_wanted {
+            self.told_when_wanted = Some(self.last_told);
+        }
         let mut at = self.cursor.at;
         if start < self.owed_from {
             // The cursor can go back only over positions at which nothing was told.
@@ -261,6 +270,29 @@ impl Topic {
             self.read_again(delivery);
             self.jump_to(at, sink);
         }
+    }
+
+    /// Its subscriptions have all turned out to begin at `start` or later. The cursor goes there unless that would leave
+    /// a gap after something that they have been told.
+    pub fn begin_later(&mut self, start: Position, delivery: &mut Delivery, sink: &mut impl Sink) {
+        if start > self.cursor.at && self.told_when_wanted == Some(self.last_told) {
+            sink.push(Event::NotOwed { subject: Subject::Topic(self.key), through: start });
+            let alarm = self.alarm;
+            self.is_wanted = false;
+            self.begin_at(start, delivery, sink);
+            self.alarm = alarm;
+        }
+    }
+
+    /// The parts of a range that no subscription to the topic has accounted for. Some may be empty.
+    pub fn unaccounted(&self, mut after: Position, through: Position) -> Vec<(Position, Position)> {
+        let served = self.endings.iter().flat_map(|it| &it.served).copied();
+        let accounted = served.chain([(self.owed_from, self.cursor.at), (through, through)]);
+        Vec::from_iter(accounted.map(|(from, to)| {
+            let part = (after, from.min(through));
+            after = after.max(to);
+            part
+        }))
     }
 
     /// No subscription matches the topic any more. The application has been handed everything up to `handed`.

@@ -37,7 +37,7 @@ pub fn started(config: Config, sink: &mut impl Sink) -> Merge {
     let mut merge = Merge::new(config);
     [A, B].into_iter().for_each(|member| merge.join(member, 1, Rights::WholeFeed).unwrap());
     merge.subscribe(ms(0), SUBSCRIPTION, "", ms(0), None);
-    merge.answer(ms(0), A, SUBSCRIPTION, Some(Located { through: 0, was_level: true }));
+    merge.answer(ms(0), A, SUBSCRIPTION, Some(Located { through: 0, was_level: true }), &mut |_: Event<'_>| {});
     merge.review(ms(0), sink);
     [A, B].into_iter().for_each(|member| merge.restart_catalog(member));
     merge

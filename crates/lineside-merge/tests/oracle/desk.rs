@@ -82,14 +82,17 @@ impl Desk {
 
     pub fn unsubscribe(&mut self, source: &Source, now: Tick, id: SubscriptionId) -> Verdict {
         self.judge_queued()?;
-        let was_current: [bool; NAMES.len()] = std::array::from_fn(|name| self.view(now, name).is_current);
+        let whole = self.transports.iter().filter(|it| it.1.rights == Rights::WholeFeed);
+        let published = whole.map(|it| it.1.most_published_by(now.saturating_sub(BEHIND_AFTER))).max();
+        let had_all = |view: View| view.is_current && view.handed >= published;
+        let had_all: [bool; NAMES.len()] = std::array::from_fn(|name| had_all(self.view(now, name)));
         let ended = self.requests.extract_if(.., |it| it.id == id).next().unwrap();
         let before = self.inbox.items.clone();
         let old_notices = before.iter().filter(|it| matches!(it, Item::OpenLoss { .. })).count();
         self.merge.unsubscribe(time(now), id, &mut self.inbox);
         self.spoiler.after_unsubscribe(before, &mut self.inbox.items);
         for item in self.inbox.items.iter().filter(|it| matches!(it, Item::OpenLoss { .. })).skip(old_notices) {
-            let is_needless = matches!(*item, Item::OpenLoss { about: About::Topic(name), .. } if was_current[name]);
+            let is_needless = matches!(*item, Item::OpenLoss { about: About::Topic(name), .. } if had_all[name]);
             require!(!is_needless, NeedlessUnsubscribeNotice, item);
         }
         for name in matching(ended.pattern) {

@@ -95,7 +95,13 @@ impl State {
         // It is made late, so that its open notices do not multiply the states.
         self.merge.subscribe(time(LATE), id, pattern, time(0), None);
         self.merge.join(MEMBER, position.run, Rights::WholeFeed).unwrap();
-        self.merge.answer(time(0), MEMBER, id, Some(Located { through: position.number, was_level: true }));
+        self.merge.answer(
+            time(0),
+            MEMBER,
+            id,
+            Some(Located { through: position.number, was_level: true }),
+            &mut self.inbox,
+        );
         self.merge.review(time(0), &mut self.inbox);
     }
 

@@ -36,6 +36,7 @@ impl Sink for Inbox {
     fn push(&mut self, event: Event<'_>) {
         let item = match event {
             Event::Started { subscription, after } => Item::Started { id: subscription, after },
+            Event::NotOwed { subject, through } => Item::NotOwed { about: self.about(subject), through },
             Event::Opened { topic, name, .. } => {
                 let name = NAMES.iter().position(|it| *it == name).unwrap();
                 assert_eq!(self.keys[name].replace(topic), None, "a topic is opened twice");

@@ -56,6 +56,12 @@ impl Transport {
         self.rights == Rights::WholeFeed || name == ALWAYS_ALLOWED
     }
 
+    /// The most that the member can have published by this time, as far as its heartbeats show.
+    pub fn most_published_by(&self, tick: Tick) -> Position {
+        let latest = self.pledges.back().filter(|it| self.heard_at >= tick || it.1.is_closed);
+        Position::new(self.run, latest.and_then(|it| it.1.through()).unwrap_or(Position::END))
+    }
+
     pub fn receive(&mut self, packet: Packet, parts: &mut Parts<'_>) {
         match packet {
             Packet::Heartbeat(beat) => self.hear(*beat, parts),
@@ -74,7 +80,7 @@ impl Transport {
                 None if id >= self.catalog_read => self.nameless.push((id, record)),
                 _ => {}
             },
-            Packet::Located(id, answer) => parts.merge.answer(time(parts.now), self.id, id, answer),
+            Packet::Located(id, answer) => parts.merge.answer(time(parts.now), self.id, id, answer, parts.inbox),
             Packet::Placed { stream, above, seq, floor } => {
                 if let Some(stream) = self.streams.get_mut(&stream)
                     && stream.key.is_some_and(|key| parts.merge.place(self.id, key, above, floor))

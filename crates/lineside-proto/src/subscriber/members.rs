@@ -144,7 +144,10 @@ impl Subscriber {
             (false, Some(_)) => Cause::Refused,
             (false, None) => Cause::PublisherGone,
         };
+        let absent = members.iter().filter(|&&it| is_whole(it) && self.epoch(it).is_absent());
+        let absent_runs = Vec::from_iter(absent.filter_map(|&it| Some(self.desk.merger.member(it)?.run)));
         if let Some((feed, _)) = self.desk.merger.feed_mut(slot) {
+            feed.merge.set_absent(absent_runs);
             feed.set_limits(window.unwrap_or(feed.voice.names.window), self.desk.hold.limit_bytes() / 4);
             (feed.voice.stall_cause, feed.has_passed_refused) =
                 (stall_cause, feed.has_passed_refused || passes_refused);

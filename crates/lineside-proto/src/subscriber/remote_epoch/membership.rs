@@ -5,8 +5,10 @@ use std::time::Duration;
 use lineside_merge::SubscriptionId;
 
 use super::parts::RemoteEpoch;
+use crate::member::SKEW;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Retry, Standing};
+use crate::subscriber::streams::OWED_UNTIL;
 use crate::time::ms;
 use crate::wire::{Body, Heartbeat, List, Locate, Located, Reaching, Tag};
 use crate::{Instant, TopicId};
@@ -27,6 +29,17 @@ impl RemoteEpoch {
         let (at, has_turn) =
             (self.contact.reviewed_at, matches!(self.life.standing, Standing::Current | Standing::Closed));
         has_turn && !self.is_barred() && !self.liveness.has_expired(at) && !self.liveness.has_left(at)
+    }
+
+    /// Whether it is not present, and may have published what no other member has. One with no successor may only be cut
+    /// off, and one that has just been replaced may have been ahead of the others.
+    pub fn is_absent(&self) -> bool {
+        let may_lead = match self.life.standing {
+            Standing::Current => self.liveness.has_expired(self.contact.reviewed_at),
+            Standing::Superseded => self.liveness.quiet() < SKEW + OWED_UNTIL,
+            Standing::Pending | Standing::Closed => false,
+        };
+        may_lead && !self.is_barred() && !self.liveness.has_closed()
     }
 
     /// One that is met after a later life of its name is merged like any other, but is never announced.

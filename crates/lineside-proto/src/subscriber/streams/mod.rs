@@ -69,6 +69,6 @@ pub(super) use self::sink::Sink;
 pub(super) use self::snapshots::SnapshotRequests;
 pub(super) use self::stalls::Stalls;
 pub(super) use self::stream::{Interest, Stream};
-pub(super) use self::subscriptions::{Ended, GRACE, JoinPoint, Subscriptions};
+pub(super) use self::subscriptions::{Ended, GRACE, JoinPoint, OWED_UNTIL, Subscriptions};
 pub(super) use self::survey::Survey;
 pub(super) use self::too_old::TooOld;

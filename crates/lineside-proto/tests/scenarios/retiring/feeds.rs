@@ -118,13 +118,12 @@ fn the_end_of_a_run_that_nobody_finished_and_a_skipped_run_are_both_named() {
     let (mut bus, members, desk) = feed();
     members.into_iter().for_each(|member| bus.crash(member));
     bus.run(ms(11_000));
-    told(&mut bus, desk);
+    assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:2.. PublisherGone", "t 1:2.. PublisherGone"]);
     let member = start_in_run(&mut bus, "feed/a", 3, 0);
     publish(&mut bus, member, "t", &[1], false);
     bus.run(ms(1000));
     let story = story(&mut bus, desk);
-    let expected =
-        ["> 2:1.. PublisherGone", "t 1:2.. PublisherGone", "> 1:2.. PublisherGone", "closed 1", "run 3", "t 3:1"];
+    let expected = ["> 2:1.. PublisherGone", "closed 1", "run 3", "t 3:1"];
     assert_eq!(
         Vec::from_iter(story.iter().filter(|it| !it.starts_with("behind") && !it.starts_with("lost"))),
         expected
@@ -479,4 +478,144 @@ fn a_new_subscription_is_not_current_for_a_moment_while_no_member_vouches() {
         bus.run(ms(1));
         take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
     }
+}
+
+/// The story without its warnings and its news of spares.
+fn messages_and_notices(bus: &mut Bus, desk: Node) -> Vec<String> {
+    let mut story = story(bus, desk);
+    story.retain(|it| ["behind", "lost", "back", "run"].iter().all(|word| !it.starts_with(word)));
+    story
+}
+
+/// Two members that have published number 1 of topic "t", and a desk that has no subscription to it.
+fn feed_that_is_not_wanted() -> (Bus, [Node; 2], Node) {
+    let mut bus = Bus::new();
+    let (members, desk) = (["feed/a", "feed/b"].map(|it| start_member(&mut bus, it)), start_desk(&mut bus, "other"));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[1], false));
+    bus.run(ms(1000));
+    (bus, members, desk)
+}
+
+#[test]
+fn unsubscribing_names_what_a_cut_off_member_may_have_published_ahead_of_the_other() {
+    for cut_for in [0, 15_000] {
+        let (mut bus, [a, b], desk) = feed_that_is_not_wanted();
+        let id = bus.subscribe(desk, "t", NOW);
+        bus.run(ms(500));
+        bus.net.cut(a);
+        bus.run(ms(cut_for));
+        publish(&mut bus, a, "t", &[2], false);
+        bus.run(ms(240));
+        bus.net.cut(desk);
+        publish(&mut bus, b, "t", &[2], false);
+        bus.run(ms(60));
+        bus.unsubscribe(desk, id);
+        assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:2.. Unsubscribed"], "{cut_for}");
+    }
+}
+
+#[test]
+fn a_brief_subscription_that_took_over_a_backlog_names_it_as_it_ends() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    let first = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], false));
+    bus.run(ms(1000));
+    let second = bus.subscribe(desk, "t", NOW);
+    bus.unsubscribe(desk, first);
+    bus.run(ms(10));
+    bus.unsubscribe(desk, second);
+    let story = messages_and_notices(&mut bus, desk);
+    assert!(story.iter().any(|it| it.ends_with("Unsubscribed")), "{story:?}");
+}
+
+#[test]
+fn a_subscription_that_only_a_young_member_answers_gets_nothing_older_from_one_that_returns() {
+    let (mut bus, [a, b], desk) = feed_that_is_not_wanted();
+    bus.crash(a);
+    bus.net.cut(b);
+    publish(&mut bus, b, "t", &[2, 3], false);
+    bus.run(ms(3000));
+    bus.subscribe(desk, "t", NOW);
+    bus.run(ms(100));
+    publish(&mut bus, b, "t", &[4], false);
+    let a = start_in_run(&mut bus, "feed/a", 1, 4);
+    publish(&mut bus, a, "t", &[5], false);
+    bus.run(ms(1000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:4", "t 1:5"]);
+}
+
+#[test]
+fn a_gap_waits_for_a_member_that_has_been_cut_off_for_over_a_window() {
+    let (mut bus, [a, b], desk) = feed();
+    bus.net.cut(b);
+    bus.run(ms(15_000));
+    publish(&mut bus, b, "t", &[2, 3], false);
+    publish(&mut bus, a, "t", &[3], false);
+    bus.run(ms(3000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:2.. Overdue", "> 1:2.. Overdue", "t 1:2", "t 1:3"]);
+}
+
+#[test]
+fn a_rewind_into_a_closed_run_names_nothing_that_was_delivered() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    bus.subscribe(desk, "u", NOW);
+    let id = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(500));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], false));
+    bus.run(ms(500));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:2"]);
+    bus.unsubscribe(desk, id);
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[3], false));
+    members.into_iter().for_each(|member| finish(&mut bus, member));
+    bus.run(ms(500));
+    bus.subscribe(desk, "t", ms(1200));
+    bus.run(ms(500));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["closed 1", "t 1:3.. Overtaken"]);
+}
+
+#[test]
+fn a_topic_that_the_next_run_lacks_stays_behind_until_the_end_of_its_own_has_been_read() {
+    let (mut bus, members, desk) = feed();
+    members.into_iter().for_each(|member| bus.crash(member));
+    bus.run(ms(11_000));
+    story(&mut bus, desk);
+    start_in_run(&mut bus, "feed/a", 2, 0);
+    bus.run(ms(12_000));
+    let behind = |bus: &mut Bus| bus.subscriber(desk).0.counters().topics_behind;
+    assert_eq!(behind(&mut bus), 2);
+    assert!(story(&mut bus, desk).contains(&"closed 1".to_owned()));
+    bus.run(ms(30));
+    assert_eq!(behind(&mut bus), 0);
+}
+
+#[test]
+fn a_subscription_that_has_yet_to_start_is_behind_once_its_feeds_run_is_announced() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    bus.subscribe(desk, "t", NOW);
+    bus.run(ms(500));
+    members.into_iter().for_each(|member| finish(&mut bus, member));
+    bus.run(ms(15_000));
+    bus.subscribe(desk, "u", NOW);
+    bus.run(ms(2000));
+    story(&mut bus, desk);
+    let member = start_in_run(&mut bus, "feed/a", 2, 0);
+    publish(&mut bus, member, "t", &[1], false);
+    publish(&mut bus, member, "u", &[2], false);
+    let mut all = Vec::new();
+    while !all.contains(&"run 2".to_owned()) {
+        assert!(bus.now() < ms(20_000), "{all:?}");
+        bus.run(ms(1));
+        all.extend(story(&mut bus, desk));
+    }
+    assert!(["u 2:2", "behind u"].iter().any(|it| all.contains(&it.to_string())), "{all:?}");
+    bus.run(ms(1000));
+    all.extend(story(&mut bus, desk));
+    all.retain(|it| !it.starts_with("behind") && it != "lost feed/b");
+    assert_eq!(all, ["run 2", "t 2:1", "u 2:2"]);
 }

@@ -42,7 +42,6 @@ pub struct Feed {
     pub has_passed_refused: bool,
     /// Topics that a member has been refused since the last review.
     pub(super) refused: Vec<TopicKey>,
-    pub(super) behind_after: Duration,
     pub(super) room_bytes: usize,
     /// Whether its last run had been finished at the last review.
     pub(super) has_closed: bool,
@@ -79,7 +78,7 @@ impl Feed {
         };
         Self {
             merge: Merge::new(config),
-            voice: Voice::new(slot, source, window),
+            voice: Voice::new(slot, source, window, behind_after),
             members: Vec::new(),
             spares: Spares::default(),
             is_succeeded: false,
@@ -87,7 +86,6 @@ impl Feed {
             rights_seen: (0, 0),
             has_passed_refused: false,
             refused: Vec::new(),
-            behind_after,
             room_bytes: 0,
             has_closed: false,
             is_draining: false,
@@ -202,9 +200,9 @@ impl Feed {
             let (now, join) = (desk_time(out.now), subscriptions.join_point(name)?);
             let fresh_at =
                 self.merge.position(key).and_then(|it| self.merge.lag(now, it)).map(|lag| now.saturating_sub(lag));
-            let lag = &mut self.voice.topic_mut(key)?.lag;
-            *lag = Lag::new(owed_from(join));
-            lag.update(fresh_at, None, 0);
+            let topic = self.voice.topic_mut(key)?;
+            (topic.lag, topic.wanted_from) = (Lag::new(owed_from(join)), owed_from(join));
+            topic.lag.update(fresh_at, None, 0);
             self.review_by(out.now);
         }
         Some(key)

@@ -175,7 +175,9 @@ impl Reader<'_> {
                 self.feed.admit(id, key, &mut self.out);
             }
             let Some(above) = self.feed.merge.needs_placing(id, key) else { continue };
-            let untouched = streams.untouched(stream).filter(|_| is_new && self.member.forgotten <= above);
+            // The answer that places the stream may also show that its first records are from before the subscription.
+            let may_skip_asking = is_new && (is_young || self.feed.merge.questions(id).next().is_none());
+            let untouched = streams.untouched(stream).filter(|_| may_skip_asking && self.member.forgotten <= above);
             let began_after = self.member.pledges.back().and_then(|it| it.0.spans.first()).map_or(0, |span| span.after);
             match untouched.filter(|&(_, is_newborn)| is_young || (is_newborn && first > 0) || above <= began_after) {
                 Some((seq, _)) if self.feed.merge.place(id, key, above, self.member.forgotten) => {
@@ -229,7 +231,8 @@ impl Reader<'_> {
     /// Takes the member's word on how far it had read when a subscription began.
     pub fn answer(&mut self, subscription: SubscriptionId, answer: Option<Located>) {
         let now = desk_time(self.out.now);
-        self.member.id.into_iter().for_each(|id| self.feed.merge.answer(now, id, subscription, answer));
+        let (merge, mut teller) = self.feed.teller(&mut self.out);
+        self.member.id.into_iter().for_each(|id| merge.answer(now, id, subscription, answer, &mut teller));
     }
 
     /// The subscriptions since this time were turned into uptimes that may be too late.

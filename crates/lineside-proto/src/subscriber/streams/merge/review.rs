@@ -40,10 +40,12 @@ impl Feed {
         let (merge, mut teller) = self.teller(out);
         let review = if teller.out.has_watcher { Merge::review_for_watcher } else { Merge::review };
         review(merge, desk_time(now), &mut teller);
-        let was_behind = self.merge.has_closed(desk_time(now)) && self.lags(now).any(|it| it.1 >= self.behind_after);
+        let was_behind =
+            self.merge.has_closed(desk_time(now)) && self.lags(now).any(|it| it.1 >= self.voice.behind_after);
         self.is_draining = was_behind && out.inbox.end_of(self.slot()).is_some();
         // The next run of a feed that had finished gets as long to arrive as any new publisher.
-        let is_arriving = self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.behind_after);
+        let is_arriving =
+            self.has_closed && desk_time(now) < self.voice.began_at.saturating_add(self.voice.behind_after);
         self.has_closed =
             self.merge.has_closed(desk_time(now)) || (is_arriving && self.merge.is_between_runs(desk_time(now)));
         self.voice.told_unnamed.clear();
@@ -65,7 +67,7 @@ impl Feed {
 
     /// Brings every lag up to date, and sets the time of the next review.
     pub fn measure(&mut self, out: &mut Output<'_>) {
-        let Self { merge, voice, behind_after, .. } = self;
+        let (behind_after, Self { merge, voice, .. }) = (self.voice.behind_after, &mut *self);
         let (now, read, slot) = (desk_time(out.now), out.inbox.position(), voice.slot);
         // Quiet topics all have the same cursor.
         let mut last = (Position::ORIGIN, None);
@@ -77,21 +79,24 @@ impl Feed {
         // A backlog is dated by when a member published it, which can be long after the source gave it. So whatever has
         // been behind stays so until the application has read all that ended that.
         let earlier_run = voice.last_of_earlier_runs(out.inbox);
-        let last_unread = out.inbox.end_of(slot).map(|end| end - 1).or(earlier_run);
+        let last_unread = voice.last_unread(out.inbox);
         // While no member vouches for the present, nothing is current, however young its subscription.
-        let is_stale = merge.due(now).is_none() && now >= voice.began_at.saturating_add(*behind_after);
+        let is_stale = merge.due(now).is_none() && now >= voice.began_at.saturating_add(behind_after);
+        let is_recent = |fresh_at: Option<Duration>| fresh_at.is_some_and(|at| now < at + behind_after);
         let mut note_due = |lag: &Lag| {
-            let due = lag.fresh_at() + *behind_after;
+            let due = lag.fresh_at() + behind_after;
             first_due = if due > now { first_due.min(due) } else { first_due };
         };
         for (id, position) in merge.subscriptions() {
             let Some(subscription) = voice.subscriptions.get_mut(&id) else { continue };
             if position.is_none() {
-                // Until its first topics are named, a new feed is in doubt for no longer than any new publisher.
-                subscription.lag = Lag::new(owed_from(subscription.join).max(voice.began_at.min(now)));
+                // Until its run is announced, a new feed is in doubt for no longer than any new publisher.
+                let began_at = if voice.is_announced && voice.is_run_open { Duration::ZERO } else { voice.began_at };
+                subscription.lag = Lag::new(owed_from(subscription.join).max(began_at.min(now)));
             }
             let unread = notice.or(earlier_run);
             subscription.lag.update(position.and_then(&mut fresh_at), unread, read);
+            voice.gone_from.take_if(|_| is_recent(position.and_then(&mut fresh_at)));
             note_due(&subscription.lag);
             unstarted.extend(position.is_none().then(|| (subscription.pattern.clone(), owed_from(subscription.join))));
         }
@@ -102,13 +107,14 @@ impl Feed {
             }
             topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
-            let unread = last_unread.filter(|_| topic.lag.at(now) >= *behind_after).or(earlier_run);
+            let unread = last_unread.filter(|_| topic.lag.at(now) >= behind_after).or(earlier_run);
             topic.lag.update(fresh_at(position), unread, read);
+            topic.is_given_up &= !is_recent(fresh_at(position));
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);
             }
             if is_stale {
-                topic.lag.go_back(now.saturating_sub(*behind_after));
+                topic.lag.go_back(now.saturating_sub(behind_after));
             }
             note_due(&topic.lag);
         }
@@ -121,6 +127,7 @@ impl Feed {
     pub(super) fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let (voice, now) = (&self.voice, desk_time(now));
         let topics = voice.topics.iter().flatten().filter(|it| self.merge.position(it.key).is_some());
+        let topics = topics.chain(voice.lingering.iter().map(|it| &it.1));
         let is_gone = |it: &&Topic| it.is_retired && it.retirement_end.is_none();
         let named = topics
             .clone()

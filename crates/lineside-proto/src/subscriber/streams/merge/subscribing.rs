@@ -27,8 +27,9 @@ impl Feed {
     pub fn unstarted(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let waiting = self.voice.subscriptions.values().filter(|it| !it.has_started && self.is_judged());
         // While no member vouches for the present, a young subscription is no better off than the one that it replaces.
-        let is_stale = !self.is_vouched && desk_time(now) >= self.voice.began_at.saturating_add(self.behind_after);
-        let least = if is_stale { self.behind_after } else { Duration::ZERO };
+        let is_stale =
+            !self.is_vouched && desk_time(now) >= self.voice.began_at.saturating_add(self.voice.behind_after);
+        let least = if is_stale { self.voice.behind_after } else { Duration::ZERO };
         waiting.map(move |it| (it.pattern.as_str(), it.lag.at(desk_time(now)).max(least)))
     }
 
@@ -44,12 +45,16 @@ impl Feed {
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
         self.voice.subscriptions.insert(merge_id(id), subscription);
+        self.voice.forget_notices();
         for key in self.topics_matching(pattern) {
             self.limit_ages(key, Stamp::at(owed_from(join)), subscriptions);
             let is_wanted = self.merge.position(key).is_some();
             match self.voice.topic_mut(key) {
-                Some(topic) if is_wanted => topic.lag.go_back(owed_from(join)),
-                Some(topic) => topic.lag = Lag::new(owed_from(join)),
+                Some(topic) if is_wanted => {
+                    topic.lag.go_back(owed_from(join));
+                    topic.wanted_from = topic.wanted_from.min(owed_from(join));
+                }
+                Some(topic) => (topic.lag, topic.wanted_from) = (Lag::new(owed_from(join)), owed_from(join)),
                 None => {}
             }
         }
@@ -59,7 +64,7 @@ impl Feed {
     /// A subscription has begun that no member is left to serve. Gives the open notice if it reaches back to their time.
     pub fn tell_of_short_rewind(&mut self, join: JoinPoint, out: &mut Output<'_>) {
         if owed_from(join) < self.left_at && !join.rewind.is_zero() {
-            self.voice.told_unnamed.clear();
+            self.voice.forget_notices();
             self.teller(out).1.tell_of_unnamed(Cause::PublisherGone);
         }
     }
@@ -67,13 +72,14 @@ impl Feed {
     /// A subscription has ended. Takes back the waiting messages of the topics that no other selects.
     pub fn unsubscribe(&mut self, id: SubscriptionId, ended: Ended, live: &Subscriptions, out: &mut Output<'_>) {
         let Some(pattern) = self.voice.subscriptions.get(&merge_id(id)).map(|it| it.pattern.clone()) else { return };
-        let (mut withdrawn, mut dropped) = (Vec::new(), Vec::new());
+        let (mut withdrawn, mut dropped, mut wanted_from) = (Vec::new(), Vec::new(), owed_from(ended.join));
         for key in self.topics_matching(&pattern) {
             let topic = self.voice.topic(key).id;
             if live.join_point(&self.voice.names.entry(topic).name).is_some() {
                 self.limit_ages(key, Stamp::at(desk_time(ended.at)), live);
             } else if self.merge.position(key).is_some() {
                 dropped.push(topic);
+                wanted_from = wanted_from.min(self.voice.topic(key).wanted_from);
             }
         }
         let mut spots = self.voice.withdraw_from_earlier_runs(&dropped, out.inbox);
@@ -85,7 +91,7 @@ impl Feed {
         withdrawn.sort_unstable();
         spots.sort_unstable();
         out.inbox.remove(&spots);
-        let was_owed_any = desk_time(ended.at).saturating_sub(owed_from(ended.join)) > GRACE;
+        let was_owed_any = desk_time(ended.at).saturating_sub(wanted_from) > GRACE;
         self.settled_ends = if self.is_judged() { ended.count } else { self.settled_ends };
         self.voice.told_unnamed.clear();
         let (parting_cause, (merge, teller)) = (was_owed_any.then_some(Cause::Unsubscribed), self.teller(out));
@@ -107,7 +113,7 @@ impl Feed {
 
     /// It is to give nothing more, unless a member joins. Topics that are not current get their open notices.
     pub fn give_up(&mut self, out: &mut Output<'_>) {
-        let (later, parting_cause) = (desk_time(out.now) + self.behind_after, Some(Cause::PublisherGone));
+        let (later, parting_cause) = (desk_time(out.now) + self.voice.behind_after, Some(Cause::PublisherGone));
         for id in Vec::from_iter(self.voice.subscriptions.keys().copied()) {
             let (merge, teller) = self.teller(out);
             merge.unsubscribe(later, id, &mut Teller { parting_cause, ..teller });

@@ -38,7 +38,7 @@ impl Sink for Teller<'_, '_> {
         };
         self.announce();
         let Some(topic) = &mut self.voice.topics[topic.index()] else { return };
-        topic.is_retired = false;
+        (topic.is_retired, topic.is_given_up, self.voice.gone_from) = (false, false, None);
         let (topic, seq, stamp) = (topic.id, position.number, Stamp::at(published_at));
         self.voice.has_old_news |= published_at + OLD_AFTER < desk_time(self.out.now);
         self.out.counters.messages_delivered += 1;
@@ -72,6 +72,7 @@ impl Teller<'_, '_> {
                     .entry(subscription)
                     .and_modify(|it| (it.has_started, it.lag) = (true, Lag::new(owed_from(it.join))));
             }
+            Event::NotOwed { .. } => {}
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
             Event::Dropped(key) => self.drop_topic(key),
             Event::Delivered { topic, position, published_at, .. } => {
@@ -81,7 +82,10 @@ impl Teller<'_, '_> {
                     stamp: Stamp::at(published_at),
                 });
                 let end = self.out.inbox.end_of(self.voice.slot);
-                self.voice.topic_mut(topic).into_iter().for_each(|it| (it.is_retired, it.retirement_end) = (true, end));
+                if let Some(topic) = self.voice.topic_mut(topic) {
+                    (topic.is_retired, topic.retirement_end, topic.is_given_up) = (true, end, false);
+                }
+                self.voice.gone_from = None;
             }
             Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
             Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
@@ -139,7 +143,9 @@ impl Teller<'_, '_> {
             retirement_end: None,
             entered_at: None,
             lag: Lag::default(),
+            wanted_from: Duration::ZERO,
             refused_after: None,
+            is_given_up: false,
         });
         voice.keys.insert(id, key);
         *voice.open_names.entry(name.into()).or_default() += 1;
@@ -150,9 +156,12 @@ impl Teller<'_, '_> {
     fn drop_topic(&mut self, key: TopicKey) {
         self.step(key, StepChange::Dropped);
         let (id, voice) = (self.voice.topic(key).id, &mut *self.voice);
-        voice.topics[key.index()] = None;
+        let is_behind = |it: &Topic| it.lag.at(desk_time(self.out.now)) >= voice.behind_after;
+        let end = voice.last_unread(self.out.inbox).map(|last| last + 1);
+        let lingering = end.zip(voice.topics[key.index()].take().filter(is_behind));
         voice.keys.remove(&id);
-        voice.dropped.push(Reverse((0, id)));
+        voice.dropped.push(Reverse((lingering.as_ref().map_or(0, |it| it.0), id)));
+        voice.lingering.extend(lingering);
         let name = &voice.names.entry(id).name;
         match voice.open_names.get_mut(name) {
             Some(count @ 2..) => *count -= 1,
@@ -236,7 +245,13 @@ impl Teller<'_, '_> {
         // What has left the window would have been too old, had it come.
         let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
         let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
-        self.voice.topic_mut(key).into_iter().for_each(|it| it.is_retired &= !is_dated);
+        let is_gone = last.is_none() && cause == Cause::PublisherGone;
+        if let Some(topic) = self.voice.topic_mut(key) {
+            topic.is_retired &= !is_dated;
+            if std::mem::replace(&mut topic.is_given_up, is_gone) && is_gone {
+                return;
+            }
+        }
         self.announce();
         self.push_loss(id, (first, last), cause, since);
     }
@@ -260,7 +275,10 @@ impl Teller<'_, '_> {
         let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
             told_first <= first && told_last == last && told_cause == cause
         };
-        if !self.voice.told_unnamed.iter().copied().any(is_told) {
+        let is_gone = last.is_none() && cause == Cause::PublisherGone;
+        let stands = is_gone && self.voice.gone_from.is_some_and(|from| from <= first);
+        if !stands && !self.voice.told_unnamed.iter().copied().any(is_told) {
+            self.voice.gone_from = if is_gone { Some(first) } else { self.voice.gone_from };
             self.voice.told_unnamed.push((first, last, cause));
             self.push_loss(UNNAMED, (first, last), cause, UNDATED);
         }

@@ -33,6 +33,8 @@ pub struct Output<'a> {
 pub struct Voice {
     pub(super) slot: usize,
     pub names: NameTable,
+    /// The subscriber's setting.
+    pub(super) behind_after: Duration,
     /// Whether the application has been told of this epoch, which it is once the feed has a wanted topic.
     pub(super) is_announced: bool,
     /// By the index of their keys.
@@ -42,6 +44,8 @@ pub struct Voice {
     pub(super) open_names: FxHashMap<CompactString, u8>,
     /// The topics that have been dropped, each with a position that the inbox must reach before its name can go.
     pub(super) dropped: BinaryHeap<Reverse<(u64, TopicId)>>,
+    /// Those that were behind then. Each stays so until the inbox has reached a position.
+    pub(super) lingering: Vec<(u64, Topic)>,
     pub(super) subscriptions: BTreeMap<SubscriptionId, Subscription>,
     /// The authors of earlier runs whose events may still wait, each with their names and the number after their last.
     pub former_authors: Vec<(Author, u64, NameTable)>,
@@ -56,6 +60,8 @@ pub struct Voice {
     pub(super) epochs: Vec<(MemberId, Epoch)>,
     /// The notices for `>` since the last review. Each serves for every subscription that the same one finds to need it.
     pub(super) told_unnamed: Vec<(u64, Option<u64>, Cause)>,
+    /// The first number of an open notice for `>` that says the members have gone, until the feed shows any sign of life.
+    pub(super) gone_from: Option<u64>,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
     /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
@@ -76,8 +82,12 @@ pub(super) struct Topic {
     /// The start of a run that it has entered since its lag was last measured.
     pub entered_at: Option<Position>,
     pub lag: Lag,
+    /// The [`desk_time`] from which it has been wanted without a break, by subscriptions that may have ended since.
+    pub wanted_from: Duration,
     /// Present while the desk's list lets no member publish it: where its open notice began.
     pub refused_after: Option<Position>,
+    /// It has had an open notice that its members have gone, and has been neither told anything nor current since.
+    pub is_given_up: bool,
 }
 
 #[derive(Debug)]
@@ -90,15 +100,17 @@ pub(super) struct Subscription {
 }
 
 impl Voice {
-    pub(super) fn new(slot: usize, source: Source<'_>, window: Duration) -> Self {
+    pub(super) fn new(slot: usize, source: Source<'_>, window: Duration, behind_after: Duration) -> Self {
         let mut voice = Self {
             slot,
             names: NameTable::new(source, None, window),
+            behind_after,
             is_announced: false,
             topics: Vec::new(),
             keys: FxHashMap::default(),
             open_names: FxHashMap::default(),
             dropped: BinaryHeap::new(),
+            lingering: Vec::new(),
             subscriptions: BTreeMap::new(),
             former_authors: Vec::new(),
             disputes: Vec::new(),
@@ -107,6 +119,7 @@ impl Voice {
             stall_cause: Cause::Overdue,
             epochs: Vec::new(),
             told_unnamed: Vec::new(),
+            gone_from: None,
             began_at: Duration::MAX,
             is_run_open: false,
             earlier_runs: Vec::new(),
@@ -138,8 +151,14 @@ impl Voice {
         Some(self.earlier_runs.last()?.1 - 1).filter(|&number| number >= inbox.position())
     }
 
+    /// The number of the feed's last event, if that waits.
+    pub(super) fn last_unread(&self, inbox: &Inbox) -> Option<u64> {
+        inbox.end_of(self.slot).map(|end| end - 1).or(self.last_of_earlier_runs(inbox))
+    }
+
     /// Frees the names of dropped topics that no waiting event needs.
     pub(super) fn drop_unmentioned_names(&mut self, inbox: &mut Inbox) {
+        self.lingering.retain(|it| it.0 > inbox.position());
         while let Some(&Reverse((_, topic))) = self.dropped.peek().filter(|first| first.0.0 <= inbox.position()) {
             self.dropped.pop();
             if let Some(number) = inbox.last_mention(self.slot, topic) {
@@ -183,7 +202,14 @@ impl Voice {
             self.end_author(inbox);
         }
         (self.names.epoch, self.is_announced) = (Epoch(run), false);
+        self.forget_notices();
+    }
+
+    /// A subscription or a run has begun, which is owed open notices of its own.
+    pub(super) fn forget_notices(&mut self) {
         self.told_unnamed.clear();
+        self.gone_from = None;
+        self.topics.iter_mut().flatten().for_each(|it| it.is_given_up = false);
     }
 
     pub(super) fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {

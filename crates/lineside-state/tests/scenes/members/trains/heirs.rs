@@ -136,6 +136,10 @@ fn a_spares_long_cut_brings_no_loss_on_a_topic_that_was_dropped_meanwhile() {
         it.cut(1);
         (0..3).for_each(|_| _ = it.advance(2));
         it.unsubscribe();
+        // The spare may be ahead of the other, so the call itself names whatever follows the last number.
+        let next = it.source.truth.top().number + 1;
+        let parting = [MESSAGES, ">"].map(|topic| format!("{topic} {next}..None Unsubscribed at {}", it.bus.ms));
+        assert_eq!(std::mem::take(&mut it.readers[0].troubles), parting);
         (0..20).for_each(|_| _ = it.advance(2));
         it.heal(1);
         it.run(3000);

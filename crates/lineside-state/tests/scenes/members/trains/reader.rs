@@ -150,14 +150,19 @@ impl Reader {
         assert!(bus.desk(self.node).subscriber.unsubscribe(now, id));
         self.kept_through.fill(Position::ORIGIN);
         self.parting.clear();
+        let mut waiting = self.kept_through.clone();
         for event in bus.desk(self.node).subscriber.events(now) {
             let (from, topic, number) = match event {
+                Event::Message(it) if it.source.publisher == "feed" => {
+                    waiting[name_of(it.topic)] = Position::new(it.source.epoch.0, it.seq.0);
+                    continue;
+                }
                 Event::Retired(it) => (it.source, it.topic, it.seq.0),
                 Event::Loss(it) if it.stream != Loss::UNNAMED => (it.source, it.stream, it.first.0),
                 _ => continue,
             };
             let kept = &mut self.kept_through[name_of(topic)];
-            *kept = Position::new(from.epoch.0, number).max(*kept);
+            *kept = Position::new(from.epoch.0, number).max(*kept).max(waiting[name_of(topic)]);
         }
         let accounts = &mut self.judge.accounts;
         let ended = accounts.subscriptions.iter().find(|it| it.request.id.0 == id.0).unwrap().request;
@@ -378,21 +383,20 @@ impl Reader {
 
     /// Judges the end of a subscription. `names` are those that it matched, each with whether it has stopped.
     fn part(&mut self, source: &Source, ms: u64, ended: Request, names: &[(Name, bool)]) -> Verdict {
-        let (truth, parting) = (&source.truth, std::mem::take(&mut self.parting));
+        // A notice that begins at a run's start is also for any run before, which it has no numbers for.
+        let widen = |(name, after): (_, Position)| (name, if after.number == 0 { Position::ORIGIN } else { after });
+        let (truth, parting) = (&source.truth, Vec::from_iter(self.parting.drain(..).map(widen)));
         let mut going_on = Vec::new();
         for &(name, has_stopped) in names {
-            let latest = self.judge.accounts.latest_start(truth, name);
             let account = &mut self.judge.accounts.names[name];
             if !has_stopped {
-                going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from.or(latest)));
+                going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from));
                 continue;
             }
-            (account.is_open, self.tails[name]) = (false, None);
+            (account.is_open, account.inherited_start, self.tails[name]) = (false, None, None);
             let own = Vec::from_iter(parting.iter().filter(|it| it.0 == Some(name)).map(|it| it.1));
             let of_any = parting.iter().filter(|it| it.0.is_none() && own.is_empty()).map(|it| it.1).min();
             for after in own.into_iter().chain(of_any) {
-                // One that begins at a run's start is also for any run before, which it has no numbers for.
-                let after = if after.number == 0 { Position::ORIGIN } else { after };
                 self.judge
                     .read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
             }
@@ -403,13 +407,20 @@ impl Reader {
         // A name that goes on keeps its place, even if the rewind of the subscription that is left has yet to begin.
         // It is still owed the backlog of the one that has ended, unless that call's notice covers it.
         for (name, is_open, owed_from) in going_on {
-            let accounts = &mut self.judge.accounts;
-            let latest = owed_from.max(accounts.latest_start(truth, name));
-            let lacked = owed_from.zip(latest).and_then(|(from, to)| accounts.first_unsettled(truth, name, from, to));
+            let (accounts, own_start) = (&mut self.judge.accounts, truth.top_at(ended.since));
+            let others_start = accounts.wanting(name).map(|it| truth.top_at(it.request.since)).max().unwrap();
+            // A name that has been told nothing has no place yet. It is owed what the call would have had to name.
+            let (from, to) =
+                owed_from.map_or((own_start, others_start.min(stale_through)), |from| (from, from.max(others_start)));
+            let to = if accounts.is_closed { to.min(Position::end_of(accounts.run)) } else { to };
             let notices = || parting.iter().filter(|it| it.0.map_or(!is_open, |other| other == name));
-            let lacked = lacked.filter(|&lacked| notices().all(|it| lacked <= it.1));
-            let owed_from = lacked.map(|it| Position::new(it.run, it.number.saturating_sub(1))).or(latest);
-            (accounts.names[name].is_open, accounts.names[name].owed_from) = (is_open, owed_from);
+            let lacked = accounts.first_unsettled(truth, name, from, to).filter(|&at| notices().all(|it| at <= it.1));
+            let account = &mut accounts.names[name];
+            (account.is_open, account.inherited_start) = (is_open, account.inherited_start.max(Some(own_start)));
+            account.owed_from = match lacked {
+                Some(lacked) => Some(Position::new(lacked.run, lacked.number.saturating_sub(1))),
+                None => owed_from.map(|from| from.max(others_start)),
+            };
         }
         Ok(())
     }

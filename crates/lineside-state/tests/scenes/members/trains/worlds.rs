@@ -23,6 +23,8 @@ struct World {
     quiet_until: u64,
     /// Each member has a host of its own, and desks have a list of who may publish what.
     has_rights: bool,
+    /// The first reader changes a subscription in about one of so many hundredths of a second.
+    churn: Option<u16>,
 }
 
 impl World {
@@ -34,7 +36,7 @@ impl World {
         let (names, skew_ms) = (dice.choice([2, 5, 10]).unwrap(), dice.choice([0, 10, MOST_SKEW_MS]).unwrap());
         railway.members.iter_mut().flatten().for_each(|it| it.lag_ms = dice.u64(..=skew_ms));
         railway.bus.jitter_ms = dice.u64(..3);
-        Self { railway, names, skew_ms, quiet_until: 0, has_rights: false }
+        Self { railway, names, skew_ms, quiet_until: 0, has_rights: false, churn: None }
     }
 
     fn tell(&self, what: std::fmt::Arguments<'_>) {
@@ -63,7 +65,26 @@ impl World {
             for (place, (ms, train, step)) in source.log.iter().enumerate().skip(first).filter(|_| *SHOWS_ALL) {
                 println!("{ms} source {} {} {train} {step:?}", place + 1 - source.first(), source.trains[*train].name);
             }
+            if self.churn.is_some_and(|odds| self.railway.bus.dice.u16(..odds) == 0) {
+                self.change_subscriptions();
+            }
             self.railway.run(10);
+        }
+    }
+
+    /// Makes a few calls in a row. Most faults of subscriptions need two or three that are close together.
+    fn change_subscriptions(&mut self) {
+        let Railway { bus, source, readers, .. } = &mut self.railway;
+        for _ in 0..if bus.nodes[readers[0].node].is_paused { 0 } else { bus.dice.u8(1..4) } {
+            let (reader, held) = (&mut readers[0], bus.dice.usize(..4));
+            let prefix = bus.dice.choice(["", "m.", "m.", "m.t0", "m.t0", "m.t1", "s.t1"]).unwrap();
+            let rewind_ms = bus.dice.choice([0, 0, 0, 100, 1000, 5000]).unwrap();
+            let max_age = (prefix.starts_with('m') && rewind_ms == 0 && bus.dice.u8(..3) == 0).then_some(400);
+            match reader.other_subscriptions().get(held) {
+                Some(&id) => reader.end_subscription(bus, source, id),
+                None if reader.is_subscribed() && bus.dice.bool() => reader.unsubscribe(bus, source),
+                None => _ = reader.add_subscription(bus, source, prefix, (rewind_ms, max_age)),
+            }
         }
     }
 
@@ -243,8 +264,8 @@ fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails()
     for_seeds(0..200, fail_one_member_at_a_time);
 }
 
-fn fail_anything(seed: u64) {
-    let mut world = World::new(seed, seed.is_multiple_of(2));
+fn fail_anything(seed: u64, churn: Option<u16>) {
+    let mut world = World { churn, ..World::new(seed, seed.is_multiple_of(2)) };
     let count = world.railway.members.iter().flatten().count();
     world.has_rights = count == 3 && world.railway.bus.dice.bool();
     if world.has_rights {
@@ -281,7 +302,7 @@ fn fail_anything(seed: u64) {
     (0..world.railway.bus.nodes.len()).for_each(|node| world.railway.bus.heal(node));
     (0..count).for_each(|index| world.mend(index));
     world.list_rights(0, false);
-    world.railway.bus.loss = 0.0;
+    (world.railway.bus.loss, world.churn) = (0.0, None);
     world.run(4000);
     // Only a member that was stopped for most of the world still has a backlog. It is no spare until that is published.
     while world.railway.members.iter().flatten().any(|it| it.step_ms > 0) {
@@ -297,5 +318,10 @@ fn fail_anything(seed: u64) {
 /// Half of the worlds have no state, so that their members can miss part of the source.
 #[test]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    for_seeds(0..900, fail_anything);
+    for_seeds(0..900, |seed| fail_anything(seed, None));
+}
+
+#[test]
+fn the_same_holds_while_subscriptions_keep_changing() {
+    for_seeds(0..200, |seed| fail_anything(seed, Some([10, 30, 100, 300, 300][seed as usize % 5])));
 }
