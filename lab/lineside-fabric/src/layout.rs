@@ -1,15 +1,19 @@
 //! Which switch has which hosts, and the paths between switches.
 //!
 //! No machine can send a busy group to a hundred others, so relays do the copying. They form a grid. Desks' machines
-//! are divided into *blocks* of neighbours, which want much the same groups, and publishers' machines into *stripes*.
+//! are divided into *blocks*, and publishers' machines into *stripes*.
 //! One relay carries one stripe's traffic to one block, and the answers back. More blocks lighten the relays' output;
 //! more stripes lighten their input and output both, at no cost to the publishers. All that one process sends to another
 //! takes the same path, and so stays in order unless a trunk stalls.
+//!
+//! The busiest relay bounds a run's rate, so the work is spread evenly. Neighbouring desks want the same few publishers,
+//! and therefore go to different blocks. Stripes are filled so that each has about as many copies to make.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 use std::str::FromStr;
 
-use lineside_workload::Plan;
+use lineside_workload::{Plan, Process};
 use serde::{Deserialize, Serialize};
 
 /// What a machine is for.
@@ -45,6 +49,7 @@ pub struct Layout {
     homes: Vec<usize>,
     /// By block, then stripe. With none, switches send to each other directly.
     relays: Vec<Vec<usize>>,
+    pub(crate) spans_machines: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -75,19 +80,29 @@ impl Layout {
         }
         for leaves in [&publishers, &desks] {
             for (nth, &switch) in leaves.iter().enumerate() {
-                (switches[switch].block, switches[switch].stripe) = (nth * blocks / leaves.len(), nth % stripes);
+                (switches[switch].block, switches[switch].stripe) = (nth % blocks.max(1), nth % stripes);
             }
         }
 
-        // Publishers are dealt out in turn, as neighbours share an audience and would make one stripe a bottleneck.
-        // Desks stay with their neighbours, for the same reason.
+        // Publishers are dealt out in turn, as neighbours are about as busy as each other. Desks share a machine with their
+        // neighbours, which want much the same groups.
         let mut homes: Vec<_> = publishers.iter().copied().cycle().take(plan.publishers.len()).collect();
         let mut subscribers_before = 0;
         for host in &plan.hosts[plan.publishers.len()..] {
             homes.push(desks[subscribers_before * desks.len() / plan.subscribers.len()]);
             subscribers_before += host.processes.len();
         }
-        Ok(Self { switches, homes, relays: relays.chunks(stripes).map(<[usize]>::to_vec).collect() })
+
+        let copies = copies_from_each_switch(plan, &homes, machines.len());
+        let (mut busiest_first, mut stripe_copies) = (publishers, vec![0.0_f64; stripes]);
+        busiest_first.sort_by(|&a, &b| copies[b].total_cmp(&copies[a]));
+        for switch in busiest_first {
+            let lightest = (0..stripes).min_by(|&a, &b| stripe_copies[a].total_cmp(&stripe_copies[b])).unwrap_or(0);
+            switches[switch].stripe = lightest;
+            stripe_copies[lightest] += copies[switch];
+        }
+        let relays = relays.chunks(stripes).map(<[usize]>::to_vec).collect();
+        Ok(Self { switches, homes, relays, spans_machines: true })
     }
 
     /// Several switches on one machine, sharing the work. No rack is split between two.
@@ -102,7 +117,12 @@ impl Layout {
             let role = if homes[..plan.publishers.len()].contains(&switch) { Role::Publishers } else { Role::Desks };
             Place { address, role, block: 0, stripe: 0 }
         };
-        Self { switches: addresses.iter().enumerate().map(place).collect(), homes, relays: Vec::new() }
+        Self {
+            switches: addresses.iter().enumerate().map(place).collect(),
+            homes,
+            relays: Vec::new(),
+            spans_machines: false,
+        }
     }
 
     /// The hosts that attach to a switch.
@@ -165,5 +185,50 @@ impl Layout {
             Role::Publishers => there.role == Role::Relay && there.stripe == here.stripe,
             Role::Relay => there.role != Role::Relay && there.block == here.block,
         }
+    }
+}
+
+/// For each switch, the messages a second that its publishers send, counted once for each other switch that wants them.
+fn copies_from_each_switch(plan: &Plan, homes: &[usize], switches: usize) -> Vec<f64> {
+    let mut wanted = BTreeSet::new();
+    for subscriber in 0..plan.subscribers.len() {
+        let home = homes[plan.host_of(Process::Subscriber(subscriber))];
+        wanted.extend(plan.interest(subscriber).topics_at(0).into_iter().map(|topic| (home, topic)));
+    }
+    let mut copies = vec![0.0; switches];
+    for topic in wanted.into_iter().map(|(_, topic)| &plan.topics[topic]) {
+        for stream in &plan.streams[topic.streams.clone()] {
+            copies[homes[plan.publishers[stream.publisher].host]] += topic.rate / topic.streams.len() as f64;
+        }
+    }
+    copies
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_workload::{Scale, Workload};
+
+    use super::*;
+
+    #[test]
+    fn relays_share_the_work_evenly_though_feeds_and_interests_are_uneven() {
+        let text = "duration_s = 1\n\
+                    feed = [{ name = 'f', publishers = 16, racks = [0, 0], topics = 320, rate = 1000, zipf = 0.8 }]\n\
+                    desks = [{ name = 'd', count = 64, racks = [1, 1], topics = 50 }]";
+        let plan = Plan::new(&Workload::parse(text).unwrap(), Scale::default());
+        let roles = [&[Role::Relay; 16][..], &[Role::Publishers; 16], &[Role::Desks; 64]].concat();
+        let machines = Vec::from_iter(roles.into_iter().map(|role| ("127.0.0.1:1".parse().unwrap(), role)));
+        let layout = Layout::across(&plan, &machines, 4).unwrap();
+
+        let mut loads = [0.0; 16];
+        for subscriber in 0..plan.subscribers.len() {
+            let to = layout.homes[plan.host_of(Process::Subscriber(subscriber))];
+            for topic in plan.interest(subscriber).topics_at(0).into_iter().map(|topic| &plan.topics[topic]) {
+                let from = layout.homes[plan.streams[topic.streams.start].publisher];
+                loads[layout.next_hop(from, to)] += topic.rate;
+            }
+        }
+        let mean = loads.iter().sum::<f64>() / 16.0;
+        assert!(loads.iter().all(|&load| load < 1.25 * mean), "{loads:?}");
     }
 }

@@ -9,7 +9,7 @@ use lineside_workload::{MILLISECOND, Nanos};
 use crate::bundle::Greeting;
 use crate::{Layout, Role, Stall};
 
-pub(crate) const GREETING_INTERVAL: Nanos = 10 * MILLISECOND;
+pub(crate) const GREETING_INTERVAL: Nanos = 20 * MILLISECOND;
 
 /// A trunk works if the newest greeting that came over it was sent less than this long ago. Age, unlike silence, also
 /// shows a trunk that trickles.

@@ -20,16 +20,24 @@ use crate::racks::Racks;
 use crate::trunks::Trunks;
 use crate::{Layout, Role, Stall, Statistics, clock, socket};
 
-/// A datagram costs about this much to send and to wake its receiver, whatever its size. Waiting as long for each
-/// before sending more lets bundles fill under load, and costs a quiet switch nothing.
-const REST_PER_BUNDLE: Nanos = 25_000;
-const LONGEST_REST: Nanos = MILLISECOND;
+/// How long a switch rests after sending. A datagram costs much the same to send and to wake its receiver, whatever its
+/// size. Resting for each lets bundles fill under load, and costs a quiet switch nothing.
+struct Rests {
+    per_trunk_bundle: Nanos,
+    per_port_bundle: Nanos,
+    longest: Nanos,
+}
+
+const ON_ONE_MACHINE: Rests = Rests { per_trunk_bundle: 25_000, per_port_bundle: 25_000, longest: MILLISECOND };
+/// Between virtual machines a datagram also wakes a tunnel at each end, and any wake-up costs several times as much.
+/// See `journal/a-thousand-desks.md`.
+const ACROSS_MACHINES: Rests = Rests { per_trunk_bundle: 200_000, per_port_bundle: 100_000, longest: 2 * MILLISECOND };
 
 /// A switch that has read this much sends before it reads more.
 const MOST_BYTES_A_ROUND: usize = 1 << 20;
 
 /// Our list of groups is repeated this often.
-const LIST_INTERVAL: Nanos = 25 * MILLISECOND;
+const LIST_INTERVAL: Nanos = 100 * MILLISECOND;
 /// A changed list is sent no more often than this.
 const CHANGED_LIST_INTERVAL: Nanos = 2 * MILLISECOND;
 
@@ -55,6 +63,7 @@ impl Switch {
         let work = Work {
             socket: self.socket,
             is_relay: layout.role_of(here) == Role::Relay,
+            rests: if layout.spans_machines { ACROSS_MACHINES } else { ON_ONE_MACHINE },
             origin,
             racks: Racks::new(plan, here, layout.hosts_at(here), Trunks::new(layout.clone(), here, now)),
             join_delay: nanos(plan.network.join_ms / 1e3),
@@ -95,6 +104,7 @@ impl Drop for RunningSwitch {
 struct Work {
     socket: UdpSocket,
     is_relay: bool,
+    rests: Rests,
     origin: Nanos,
     racks: Racks,
     join_delay: Nanos,
@@ -123,9 +133,8 @@ impl Work {
             self.racks.release(began);
             let is_drained = self.read(began, &mut buffer);
             let next_word = self.list_groups(began).min(self.greet(began));
-            let bundles = self.post(began);
+            let rest = self.post(began);
             if is_drained {
-                let rest = (bundles as Nanos * REST_PER_BUNDLE).min(LONGEST_REST);
                 thread::sleep(self.time_until(began + rest));
                 let deadlines = [self.joins.front().map(|&(at, ..)| at), self.racks.next_arrival()];
                 let wake_at = deadlines.into_iter().flatten().fold(next_word, Nanos::min);
@@ -216,14 +225,15 @@ impl Work {
         self.greeted_at + GREETING_INTERVAL
     }
 
-    /// Sends everything that is queued, and returns in how many bundles.
-    fn post(&mut self, now: Nanos) -> u64 {
-        let bundles = self.racks.trunks.post(now, &self.socket, &mut self.racks.statistics) + self.racks.post();
+    /// Sends everything that is queued, and returns how long to rest.
+    fn post(&mut self, now: Nanos) -> Nanos {
+        let to_trunks = self.racks.trunks.post(now, &self.socket, &mut self.racks.statistics) as Nanos;
+        let to_ports = self.racks.post() as Nanos;
         let now_us = wrapping_micros(self.now());
         for sent_us in self.racks.drain_stamps() {
             // Across machines, the error in the clocks can exceed the delay.
             self.delays_us.saturating_record((now_us.wrapping_sub(sent_us) as i32).max(0) as u64);
         }
-        bundles
+        (to_trunks * self.rests.per_trunk_bundle + to_ports * self.rests.per_port_bundle).min(self.rests.longest)
     }
 }

@@ -16,7 +16,7 @@ const RELAYS: usize = 4;
 const PUBLISHERS: usize = 2;
 const DESKS: usize = 4;
 
-/// Two blocks of two stripes, and a machine for each host. Desks 0 and 1 share a rack and a block, as do 2 and 3.
+/// Two blocks of two stripes, and a machine for each host. Desks 0 and 1 share a rack, and 0 and 2 a block.
 struct Bed {
     switches: Vec<RunningSwitch>,
     publishers: Vec<Port>,
@@ -95,8 +95,8 @@ fn receive(port: &mut Port) -> Vec<(SocketAddrV4, u32)> {
 
 #[test]
 fn multicast_reaches_members_in_order_and_travels_only_towards_them() {
-    let mut bed = Bed::new("", &[1]);
-    assert_eq!(bed.multicast(100), [vec![], (0..100).collect(), vec![], vec![]]);
+    let mut bed = Bed::new("", &[2]);
+    assert_eq!(bed.multicast(100), [vec![], vec![], (0..100).collect(), vec![]]);
 
     let statistics = bed.stop();
     let carried = |switch: usize| statistics[switch].trunk_packets_in as i64;
