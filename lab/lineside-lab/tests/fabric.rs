@@ -3,7 +3,9 @@
 use std::fs;
 use std::net::UdpSocket;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use lineside_testnet::mortal;
 use serde_json::Value;
@@ -35,6 +37,19 @@ fn verdict(folder: &Path, arguments: &str) -> (bool, Value) {
         matches!(output.status.code(), Some(0 | 3)),
         serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap(),
     )
+}
+
+const ROLES: [&str; 4] = ["relay", "publishers", "desks", "desks"];
+
+/// Lists machines on loopback addresses, and returns a function that starts one of them.
+fn pretend_machines(folder: &Path, arguments: &str) -> impl Fn(usize) -> Child {
+    let list: String = (1..).zip(ROLES).map(|(number, role)| format!("127.2.0.{number} {role}\n")).collect();
+    fs::write(folder.join("machines"), list).unwrap();
+    let port = UdpSocket::bind("127.2.0.1:0").unwrap().local_addr().unwrap().port();
+    move |index| {
+        let share = format!("--machines machines --index {index} --out {index} --port {port} --start-in 5");
+        lab(folder, &format!("run {arguments} --net fabric {share}")).stdout(Stdio::null()).spawn().unwrap()
+    }
 }
 
 fn assert_losses_were_mended(report: &Value) {
@@ -84,16 +99,8 @@ fn machines_run_their_shares_and_the_report_names_one_that_is_missing() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     fs::write(folder.join("untidy.toml"), WORKLOAD).unwrap();
-    let roles = ["relay", "publishers", "desks", "desks"];
-    let list: String = (1..).zip(roles).map(|(number, role)| format!("127.2.0.{number} {role}\n")).collect();
-    fs::write(folder.join("machines"), list).unwrap();
-    let port = UdpSocket::bind("127.2.0.1:0").unwrap().local_addr().unwrap().port();
-
-    let start = |index| {
-        let share = format!("--machines machines --index {index} --out {index} --port {port} --start-in 5");
-        lab(folder, &format!("run untidy.toml --net fabric {share}")).stdout(Stdio::null()).spawn().unwrap()
-    };
-    let machines: Vec<_> = (0..roles.len()).map(start).collect();
+    let start = pretend_machines(folder, "untidy.toml");
+    let machines: Vec<_> = (0..ROLES.len()).map(start).collect();
     let exits: Vec<_> = machines.into_iter().map(|mut machine| machine.wait().unwrap()).collect();
     assert!(exits.iter().all(|exit| exit.success()));
 
@@ -106,4 +113,36 @@ fn machines_run_their_shares_and_the_report_names_one_that_is_missing() {
     assert!(!passed);
     assert_eq!(report["extra"]["missing_machines"], serde_json::json!([3]));
     assert_eq!(report["missing"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn a_machine_that_is_killed_and_comes_back_hands_in_the_records_of_both_lives() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let workload = r#"
+        duration_s = 8
+        window_s = 3
+        feed = [{ name = "signal", publishers = 2, racks = [0, 0], topics = 16, rate = 500 }]
+        desks = [{ name = "dispatch", count = 4, racks = [1, 2], topics = 8 }]
+        fault = [{ kind = "crash", on = "dispatch", pick = [2, 3], at_s = 1, for_s = 5 }]
+    "#;
+    fs::write(folder.join("killed.toml"), workload).unwrap();
+    let start = pretend_machines(folder, "killed.toml --real-faults 0");
+    let mut machines: Vec<_> = (0..ROLES.len()).map(&start).collect();
+
+    // Desks save their first records as they start, two seconds before the crash is due.
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while fs::read_dir(folder.join("3/machine-3")).map_or(0, Iterator::count) == 0 {
+        assert!(Instant::now() < give_up, "the machine kept no records in its folder");
+        thread::sleep(Duration::from_millis(10));
+    }
+    thread::sleep(Duration::from_millis(2200));
+    machines[3].kill().unwrap();
+    machines[3].wait().unwrap();
+    machines[3] = start(3);
+    assert!(machines.into_iter().all(|mut machine| machine.wait().unwrap().success()));
+
+    let (passed, report) = verdict(folder, "report 0 1 2 3");
+    assert_eq!(report["missing"], serde_json::json!([]));
+    assert!(passed);
 }

@@ -13,7 +13,7 @@ use std::{fs, thread};
 use anyhow::{Context, anyhow, bail, ensure};
 use lineside_check::SubscriberRecord;
 use lineside_fabric::{Layout, Role, SharedClock, Switch};
-use lineside_workload::{MILLISECOND, Nanos, Plan, SECOND, START, seconds};
+use lineside_workload::{Effect, MILLISECOND, Nanos, Plan, SECOND, START, seconds};
 
 use super::load::{Load, Totals};
 use super::share::{Share, Terms};
@@ -72,9 +72,12 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
         0 => SharedClock::keep(SocketAddrV4::new(listen_ip, port + 1), Duration::from_secs(options.start_in))?,
         _ => SharedClock::follow(SocketAddrV4::new(*machines[0].0.ip(), port + 1))?,
     };
-    let directory = records::scratch_directory()?;
-    let homes = layout.hosts_at(index).into_iter().map(|host| (host, SocketAddrV4::new(attach_ip, port)));
-    let crew = super::hire(plan, homes.collect(), directory.path(), options.real_faults.clone())?;
+    let hosts = layout.hosts_at(index);
+    let scratch = records::scratch_directory()?;
+    let lasting = is_due_to_be_killed(plan, &hosts, &options.real_faults).then(|| out.join(format!("machine-{index}")));
+    let directory = lasting.as_deref().unwrap_or(scratch.path());
+    let homes = hosts.into_iter().map(|host| (host, SocketAddrV4::new(attach_ip, port)));
+    let crew = super::hire(plan, homes.collect(), directory, options.real_faults.clone())?;
 
     let mut injected = Plan::new(&plan.workload, plan.scale);
     injected.faults.retain(|fault| !options.real_faults.contains(&fault.entry));
@@ -83,6 +86,11 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
     let clock = RunClock { origin_ns };
     let switch = switch.start(&injected, &layout, index, origin_ns)?;
     let joined = clock.now();
+    // A machine that comes back takes over the records of its earlier lives. Any that it finds at the start are stale.
+    if joined < START && directory.exists() {
+        fs::remove_dir_all(directory)?;
+    }
+    fs::create_dir_all(directory)?;
     let origin_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - seconds(joined);
 
     let (mut at_first, mut load) = (None, None::<Load>);
@@ -109,7 +117,7 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
         real_faults: options.real_faults.clone(),
     };
     let (cpus, clock_error) = (thread::available_parallelism()?.get(), shared_clock.error());
-    let (load, switch, delays) = (load.unwrap_or_default(), switch.stop(), records::collect_delays(directory.path())?);
+    let (load, switch, delays) = (load.unwrap_or_default(), switch.stop(), records::collect_delays(directory)?);
     let slowest = run.subscribers.iter().map(SubscriberRecord::slowest_healthy).max().unwrap_or(0);
     let outcome = format!(
         "{notices} notices, slowest {} ms, {:.0}% busy, {:.0}% stolen, {} lost in the fabric",
@@ -119,7 +127,16 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
         switch.dropped_by_fabric,
     );
     let share = Share { terms, index, cpus, joined, origin_unix_s, clock_error, load, switch, run, delays };
-    Ok((share.save(out)?, outcome))
+    let path = share.save(out)?;
+    fs::remove_dir_all(directory)?;
+    Ok((path, outcome))
+}
+
+/// Whether the operator will kill the machine that has these hosts. Its workers' records must then outlast it.
+fn is_due_to_be_killed(plan: &Plan, hosts: &[usize], real_faults: &[usize]) -> bool {
+    let processes = hosts.iter().flat_map(|&host| &plan.hosts[host].processes);
+    let mut faults = processes.flat_map(|&process| plan.faults_of(process));
+    faults.any(|fault| fault.effect == Effect::Crash && real_faults.contains(&fault.entry))
 }
 
 fn read_list(path: &Path, port: u16) -> anyhow::Result<Vec<(SocketAddrV4, Role)>> {
