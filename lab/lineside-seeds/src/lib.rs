@@ -22,7 +22,7 @@ pub fn drawn(seed: u64) -> u64 {
     OTHER_DRAW.map_or(seed, |draw| seed ^ (draw + 1).rotate_left(32))
 }
 
-/// Runs `test` on every seed, on all cores.
+/// Runs `test` on every seed, on all cores, or on as many threads as the variable `SIM_THREADS` says.
 ///
 /// # Panics
 /// If it panicked on any seed. The message lists them all.
@@ -46,7 +46,8 @@ impl Failure {
 
 /// Runs every case, on all cores, and returns those that panicked in their original order.
 fn failures<T: Copy + Debug + Send>(cases: Vec<T>, test: impl Fn(T) + Sync) -> Vec<Failure> {
-    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(cases.len());
+    let asked = std::env::var("SIM_THREADS").ok().map(|it| it.parse().expect("SIM_THREADS must be a positive number"));
+    let threads = asked.or(thread::available_parallelism().ok()).map_or(1, NonZero::get).min(cases.len());
     let (waiting, failures) = (Mutex::new(cases.into_iter().enumerate()), Mutex::new(Vec::new()));
     let next = || waiting.lock().unwrap().next();
     let work = || {

@@ -619,3 +619,33 @@ fn a_subscription_that_has_yet_to_start_is_behind_once_its_feeds_run_is_announce
     all.retain(|it| !it.starts_with("behind") && it != "lost feed/b");
     assert_eq!(all, ["run 2", "t 2:1", "u 2:2"]);
 }
+
+#[test]
+fn a_later_subscription_does_not_make_an_earlier_one_that_has_yet_to_start_pass_for_current() {
+    let (mut bus, [a, b], desk) = feed_that_is_not_wanted();
+    let first = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(500));
+    bus.crash(b);
+    // No heartbeat announces this message, so the desk remembers the topic throughout the cut.
+    bus.net.lose(|it| !it.carries_messages());
+    publish(&mut bus, a, "t", &[2], false);
+    bus.run(ms(20));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:2"]);
+    bus.unsubscribe(desk, first);
+    bus.net.cut(desk);
+    bus.run(ms(8000));
+    bus.subscribe(desk, "t", NOW);
+    bus.run(ms(100));
+    publish(&mut bus, a, "t", &[3], false);
+    bus.run(ms(2100));
+    assert!(story(&mut bus, desk).contains(&"behind t".to_owned()));
+    // From here on it hears everything but messages.
+    bus.net.heal();
+    bus.net.lose(|it| it.carries_messages());
+    for _ in 0..300 {
+        let brief = bus.subscribe(desk, "t", NOW);
+        bus.unsubscribe(desk, brief);
+        bus.run(ms(1));
+        take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
+    }
+}

@@ -50,10 +50,7 @@ impl Feed {
             self.limit_ages(key, Stamp::at(owed_from(join)), subscriptions);
             let is_wanted = self.merge.position(key).is_some();
             match self.voice.topic_mut(key) {
-                Some(topic) if is_wanted => {
-                    topic.lag.go_back(owed_from(join));
-                    topic.wanted_from = topic.wanted_from.min(owed_from(join));
-                }
+                Some(topic) if is_wanted => topic.lag.go_back(owed_from(join)),
                 Some(topic) => (topic.lag, topic.wanted_from) = (Lag::new(owed_from(join)), owed_from(join)),
                 None => {}
             }

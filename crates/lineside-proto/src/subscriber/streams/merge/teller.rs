@@ -67,10 +67,7 @@ impl Teller<'_, '_> {
                 {
                     self.voice.enter(after.run, self.out.inbox);
                 }
-                self.voice
-                    .subscriptions
-                    .entry(subscription)
-                    .and_modify(|it| (it.has_started, it.lag) = (true, Lag::new(owed_from(it.join))));
+                self.voice.start(subscription);
             }
             Event::NotOwed { .. } => {}
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
@@ -245,7 +242,7 @@ impl Teller<'_, '_> {
         // What has left the window would have been too old, had it come.
         let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
         let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
-        let is_gone = last.is_none() && cause == Cause::PublisherGone;
+        let is_gone = last.is_none() && matches!(cause, Cause::PublisherGone | Cause::Expired);
         if let Some(topic) = self.voice.topic_mut(key) {
             topic.is_retired &= !is_dated;
             if std::mem::replace(&mut topic.is_given_up, is_gone) && is_gone {
@@ -275,7 +272,7 @@ impl Teller<'_, '_> {
         let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
             told_first <= first && told_last == last && told_cause == cause
         };
-        let is_gone = last.is_none() && cause == Cause::PublisherGone;
+        let is_gone = last.is_none() && matches!(cause, Cause::PublisherGone | Cause::Expired);
         let stands = is_gone && self.voice.gone_from.is_some_and(|from| from <= first);
         if !stands && !self.voice.told_unnamed.iter().copied().any(is_told) {
             self.voice.gone_from = if is_gone { Some(first) } else { self.voice.gone_from };

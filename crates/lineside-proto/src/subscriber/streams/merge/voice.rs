@@ -16,7 +16,7 @@ use crate::subscriber::streams::chunk::{QueuedEvent, Scope, Spot, UNDATED};
 use crate::subscriber::streams::inbox::Inbox;
 use crate::subscriber::streams::name_table::{NameTable, TopicNames, desk_time};
 use crate::subscriber::streams::subscriptions::JoinPoint;
-use crate::{Cause, Epoch, Instant, Loss, Source, StreamId, SubscriberCounters, TopicId, TopicKind};
+use crate::{Cause, Epoch, Instant, Loss, Source, StreamId, SubscriberCounters, TopicId, TopicKind, topic};
 
 /// Stands for `>` in every feed. The numbers of real topics begin after it.
 pub(super) const UNNAMED: TopicId = TopicId(0);
@@ -203,6 +203,19 @@ impl Voice {
         }
         (self.names.epoch, self.is_announced) = (Epoch(run), false);
         self.forget_notices();
+    }
+
+    /// A subscription has started. Its topics are as old as it is, whichever others have come and gone while it waited.
+    pub(super) fn start(&mut self, id: SubscriptionId) {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return };
+        let from = owed_from(subscription.join);
+        (subscription.has_started, subscription.lag) = (true, Lag::new(from));
+        for topic in self.topics.iter_mut().flatten() {
+            if topic::matches(&subscription.pattern, &self.names.entry(topic.id).name) {
+                topic.lag.go_back(from);
+                topic.wanted_from = topic.wanted_from.min(from);
+            }
+        }
     }
 
     /// A subscription or a run has begun, which is owed open notices of its own.

@@ -385,7 +385,7 @@ impl Reader {
     fn part(&mut self, source: &Source, ms: u64, ended: Request, names: &[(Name, bool)]) -> Verdict {
         // A notice that begins at a run's start is also for any run before, which it has no numbers for.
         let widen = |(name, after): (_, Position)| (name, if after.number == 0 { Position::ORIGIN } else { after });
-        let (truth, parting) = (&source.truth, Vec::from_iter(self.parting.drain(..).map(widen)));
+        let (truth, parting) = (&source.truth, Vec::from_iter(self.parting.iter().copied().map(widen)));
         let mut going_on = Vec::new();
         for &(name, has_stopped) in names {
             let account = &mut self.judge.accounts.names[name];
@@ -394,9 +394,12 @@ impl Reader {
                 continue;
             }
             (account.is_open, account.inherited_start, self.tails[name]) = (false, None, None);
-            let own = Vec::from_iter(parting.iter().filter(|it| it.0 == Some(name)).map(|it| it.1));
+            // Each run of which messages were taken back has a notice of its own. The first covers the rest.
+            let mut own = Vec::from_iter(self.parting.iter().filter(|it| it.0 == Some(name)).map(|it| it.1));
+            require!(own.is_sorted_by(|a, b| a.run < b.run), NeedlessUnsubscribeNotice, own);
+            own.truncate(1);
             let of_any = parting.iter().filter(|it| it.0.is_none() && own.is_empty()).map(|it| it.1).min();
-            for after in own.into_iter().chain(of_any) {
+            for after in own.into_iter().map(|it| widen((None, it)).1).chain(of_any) {
                 self.judge
                     .read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
             }
