@@ -5,7 +5,7 @@ use lineside_workload::{Effect, Nanos, Plan, Process, Target, nanos};
 /// The worst that a path comes to at any time.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Path {
-    /// With empty queues, and with jitter and reordering at their longest.
+    /// With empty queues, and with jitter, stalls and reordering at their longest.
     pub(crate) round_trip: Nanos,
     /// How long a packet waits if it finds each link's queue full.
     pub(crate) queues: Nanos,
@@ -18,6 +18,7 @@ struct Link {
     /// Each of these pairs goes down and up.
     delay_us: [f64; 2],
     reorder_ms: [f64; 2],
+    stall_ms: [f64; 2],
     gbit: f64,
     buffer_kib: f64,
     outage_ms: f64,
@@ -35,6 +36,7 @@ impl<'a> Paths<'a> {
         let link = |gbit, buffer_kib| Link {
             delay_us: [network.delay_us; 2],
             reorder_ms: [0.0; 2],
+            stall_ms: [0.0; 2],
             gbit,
             buffer_kib,
             outage_ms: 0.0,
@@ -51,6 +53,9 @@ impl<'a> Paths<'a> {
                 link.delay_us[way] = link.delay_us[way].max(change.delay_us.unwrap_or(0.0));
                 if change.reorder > 0.0 {
                     link.reorder_ms[way] = link.reorder_ms[way].max(change.reorder_ms);
+                }
+                if change.stall > 0.0 {
+                    link.stall_ms[way] = link.stall_ms[way].max(change.stall_ms);
                 }
             }
             if plan.impairment_by(fault).is_none() {
@@ -78,8 +83,8 @@ impl<'a> Paths<'a> {
         let uplinks = racks.iter().filter(|_| racks[0] != racks[1]).map(|&rack| self.racks[rack]);
         let mut path = Path { round_trip: nanos(2.0 * self.plan.network.jitter_us / 1e6), ..Path::default() };
         for link in hosts.iter().map(|&host| self.hosts[host]).chain(uplinks) {
-            path.round_trip +=
-                nanos(link.delay_us.iter().sum::<f64>() / 1e6 + link.reorder_ms.iter().sum::<f64>() / 1e3);
+            let held_ms: f64 = link.reorder_ms.iter().chain(&link.stall_ms).sum();
+            path.round_trip += nanos(link.delay_us.iter().sum::<f64>() / 1e6 + held_ms / 1e3);
             path.queues += nanos(link.buffer_kib * 8192.0 / (link.gbit * 1e9));
             path.outage = path.outage.max(nanos(link.outage_ms / 1e3));
         }

@@ -89,6 +89,10 @@ pub struct Link {
     pub policer: Option<Bursts>,
     #[serde(default)]
     pub other_traffic: Option<Bursts>,
+    #[serde(default)]
+    pub stall: f64,
+    #[serde(default)]
+    pub stall_ms: f64,
 }
 
 /// A mean rate, and how much of it may come at once.
@@ -146,6 +150,7 @@ impl Effect {
                 allow(&[
                     "dir", "loss", "burst_ms", "duplicate", "reorder", "reorder_ms", "gbit", "buffer_kib", "delay_us",
                     "mtu", "drops", "policer_gbit", "policer_burst_kib", "other_gbit", "other_burst_kib", "lan",
+                    "stall", "stall_ms",
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
@@ -236,6 +241,8 @@ impl Link {
             drops_multicast: table.or("drops", false, one_of(&[("multicast", true)]))?,
             policer: Bursts::read(table, "policer_gbit", "policer_burst_kib", 16.0)?,
             other_traffic: Bursts::read(table, "other_gbit", "other_burst_kib", 1.5)?,
+            stall: table.or("stall", 0.0, within(0.0..=0.9))?,
+            stall_ms: table.or("stall_ms", 1.0, positive)?,
         })
     }
 }

@@ -33,6 +33,8 @@ pub(crate) struct Link {
     last_offer: Nanos,
     jitter: Nanos,
     last_arrival: Nanos,
+    /// When the last stall that has held a packet ends.
+    stalled_until: Nanos,
     rng: Rng,
     damage: Vec<Damage>,
     /// Indices into `damage`.
@@ -57,6 +59,8 @@ struct Damage {
     fault: workload::Link,
     /// The current or next outage, if loss comes in bursts.
     outage: Span,
+    /// The current or next stall.
+    stall: Span,
 }
 
 impl Link {
@@ -102,8 +106,11 @@ impl Link {
             last_offer: START,
             jitter: if direction == Direction::Down { micros(jitter_us) } else { 0 },
             last_arrival: START,
+            stalled_until: START,
             rng: chance(plan.seed, "link", [place, 2 * lan + direction as usize]),
-            damage: faults.iter().map(|&(_, span, link)| Damage { fault: *link, outage: before(span) }).collect(),
+            damage: (faults.iter())
+                .map(|&(_, span, link)| Damage { fault: *link, outage: before(span), stall: before(span) })
+                .collect(),
             active_damage: Phases::new(Vec::new(), spans(), active_at),
             carried: Traffic::default(),
             overflowed: 0,
@@ -149,6 +156,12 @@ impl Link {
             if damage.fault.stops(wire_bytes as usize - Network::WIRE_OVERHEAD_BYTES, matches!(to, Route::Group(_))) {
                 return;
             }
+            if damage.fault.stall > 0.0 {
+                let workload::Link { stall, stall_ms, .. } = damage.fault;
+                if is_in_spell(&mut damage.stall, drawn_at, (stall, stall_ms), &mut self.rng) {
+                    self.stalled_until = self.stalled_until.max(damage.stall.until);
+                }
+            }
             if happens(damage.fault.duplicate, &mut self.rng) {
                 copies += 1;
             }
@@ -158,7 +171,7 @@ impl Link {
         }
 
         let credit = (self.bucket_bytes * self.shape.current().nanos_per_byte) as Nanos;
-        let mut at = (sent_at - credit).max(now) + self.shape.current().delay;
+        let mut at = (sent_at - credit).max(now).max(self.stalled_until) + self.shape.current().delay;
         if self.jitter > 0 {
             let lower = self.lower_class.as_mut().filter(|_| is_lower);
             let last_arrival = lower.map_or(&mut self.last_arrival, |lower| &mut lower.last_arrival);
@@ -209,13 +222,19 @@ impl Damage {
         if burst_ms == 0.0 || loss == 0.0 || loss == 1.0 {
             return happens(loss, rng);
         }
-        while self.outage.until <= now {
-            let gap_ms = -(1.0 - rng.f64()).ln() * burst_ms * (1.0 - loss) / loss;
-            let from = self.outage.until.saturating_add(millis(gap_ms));
-            self.outage = Span { from, until: from.saturating_add(millis(burst_ms).max(1)) };
-        }
-        self.outage.from <= now
+        is_in_spell(&mut self.outage, now, (loss, burst_ms), rng)
     }
+}
+
+/// Spells of one length take a share of the time, with exponential gaps between them. `spell` is the current or next one.
+#[inline]
+fn is_in_spell(spell: &mut Span, now: Nanos, (share, length_ms): (f64, f64), rng: &mut Rng) -> bool {
+    while spell.until <= now {
+        let gap_ms = -(1.0 - rng.f64()).ln() * length_ms * (1.0 - share) / share;
+        let from = spell.until.saturating_add(millis(gap_ms));
+        *spell = Span { from, until: from.saturating_add(millis(length_ms).max(1)) };
+    }
+    spell.from <= now
 }
 
 #[inline]
@@ -322,6 +341,15 @@ mod tests {
         let count = |fault| arrivals(&mut link(fault), 10, 10_000).len();
         assert_eq!(["mtu = 961", "mtu = 962", "drops = 'multicast'"].map(count), [0, 10, 10]);
         link("drops = 'multicast'").carry(0, 100, Purpose::Data, Route::Group(lineside_proto::Group(1)), |_| panic!());
+    }
+
+    #[test]
+    fn a_stall_holds_packets_in_order_and_loses_none() {
+        let arrivals = arrivals(&mut link("stall = 0.1\nstall_ms = 5"), 500_000, 10_000);
+        let waits = || arrivals.iter().map(|(at, number)| at - number * 10_000);
+        assert!(arrivals.len() == 500_000 && arrivals.is_sorted());
+        assert!((40_000..60_000).contains(&waits().filter(|&wait| wait > 50_000).count()));
+        assert_eq!(waits().max().unwrap() / MILLISECOND, 5);
     }
 
     #[test]
