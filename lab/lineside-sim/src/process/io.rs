@@ -64,7 +64,7 @@ macro_rules! impl_endpoint {
         }
     };
 }
-impl_endpoint!(Publisher, |it, now, _, from, bytes| Publisher::handle_datagram(it, now, from, bytes), |_| false);
+impl_endpoint!(Publisher, Publisher::handle_waiting_datagram, |_| false);
 impl_endpoint!(Subscriber, Subscriber::handle_waiting_datagram, Subscriber::should_read_ahead);
 
 /// What a process can reach during one turn of its loop.
@@ -153,7 +153,7 @@ impl Io<'_> {
         };
         let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
         let waited = Duration::from_nanos((self.cpu.now - came_at) as u64);
-        // The library tells the protocol of every wait. Here only a desk that is behind is told.
+        // The library tells the protocol of every wait. Here only a process that is behind is told.
         let told_wait = if self.sockets.spool.is_behind { waited } else { Duration::ZERO };
         if let Some(lans) = &mut self.lans {
             if let Some(arrival) = lans.screen(now - waited, copy.lan.into(), datagram.from, &datagram.bytes) {
