@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::controller::Controller;
 use super::jitter::{Jitter, Spread};
+use super::queues::LASTING_READINGS;
 use super::send_stalls::SendStalls;
 use crate::Instant;
 use crate::tuning::{EMPTY_QUEUE, HEAVY_LOSS, HOPELESS_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
@@ -91,6 +92,9 @@ pub struct Delay {
     measured_at: Instant,
     /// When it last had no queue.
     low_at: Instant,
+    /// For how many readings a queue has stood, and until when the last that lasted is remembered.
+    queued_readings: u8,
+    queue_lasts_until: Instant,
     /// Since next to nothing has been fetched: from when that shows, and the least delay and the greatest after it.
     swing: (Instant, Duration, Duration),
     /// The height of a delay that has come and gone by itself. It is of others' making, and there is no use in yielding to it.
@@ -119,14 +123,16 @@ impl Delay {
             flat_steps: 0,
             measured_at: now,
             low_at: now,
+            queued_readings: 0,
+            queue_lasts_until: now,
             swing: (now, Duration::MAX, Duration::ZERO),
             foreign: Duration::ZERO,
         }
     }
 
-    /// Says whether the packet has waited on its way.
+    /// Says how long the packet has waited on its way.
     #[inline]
-    pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) -> bool {
+    pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) -> Duration {
         let stamp = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
         let delay = (arrived_at.as_nanos() as i64).saturating_sub(stamp);
         self.stalls.hear(arrived_at, sent_at);
@@ -138,9 +144,9 @@ impl Delay {
             self.most = self.most.max(delay);
             let wait = delay.saturating_sub(self.route.hear(delay, sent_at).max(self.base)).max(0) as f64;
             self.waits = (self.waits.0 + wait, self.waits.1 + 1.0);
-            return wait > STANDING_QUEUE.as_nanos() as f64 / 2.0;
+            return Duration::from_nanos(wait as u64);
         }
-        false
+        Duration::ZERO
     }
 
     /// How much longer the route is than it has been at its shortest.
@@ -160,6 +166,11 @@ impl Delay {
     /// What has been taken for a longer route may be a full queue. To excuse its loss as well would leave no sign of it.
     pub fn possible_queue(&self) -> Duration {
         self.delay.saturating_sub((self.foreign + self.disorder).max(self.jitter()))
+    }
+
+    /// Whether a queue has lately stood for longer than stalls explain.
+    pub fn has_lasting_queue(&self, now: Instant) -> bool {
+        now < self.queue_lasts_until
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
@@ -209,6 +220,11 @@ impl Delay {
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
         if self.queue() <= STANDING_QUEUE {
             self.low_at = now;
+        }
+        let is_queued = self.delay > self.usual + STANDING_QUEUE * 2;
+        self.queued_readings = self.queued_readings.saturating_add(1) * u8::from(is_queued);
+        if self.queued_readings >= LASTING_READINGS {
+            self.queue_lasts_until = now + USUAL_AFTER * 2;
         }
         // A route changes in one jump. What has grown by degrees is a queue, which is level too once it is full.
         let was_jump = |level_for: Duration| now - self.low_at <= level_for + self.queue() + STEP * 4;

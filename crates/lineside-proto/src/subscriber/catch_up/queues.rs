@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::tuning::STANDING_QUEUE;
 
 /// A queue that stands in so many readings running is real, though it may be on one publisher's own uplink.
-const LASTING_READINGS: u8 = 4;
+pub(super) const LASTING_READINGS: u8 = 4;
 
 /// The queue on the path of a feed that is being fetched from.
 #[derive(Debug, Clone, Copy, Default)]

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use super::bottleneck::Bottleneck;
+use super::clumps::Clumps;
 use super::pairs::{
     AMPLE, BARE, FILLING, GAP_ERROR, IDLE, PACKETS, QUICKEST, QUICKEST_MEASURED, SHORTEST_BYTES, STEPS_OF_PROOF, WIDE,
     WIDE_IF_SHARED,
 };
 use crate::Instant;
 use crate::time::ms;
+use crate::tuning::STANDING_QUEUE;
 use crate::wire::{FRAMING_BYTES, Width};
 
 /// A queue is no chance after so many steps, and is remembered so long.
@@ -49,6 +51,7 @@ pub struct WidthMeter {
     arriving: f64,
     width: Width,
     pub bottleneck: Bottleneck,
+    clumps: Clumps,
 }
 
 impl WidthMeter {
@@ -61,6 +64,7 @@ impl WidthMeter {
         let bytes = bytes + FRAMING_BYTES;
         self.step_bytes += bytes;
         self.bottleneck.note_datagram(came_at, bytes);
+        self.clumps.note_datagram(came_at);
         // Two sockets are not read in the order of arrival.
         if came_at < self.came_at {
             return;
@@ -80,6 +84,20 @@ impl WidthMeter {
         }
     }
 
+    /// The last datagram had waited this long on its way.
+    #[inline]
+    pub fn note_wait(&mut self, wait: Duration) {
+        self.clumps.note_wait(wait);
+        if wait > STANDING_QUEUE / 2 {
+            self.bottleneck.note_wait();
+        }
+    }
+
+    /// Whether packets keep waiting in stalls, and none are seen to wait for a link.
+    pub fn only_stalls(&self, now: Instant) -> bool {
+        self.clumps.are_habitual(now) && self.bottleneck.room().is_none() && self.width != Width::Filled
+    }
+
     /// Ends a step.
     pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
         let Traffic { bus, is_queued, is_late, is_all_read } = traffic;
@@ -88,6 +106,7 @@ impl WidthMeter {
         let arrived = std::mem::take(&mut self.step_bytes) as f64 / elapsed.as_secs_f64();
         self.arriving += (arrived - self.arriving) / 3.0;
         self.bottleneck.note_bus(bus);
+        self.clumps.review(elapsed);
         self.queued_steps = self.queued_steps.saturating_add(1) * u8::from((is_queued && is_all_read) || is_late);
         if self.queued_steps >= STEPS_OF_QUEUE {
             self.wary_until = now + REMEMBERED_FOR;

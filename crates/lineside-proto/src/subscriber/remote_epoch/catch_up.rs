@@ -49,6 +49,12 @@ impl RemoteEpoch {
         }
         let debt = self.recovery.backlog_bytes();
         self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
+        self.recovery.catch_up.has_room = desk.width.only_stalls(now)
+            && !desk.controller.is_surely_full(now)
+            && !desk.controller.runs_in_fits()
+            && !desk.swamp.has_overflowed_lately(now)
+            && !desk.swamp.keeps_off_lanes()
+            && !self.recovery.catch_up.delay.has_lasting_queue(now);
         self.recovery.catch_up.depth = self.live.calm.depth();
         self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.recovery.catch_up.review_delay(now, &desk.controller, signs) {

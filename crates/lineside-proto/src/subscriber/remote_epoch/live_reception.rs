@@ -137,8 +137,8 @@ impl LiveReception {
         let is_small = desk.width.bottleneck.bus() <= SMALL_BUS && now >= self.waits_for_itself_until;
         let is_narrow = is_small || desk.width.get() == Width::Filled || desk.width.bottleneck.room().is_some();
         let is_losing = !desk.controller.loss.is_usual() || desk.swamp.has_overflowed_lately(now);
-        !(self.is_cheapest() || self.is_making_up || is_narrow || is_losing)
-            && recovery.catch_up.delay.queue() < longest_wait
+        let is_short = !is_narrow && !is_losing && recovery.catch_up.delay.queue() < longest_wait;
+        !self.is_cheapest() && !self.is_making_up && (is_short || recovery.catch_up.has_room)
     }
 
     /// Says whether what it asks of the publisher's linger is news.
@@ -196,9 +196,7 @@ impl LiveReception {
         if !matches!(channel, Channel::Unicast) {
             self.multicast_echo = self.multicast_echo.max(sent_at);
         }
-        if catch_up.hear(now - desk.idle_wait, sent_at, channel) {
-            desk.width.bottleneck.note_wait();
-        }
+        desk.width.note_wait(catch_up.hear(now - desk.idle_wait, sent_at, channel));
     }
 
     /// Shows a packet to its lane or shadow, and returns what parity recovers by it.
@@ -260,6 +258,7 @@ impl LiveReception {
         if was_long_away && missed > Some(2) && catch_up.audience >= LARGE_AUDIENCE {
             lane.give_up();
         }
+        self.backoff.answers = bench.backoff.answers;
         let was_overtaken = bench.counters.packets_mended > mended && matches!(body, Body::Data(_));
         if was_overtaken {
             controller.loss.count_overtaken();
@@ -282,7 +281,9 @@ impl LiveReception {
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
-            if catch_up.must_spare_others(controller) {
+            if catch_up.has_room {
+                (self.backoff.caution, self.backoff.delay) = (Duration::ZERO, Duration::ZERO);
+            } else if catch_up.must_spare_others(controller) {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
             } else if controller.loss.is_heavy_by_nature()
                 && !controller.is_in_policed_crowd(now)
