@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use super::backoff::SLOW_RETRY;
+use crate::time::ms;
+
+/// A longer stall says little about the next answer.
+const LATEST: Duration = ms(25);
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Answers {
@@ -16,8 +19,7 @@ pub struct Answers {
 impl Answers {
     /// The fast path has answered so much later than a round trip after the first NAK.
     pub(super) fn count(&mut self, late_by: Duration) {
-        // A long stall says little about the next answer.
-        let error = late_by.min(SLOW_RETRY).as_micros() as f32 - self.mean;
+        let error = late_by.min(LATEST).as_micros() as f32 - self.mean;
         self.mean += error / 8.0;
         self.deviation += (error.abs() - self.deviation) / 4.0;
     }

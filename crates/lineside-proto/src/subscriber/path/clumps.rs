@@ -82,3 +82,33 @@ impl Clumps {
         self.stalls.0 >= HABIT && now - self.stalls.1 < HABIT_LASTS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::us;
+
+    /// A datagram is sent every millisecond. In the first 20 ms of each 200, `arrival` says when in those 200 one comes.
+    fn are_habitual(arrival: fn(Duration) -> Duration, is_late: bool) -> bool {
+        let (mut clumps, mut now) = (Clumps::default(), Instant::default());
+        for millis in 0..2000 {
+            let (sent_at, phase) = (Instant::default() + ms(millis), ms(millis % 200));
+            now = now.max(if phase < ms(20) { sent_at - phase + arrival(phase) } else { sent_at });
+            clumps.note_datagram(now);
+            clumps.note_wait(if is_late { now - sent_at } else { Duration::ZERO });
+            clumps.review(ms(1));
+        }
+        clumps.are_habitual(now)
+    }
+
+    #[test]
+    fn silences_that_end_in_clumps_of_late_datagrams_are_stalls() {
+        assert!(are_habitual(|phase| ms(20) + phase / 100, true));
+    }
+
+    #[test]
+    fn neither_bursts_that_are_on_time_nor_a_queue_that_drains_at_twice_the_load_are_stalls() {
+        assert!(!are_habitual(|phase| ms(20) + phase / 100, false));
+        assert!(!are_habitual(|phase| us(20_000) + phase / 2, true));
+    }
+}

@@ -1,0 +1,58 @@
+//! Crowds on shared virtual machines, where every hop waits for a core and each packet is dear.
+
+mod rules;
+
+use std::sync::Arc;
+
+use lineside_check::Report;
+use lineside_proto::Purpose;
+use lineside_sim::{Conditions, Costs, simulate};
+use lineside_workload::{Plan, Scale, Workload};
+
+/// Runs a workload in which nothing may be lost.
+fn run(text: &str, conditions: Conditions) -> (Report, Costs) {
+    let plan = Arc::new(Plan::new(&Workload::parse(text).unwrap(), Scale::default()));
+    let outcome = simulate(&plan, &conditions.options(), |_| {}).unwrap();
+    let report = outcome.report(&plan);
+    rules::assert_no_loss(&report);
+    (report, outcome.costs)
+}
+
+/// Desks took the stalls for a full link, and needed 0.9 s. They repeated a NAK before its answer could have come.
+#[test]
+fn a_rack_on_a_path_that_keeps_stalling_asks_once_and_catches_up_quickly() {
+    let text = r#"
+        duration_s = 4
+        warmup_s = 1
+        network = { delay_us = 300 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 2000 }]
+        desks = [{ name = "dispatch", count = 120, racks = [1, 3], topics = 8 }]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01, stall = 0.2, stall_ms = 3 },
+            { kind = "link", on = "racks", dir = "both", stall = 0.3, stall_ms = 4 },
+            { kind = "link", on = "racks", dir = "both", stall = 0.1, stall_ms = 30 },
+            { kind = "link", on = "racks", pick = [1, 1], loss = 1, at_s = 2, for_s = 0.6 },
+        ]
+    "#;
+    let (report, costs) = run(text, Conditions::default());
+    assert!(report.faults.last().unwrap().catch_up_s.is_some_and(|seconds| seconds < 0.65), "{report}");
+    let naks = costs.desks.outgoing.of(Purpose::Nak).packets as f64;
+    assert!(naks < costs.desks.incoming.total().packets as f64 * 0.014, "{costs}");
+}
+
+/// NAKs and their answers would take 1.1 of its core. A quick machine could bear three times as many.
+#[test]
+fn a_slow_publisher_sends_parity_before_naks_fill_its_core() {
+    let text = r#"
+        duration_s = 1.5
+        warmup_s = 0.5
+        network = { delay_us = 300 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 8000 }]
+        desks = [{ name = "dispatch", count = 400, racks = [1, 10], topics = 8 }]
+        fault = [{ kind = "link", on = "desks", dir = "both", loss = 0.035 }]
+    "#;
+    let (report, costs) = run(text, Conditions { packet_cost: 8.0, wake_us: 20.0, ..Conditions::default() });
+    assert!(report.freeze_ms.is_some_and(|freeze_ms| freeze_ms < 130.0), "{report}");
+    let sent = |purpose| costs.publishers.outgoing.of(purpose).packets;
+    assert!((1..sent(Purpose::Data) / 4).contains(&sent(Purpose::Parity)), "{costs}");
+}
