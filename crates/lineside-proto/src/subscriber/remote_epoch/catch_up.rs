@@ -49,7 +49,9 @@ impl RemoteEpoch {
         }
         let debt = self.recovery.backlog_bytes();
         self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
-        self.recovery.catch_up.has_room = desk.width.only_stalls(now)
+        let only_stalls = desk.width.only_stalls(now);
+        self.live.backoff.answers = only_stalls.then(|| self.live.backoff.answers.unwrap_or_default());
+        self.recovery.catch_up.has_room = only_stalls
             && !desk.controller.is_surely_full(now)
             && !desk.controller.runs_in_fits()
             && !desk.swamp.has_overflowed_lately(now)
