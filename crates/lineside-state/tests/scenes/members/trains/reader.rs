@@ -54,6 +54,8 @@ pub struct Reader {
     pub troubles: Vec<String>,
     /// Its members tell lies, so they may be said to disagree.
     pub expects_disagreement: bool,
+    /// Some member may publish less than the feed. Such a one is not asked where a subscription starts.
+    pub has_partial_member: bool,
 }
 
 /// Panics with the rule's name first, by which a search sorts its failures.
@@ -98,6 +100,7 @@ impl Reader {
             met_at: u64::MAX,
             troubles: Vec::new(),
             expects_disagreement: false,
+            has_partial_member: false,
         };
         reader.subscribe(bus, source, 0, None);
         reader
@@ -241,6 +244,7 @@ impl Reader {
                 let has_stopped = self.judge.accounts.names[name_of(it.topic)].stops_unread > 0;
                 let is_warned = has_stopped || self.is_behind(it.topic) || self.is_behind(Loss::UNNAMED);
                 require!(is_warned || it.age.as_millis() as u64 <= MOST_LAG_MS, OldButCurrent, it);
+                self.require_asked(name_of(it.topic), ms, it.age)?;
                 self.delivered.insert(origin);
                 self.deliver(source, it.topic, Position::new(it.source.epoch.0, it.seq.0), Some(body_of(origin)))?;
             }
@@ -279,6 +283,22 @@ impl Reader {
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// A topic's first message was not published long before its subscriptions.
+    fn require_asked(&self, name: Name, ms: u64, age: Duration) -> Verdict {
+        let (accounts, account) = (&self.judge.accounts, &self.judge.accounts.names[name]);
+        let is_first = account.owed_from.is_none() && account.inherited_start.is_none() && !self.has_partial_member;
+        let since = accounts.wanting(name).map(|it| it.request.since).min().filter(|_| is_first);
+        let published_at = ms.saturating_sub(age.as_millis() as u64);
+        require!(
+            since.is_none_or(|since| since <= published_at + SCALE.stale_after),
+            Unasked,
+            name,
+            published_at,
+            since
+        );
         Ok(())
     }
 

@@ -35,7 +35,7 @@ pub struct Viewer {
     pub alarms: Vec<String>,
     /// Its members tell lies, so they may be said to differ, and the story itself says what may be live.
     pub expects_disagreement: bool,
-    /// Its own list keeps some members from the topics whose names end so. It deletes keys that only those have held.
+    /// Its own list has taken the topics whose names end so from a member. It deletes keys that only that one has held.
     pub guards: Option<&'static str>,
 }
 

@@ -219,7 +219,8 @@ impl World {
             .add(&format!("*{GUARDED}"), Grant { names: Some(vec!["feed".into()]), addresses: Some(hosts.collect()) })
             .unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
-        self.railway.viewers.iter_mut().for_each(|it| it.guards = Some(GUARDED));
+        self.railway.readers.iter_mut().for_each(|it| it.has_partial_member = true);
+        self.railway.viewers.iter_mut().filter(|_| bars_second).for_each(|it| it.guards = Some(GUARDED));
         desks.sort_unstable();
         desks[first_desk..].iter().for_each(|&it| self.railway.bus.desk(it).subscriber.set_rights(now, rights.clone()));
     }
