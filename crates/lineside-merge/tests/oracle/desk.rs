@@ -170,7 +170,7 @@ impl Desk {
         // The merge's cursors are for single topics. An unread item about many holds them all back.
         let is_about_many = |item: &Item| match *item {
             Item::Loss { about, cause, .. } => !matches!(about, About::Topic(_)) || cause == Cause::Overtaken,
-            Item::Started { .. } | Item::Unsubscribed { .. } => true,
+            Item::Started { .. } | Item::NotOwed { .. } | Item::Unsubscribed { .. } => true,
             _ => false,
         };
         let handed = handed.filter(|_| !self.inbox.items.iter().any(is_about_many));
