@@ -1,7 +1,9 @@
 //! Messages in order of publication, stored end to end in chunks that are freed oldest first.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use super::spares::Spares;
 use crate::{Instant, TopicId};
 
 pub(super) const CHUNK_BYTES: usize = 256 << 10;
@@ -12,8 +14,9 @@ const SMALL_LOG_BYTES: usize = 32 * CHUNK_BYTES;
 
 pub(super) const ENTRY_HEADER_BYTES: usize = 16;
 
-/// Freed chunks kept for reuse, so that a steady publisher neither allocates nor faults pages in.
-const MAX_SPARE_CHUNKS: usize = 64;
+/// Freed chunks are kept up to so many bytes, or one part in so many of the log, which is more than a heartbeat frees.
+const ALWAYS_SPARE_BYTES: usize = 64 * CHUNK_BYTES;
+const SPARE_ONE_IN: usize = 16;
 
 /// Where a message is stored. Later messages have greater addresses.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +57,9 @@ struct Chunk {
 pub(super) struct Log {
     chunks: VecDeque<Chunk>,
     first_chunk: u64,
-    spare: Vec<Vec<u8>>,
+    spares: Spares,
+    /// Chunks that were made ahead of need.
+    reserved: Vec<Vec<u8>>,
     allocated_bytes: usize,
     appended_bytes: usize,
     is_tight: bool,
@@ -67,41 +72,55 @@ impl Log {
     }
 
     /// The memory that chunks in use occupy.
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.allocated_bytes
     }
 
     /// How much `bytes` would grow if a payload of this length were appended.
+    #[inline]
     pub fn growth_for(&self, len: usize) -> usize {
         let needed = ENTRY_HEADER_BYTES + len;
-        let is_small = self.allocated_bytes < SMALL_LOG_BYTES && self.spare.is_empty();
-        let usual = if is_small { SMALL_CHUNK_BYTES } else { CHUNK_BYTES };
-        let usual = if self.is_tight { usual.min(self.allocated_bytes / 2) } else { usual };
-        match self.chunks.back() {
-            Some(last) if last.bytes.capacity() - last.bytes.len() >= needed => 0,
-            // Large messages get a chunk of their own size, or they would leave up to half of each chunk empty.
-            _ if needed > usual / 8 => needed,
-            _ => usual,
-        }
+        if self.has_room_for(needed) { 0 } else { self.next_chunk_bytes(needed) }
     }
 
-    /// Makes spare chunks, written to once so that their pages exist, until `bytes` are in use or spare.
+    #[inline]
+    fn has_room_for(&self, needed: usize) -> bool {
+        self.chunks.back().is_some_and(|last| last.bytes.capacity() - last.bytes.len() >= needed)
+    }
+
+    #[cold]
+    fn next_chunk_bytes(&self, needed: usize) -> usize {
+        let has_spare = || !self.reserved.is_empty() || self.spares.find(CHUNK_BYTES..=CHUNK_BYTES).is_some();
+        let usual = if self.allocated_bytes >= SMALL_LOG_BYTES || has_spare() { CHUNK_BYTES } else { SMALL_CHUNK_BYTES };
+        let usual = if self.is_tight { usual.min(self.allocated_bytes / 2) } else { usual };
+        // Large messages get a chunk of about their own size, or they would leave up to half of each chunk empty.
+        if needed > usual / 8 { self.spares.find(needed..=needed + needed / 8).unwrap_or(needed) } else { usual }
+    }
+
+    #[cold]
+    fn add_chunk(&mut self, needed: usize, newest_at: Instant) {
+        let size = self.next_chunk_bytes(needed);
+        let spare = self.spares.take(size..=size).or_else(|| self.reserved.pop_if(|it| it.capacity() == size));
+        let bytes = spare.unwrap_or_else(|| Vec::with_capacity(size));
+        self.allocated_bytes += bytes.capacity();
+        self.chunks.push_back(Chunk { bytes, newest_at, offset: self.appended_bytes });
+    }
+
+    /// Makes chunks, written to once so that their pages exist, until `bytes` are in use or reserved.
     pub fn reserve(&mut self, bytes: usize) {
         let chunks = bytes.saturating_sub(self.allocated_bytes) / CHUNK_BYTES;
-        self.spare.resize_with(self.spare.len().max(chunks), || {
+        self.reserved.resize_with(self.reserved.len().max(chunks), || {
             let mut chunk = std::hint::black_box(vec![1; CHUNK_BYTES]);
             chunk.clear();
             chunk
         });
     }
 
+    #[inline]
     pub fn append(&mut self, entry: Entry<'_>) -> Address {
-        let growth = self.growth_for(entry.payload.len());
-        if growth > 0 {
-            let spare = if growth == CHUNK_BYTES { self.spare.pop() } else { None };
-            let bytes = spare.unwrap_or_else(|| Vec::with_capacity(growth));
-            self.allocated_bytes += bytes.capacity();
-            self.chunks.push_back(Chunk { bytes, newest_at: entry.published_at, offset: self.appended_bytes });
+        if !self.has_room_for(ENTRY_HEADER_BYTES + entry.payload.len()) {
+            self.add_chunk(ENTRY_HEADER_BYTES + entry.payload.len(), entry.published_at);
         }
         let last = self.chunks.len() - 1;
         let chunk = &mut self.chunks[last];
@@ -116,7 +135,14 @@ impl Log {
         address
     }
 
-    /// The message at an address that `append` returned and that has not been freed.
+    /// Whether the message at an address that `append` returned has yet to be freed.
+    #[inline]
+    pub fn holds(&self, address: Address) -> bool {
+        address.chunk() >= self.first_chunk
+    }
+
+    /// The message at such an address.
+    #[inline(always)]
     pub fn get(&self, address: Address) -> Entry<'_> {
         let bytes = &self.chunks[(address.chunk() - self.first_chunk) as usize].bytes[address.offset()..];
         let (header, rest) = bytes.split_first_chunk().expect("an address points at a header");
@@ -146,6 +172,12 @@ impl Log {
         self.appended_bytes.wrapping_sub(chunk.offset) - address.offset()
     }
 
+    /// The addresses of the first chunk that has a message from this time on.
+    pub fn chunk_at(&self, time: Instant) -> Range<Address> {
+        let chunk = self.first_chunk + self.chunks.partition_point(|chunk| chunk.newest_at < time) as u64;
+        Address::new(chunk, 0)..Address::new(chunk + 1, 0)
+    }
+
     /// The oldest address that `free_before` would leave.
     pub fn start_at(&self, edge: Instant) -> Address {
         let freed = self.chunks.iter().take_while(|chunk| chunk.newest_at < edge).count();
@@ -155,15 +187,16 @@ impl Log {
     /// Frees the chunks that hold only messages published before `edge`. Returns the time of the newest one freed.
     pub fn free_before(&mut self, edge: Instant) -> Option<Instant> {
         let mut newest_freed = None;
-        while let Some(Chunk { mut bytes, newest_at, .. }) = self.chunks.pop_front_if(|chunk| chunk.newest_at < edge) {
+        while let Some(Chunk { bytes, newest_at, .. }) = self.chunks.pop_front_if(|chunk| chunk.newest_at < edge) {
             newest_freed = Some(newest_at);
             self.first_chunk += 1;
             self.allocated_bytes -= bytes.capacity();
-            if bytes.capacity() == CHUNK_BYTES && self.spare.len() < MAX_SPARE_CHUNKS {
-                bytes.clear();
-                self.spare.push(bytes);
+            // The allocator keeps smaller ones as well as this could.
+            if bytes.capacity() > CHUNK_BYTES / 8 {
+                self.spares.put(bytes);
             }
         }
+        self.spares.trim(ALWAYS_SPARE_BYTES.max(self.allocated_bytes / SPARE_ONE_IN));
         newest_freed
     }
 }

@@ -4,6 +4,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::count_leading;
+
 /// Answers err by about this much at most.
 const BYTES_BETWEEN_MARKS: u64 = 64 << 10;
 
@@ -33,7 +35,7 @@ impl Sizes {
     }
 
     pub fn forget_before(&mut self, seq: u64) {
-        self.marks.drain(..self.marks.partition_point(|mark| mark.0 < seq).saturating_sub(1));
+        self.marks.drain(..count_leading(&self.marks, |mark| mark.0 < seq).saturating_sub(1));
     }
 
     /// The payloads of these messages, in a stream that ends before message `next`.
@@ -42,7 +44,7 @@ impl Sizes {
     }
 
     fn before(&self, seq: u64, next: u64) -> f64 {
-        let place = self.marks.partition_point(|mark| mark.0 <= seq);
+        let place = count_leading(&self.marks, |mark| mark.0 <= seq);
         let from = place.checked_sub(1).map_or((1, 0), |before| self.marks[before]);
         let until = self.marks.get(place).copied().unwrap_or((next, self.total));
         let part = seq.min(next).saturating_sub(from.0) as f64 / (until.0 - from.0).max(1) as f64;
