@@ -98,6 +98,7 @@ pub(super) struct OwnQueue {
     /// The socket's next number is at least this.
     next_id: u32,
     has_newest_left: bool,
+    was_seen_empty: bool,
     /// The queue was found empty with packets unreported, when this was the next number.
     written_off_before: Option<u32>,
     /// For each remainder, the number after the latest that was reported.
@@ -151,6 +152,7 @@ impl OwnQueue {
             unsent: (0, 0),
             next_id: 0,
             has_newest_left: true,
+            was_seen_empty: false,
             written_off_before: None,
             seen: Box::new([0; REMEMBERED]),
         }
@@ -158,7 +160,7 @@ impl OwnQueue {
 
     /// The same socket sends through another driver from now on.
     pub(super) fn note_new_interface(&mut self) {
-        (self.reports, self.limit) = (Reports::Awaited, FIRST_LIMIT);
+        (self.reports, self.limit, self.was_seen_empty) = (Reports::Awaited, FIRST_LIMIT, false);
     }
 
     /// The kernel has taken these, as so many packets.
@@ -246,6 +248,7 @@ impl OwnQueue {
 
     /// Call it when all reports have been read.
     pub(super) fn review(&mut self, now: Instant) {
+        self.was_seen_empty = self.is_known_empty() && !self.has_dropped_lately(now);
         // What the newest has overtaken, and does not follow, is gone, though a port further on may still hold others.
         if self.has_newest_left && now - self.moved_at >= FLIGHT {
             self.queued = 0;
@@ -299,6 +302,11 @@ impl OwnQueue {
     /// Whether all that was sent has been reported to have left, or has been dropped.
     pub(super) fn is_known_empty(&self) -> bool {
         self.is_empty() && self.reports == Reports::Complete
+    }
+
+    /// Whether the driver had reported every packet at the last review, so that no more than one batch is queued.
+    pub(super) fn was_seen_empty(&self) -> bool {
+        self.was_seen_empty
     }
 
     /// The packets that have not left are in some other queue.

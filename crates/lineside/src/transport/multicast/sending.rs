@@ -11,6 +11,7 @@ use socket2::Socket;
 use super::Multicast;
 use super::sockets::open_group_sender;
 use crate::sys::Uninherited;
+use crate::transport::own_queue::OwnQueue;
 use crate::transport::refusals::is_multicast;
 use crate::transport::{Datagram, Destination, clog, egress};
 use crate::{clock, sys};
@@ -143,10 +144,11 @@ impl Multicast {
             let offered = if is_repeat { &rest[..progress.looped_back] } else { rest };
             let addressed = offered.iter().map(|datagram| (self.addresses.of(datagram.to), datagram.bytes));
             self.counters.send_calls += 1;
-            let may_make_trains = rest.len() > 1
-                && self
-                    .egress
-                    .may_make_trains(self.interface.address.is_loopback(), || sys::unsent_bytes(&self.to_groups));
+            // The socket's unsent bytes include what the driver has taken, which no shaper of this host can cut any more.
+            let queued_bytes =
+                || if self.queue_is(OwnQueue::was_seen_empty) { 0 } else { sys::unsent_bytes(&self.to_groups) };
+            let may_make_trains =
+                rest.len() > 1 && self.egress.may_make_trains(self.interface.address.is_loopback(), queued_bytes);
             let socket = bypass.as_ref().unwrap_or(if multicast { &self.to_groups } else { &self.peers });
             let is_unlooped = is_repeat && socket.set_multicast_loop_v4(false).is_ok();
             let outcome = self.outbox.send(socket, addressed, may_make_trains);
