@@ -853,6 +853,7 @@ enum lineside_status lineside_try_publish(const struct lineside_publisher *publi
 
 /**
  * Publishes messages in order, up to the first that is refused. `accepted`, which may be NULL, says how many went.
+ * It waits as lineside_publish() does, and costs less for each message.
  */
 enum lineside_status lineside_publish_batch(const struct lineside_publisher *publisher,
                                             const struct lineside_outgoing *messages,
