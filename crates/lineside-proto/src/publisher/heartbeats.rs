@@ -130,7 +130,7 @@ impl Publisher {
         let remembered_from = self.window.edge(now) - self.settings.window.max(SHORTEST_SNAPSHOT_LIFE);
         self.forget_topics(remembered_from);
         self.snapshots.expire(now - window::GRACE, &mut self.window);
-        self.lanes.forget_old_packets(now);
+        self.lanes.forget_old_packets(now, &self.window);
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
         if self.request_pace.request_delay() > STARVED_DELAY {

@@ -56,12 +56,16 @@ impl Publisher {
         }
         let LiveTopic { stream, base, .. } = self.catalog.open(topic)?;
         let published_at = self.date_of(published_at);
-        if !self.window.fits(payload.len()) {
+        let must_free = !self.window.fits(payload.len());
+        if must_free {
             self.note_unsent(now);
             self.expire_records(now);
         }
-        let seq =
-            self.window.append(published_at, stream, topic, payload).inspect_err(|_| self.counters.window_full += 1)?;
+        let outcome = self.window.append(published_at, stream, topic, payload);
+        if must_free {
+            self.lanes.forget_old_packets(now, &self.window);
+        }
+        let seq = outcome.inspect_err(|_| self.counters.window_full += 1)?;
         self.open_until = now;
         if self.awaits_neighbours(now) {
             self.heartbeat_timer.hurry();

@@ -158,7 +158,7 @@ impl Publisher {
                 }
                 self.max_rate.admit(now, || self.lanes.poll_transmit(now, is_busy, &self.window, buffer))
             }
-            Turn::Repair => self.lanes.poll_repair(now, &mut self.counters, buffer),
+            Turn::Repair => self.lanes.poll_repair(now, &mut self.counters, &self.window, buffer),
             Turn::Reply => (self.witness.goes_first().then(|| self.witness.poll_transmit(now, buffer)).flatten())
                 .or_else(|| {
                     self.replies.poll_transmit(now, self.heartbeat_timer.deadline(), self.epoch, &self.catalog, buffer)

@@ -92,7 +92,8 @@ impl Log {
     #[cold]
     fn next_chunk_bytes(&self, needed: usize) -> usize {
         let has_spare = || !self.reserved.is_empty() || self.spares.find(CHUNK_BYTES..=CHUNK_BYTES).is_some();
-        let usual = if self.allocated_bytes >= SMALL_LOG_BYTES || has_spare() { CHUNK_BYTES } else { SMALL_CHUNK_BYTES };
+        let usual =
+            if self.allocated_bytes >= SMALL_LOG_BYTES || has_spare() { CHUNK_BYTES } else { SMALL_CHUNK_BYTES };
         let usual = if self.is_tight { usual.min(self.allocated_bytes / 2) } else { usual };
         // Large messages get a chunk of about their own size, or they would leave up to half of each chunk empty.
         if needed > usual / 8 { self.spares.find(needed..=needed + needed / 8).unwrap_or(needed) } else { usual }
