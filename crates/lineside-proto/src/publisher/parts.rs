@@ -46,6 +46,7 @@ pub struct Publisher {
     /// In a replay: nothing seems to have been published since.
     pub(super) stalled_at: Option<Instant>,
     pub(super) is_deaf: bool,
+    pub(super) is_publishing_together: bool,
     pub(super) watchdog: Option<Watchdog>,
     /// Present in a member of a feed.
     pub(super) member: Option<Box<Member>>,
@@ -128,6 +129,7 @@ impl Publisher {
             collected_until: Instant::NEVER,
             stalled_at: None,
             is_deaf: false,
+            is_publishing_together: false,
             watchdog: None,
             member: None,
             tap: None,

@@ -33,6 +33,16 @@ impl Publisher {
         Ok(seq)
     }
 
+    /// For a driver that has many messages to pass on: they cost less if it does so in `publish`, and nothing else there.
+    #[inline]
+    pub fn together<T>(&mut self, publish: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_publishing_together = true;
+        let outcome = publish(self);
+        self.is_publishing_together = false;
+        self.lanes.end_lump(&self.window);
+        outcome
+    }
+
     /// The time that a message bears.
     #[inline]
     fn date_of(&self, published_at: Instant) -> Instant {
@@ -40,7 +50,7 @@ impl Publisher {
     }
 
     /// Adds a message to the window as it is, and queues it for its lane.
-    #[inline]
+    #[inline(always)]
     pub(super) fn store(
         &mut self,
         now: Instant,
@@ -72,9 +82,15 @@ impl Publisher {
         }
         self.counters.messages_published += 1;
         self.counters.bytes_published += payload.len() as u64;
+        if self.lanes.playhead.is_lump_over(now) {
+            self.lanes.end_lump(&self.window);
+        }
         self.notice_stop(now);
         self.digest.note_message(stream);
-        self.lanes.enqueue(now, stream, payload.len(), &self.window);
+        self.lanes.enqueue(now, stream, payload.len());
+        if !self.is_publishing_together {
+            self.lanes.end_lump(&self.window);
+        }
         Ok(Seq(seq - base))
     }
 
