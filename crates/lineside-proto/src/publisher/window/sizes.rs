@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::count_leading;
+use super::search::count_leading;
 
 /// Answers err by about this much at most.
 const BYTES_BETWEEN_MARKS: u64 = 64 << 10;
