@@ -33,6 +33,7 @@ impl Publisher {
     }
 
     /// The last number that a member has read, if it has a position. It is `u64::MAX` once the run is finished.
+    #[inline]
     pub fn through(&self) -> Option<u64> {
         self.member.as_ref()?.ledger.through()
     }

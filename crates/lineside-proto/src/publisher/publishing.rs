@@ -16,7 +16,7 @@ impl Publisher {
 
     /// Like [`publish`](Self::publish), for a message that has waited in the driver since `published_at`, which is no
     /// earlier than that of the message before.
-    #[inline]
+    #[inline(always)]
     pub fn publish_queued(
         &mut self,
         now: Instant,

@@ -68,7 +68,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Appends a field for which there is known to be room.
-    #[inline]
+    #[inline(always)]
     pub fn put<'f>(&mut self, field: &impl Field<'f>) {
         field.write(self);
     }
@@ -86,7 +86,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Appends bytes as they are.
-    #[inline]
+    #[inline(always)]
     pub fn put_bytes(&mut self, bytes: &[u8]) {
         if let Some(room) = self.buffer.get_mut(self.len..self.len + bytes.len()) {
             room.copy_from_slice(bytes);
@@ -190,7 +190,7 @@ impl<'a> Field<'a> for &'a [u8] {
         reader.take(len.into())
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&self, writer: &mut Writer<'_>) {
         writer.put(&(self.len() as u64));
         writer.put_bytes(self);

@@ -71,7 +71,7 @@ impl<'a> Field<'a> for Record<'a> {
         Ok(Self { stamp, topic: TopicId(topic), position: Position { seq, piece }, pieces, bytes: reader.get()? })
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&self, writer: &mut Writer<'_>) {
         writer.put(&self.head());
         if self.pieces > 1 {

@@ -55,6 +55,7 @@ impl Rhythm {
         }
     }
 
+    #[inline]
     pub(super) fn published(&mut self, now: Instant, alarm: &Alarm) {
         self.rounds_earned = MAX_ROUNDS_EARNED.min(self.rounds_earned + 1);
         if self.wake_at > now + self.patience() {
@@ -97,6 +98,7 @@ impl Rhythm {
         Sleep { until: self.wake_at, listens: !is_busy || self.patience() > BUSY_PATIENCE, is_busy }
     }
 
+    #[inline]
     fn patience(&self) -> Duration {
         if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE.max(self.messages_may_wait) }
     }

@@ -118,7 +118,7 @@ impl Log {
         });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn append(&mut self, entry: Entry<'_>) -> Address {
         if !self.has_room_for(ENTRY_HEADER_BYTES + entry.payload.len()) {
             self.add_chunk(ENTRY_HEADER_BYTES + entry.payload.len(), entry.published_at);

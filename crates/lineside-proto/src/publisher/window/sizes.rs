@@ -26,7 +26,7 @@ impl Sizes {
     }
 
     /// So many bytes have been added, which end before message `next`.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, bytes: u64, next: u64) {
         self.total += bytes;
         if self.total - self.marks.back().map_or(0, |mark| mark.1) >= BYTES_BETWEEN_MARKS {
