@@ -1,12 +1,12 @@
 # Fuzzing and other checks against hostile input: docs/security.md.
 
-FUZZ_TARGETS := parser envelope decoder publisher subscriber watcher
+FUZZ_TARGETS := parser envelope decoder publisher subscriber watcher requests
 FUZZ_SECONDS ?= 3600
 
 .PHONY: fuzz fuzz-build fuzz-corpus test-valgrind
 REAL_CLOCK_TESTS += test-valgrind
 
-fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j6 runs them together
+fuzz: $(FUZZ_TARGETS:%=fuzz-run-%) ## Fuzz each target for FUZZ_SECONDS (an hour); -j7 runs them together
 
 fuzz-run-%: fuzz-build
 	nice -n 19 lab/lineside-fuzz/fuzz $* $(FUZZ_SECONDS)

@@ -34,7 +34,7 @@ test-quick test-fake-clock test-real-clock: private SHELL := /bin/sh
 
 # It names its packages, so that the library's and the simulator's tests are not even built.
 test-quick: nextest
-	$(CARGO) nextest run --locked --profile quick $(addprefix --package lineside-,proto state field seal check workload seeds merge) $(only)
+	$(CARGO) nextest run --locked --profile quick $(addprefix --package lineside-,proto state field seal check workload seeds merge request) $(only)
 
 test-fake-clock: nextest ## The tests that need no real clock, with the simulator's; ONLY='test(tunnel)' runs a part
 	$(call nextest,fake-clock)

@@ -133,6 +133,20 @@ local layouts = {
     },
     ListenerState = { "address address", "port number", "quiet_for time", "report Report", "needs Needs", "naks_per_second number" },
     Status = { "nonce tag", "figures Figures", "listener *ListenerState" },
+
+    -- Request and reply, as in crates/lineside-request/src/wire.rs.
+    Service = { "frame frame" },
+    Ticket = { "session tag", "call_slot octet", "number number" },
+    Piece = { "total number", "pieces octet", "piece octet", "payload bytes" },
+    Offer = { "bus tag", "uptime time", "standing number", "other_epoch tag", "member_run tag", "name text", "patterns text" },
+    CallerHello = { "caller tag", "token tag", "stamp tag", "padding bytes" },
+    CallerWelcome = { "caller tag", "token tag", "stamp tag", "uptime time", "standing number", "session tag" },
+    Request = { "ticket Ticket", "stamp tag", "deadline time", "body Piece" },
+    Poll = { "ticket Ticket", "stamp tag", "heard time", "received bytes" },
+    RequestStatus = { "ticket Ticket", "stamp tag", "uptime time", "fate number", "received bytes" },
+    Reply = { "ticket Ticket", "stamp tag", "uptime time", "body Piece" },
+    Done = { "ticket Ticket" },
+    Stranger = { "session tag" },
 }
 
 -- Each kind's name and, if that is not the same, its layout.
@@ -143,16 +157,17 @@ local kinds = {
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
     [29] = { "Recall" }, [30] = { "Ends" }, [31] = { "Beacon", "Heartbeat" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
-    [48] = { "Inquiry" }, [49] = { "Status" },
+    [48] = { "Inquiry" }, [49] = { "Status" }, [56] = { "Service" },
 }
 
 -- The fields that the one-line summary quotes, where a packet has them.
-local SUMMARY = { "name", "group", "number", "missing", "speed", "span", "backlog" }
+local SUMMARY = { "frame_kind", "name", "group", "number", "missing", "speed", "span", "backlog" }
 
 -- Fields ---------------------------------------------------------------------------------------------------------------
 
 local declare = {
     number = ProtoField.uint64,
+    octet = ProtoField.uint64,
     time = ProtoField.relative_time,
     flag = ProtoField.bool,
     text = ProtoField.string,
@@ -194,7 +209,7 @@ for name, type in pairs({
     is_copy = "flag", version = "number", unknown_section = "number", after = "number",
     epoch = "tag", published_ms = "number", topic_id = "number", pieces = "number", payload = "bytes",
     key_id = "number", sender_id = "bytes", channel = "number", counter = "number", sealed = "bytes",
-    label_flags = "number", label_number = "number", identity = "text", lan_address = "text",
+    label_flags = "number", label_number = "number", identity = "text", frame_kind = "text", lan_address = "text",
 }) do field(name, type) end
 
 lineside.fields = fields
@@ -237,6 +252,11 @@ local encodings = {
 function encodings.text(reader)
     local range = encodings.bytes(reader)
     return range, range:string(ENC_UTF_8)
+end
+
+function encodings.octet(reader)
+    local range = take(reader, 1)
+    return range, UInt64(range:uint())
 end
 
 function encodings.tag(reader)
@@ -316,7 +336,16 @@ local function read_spans(reader, tree)
     end
 end
 
-local special = { record = read_record, item = read_item, spans = read_spans }
+local FRAMES = { "Offer", "CallerHello", "CallerWelcome", "Request", "Poll", "RequestStatus", "Reply", "Done", "Stranger" }
+
+local function read_frame(reader, tree)
+    local range, number = take_number(reader)
+    local name = FRAMES[number:tonumber()] or error("unknown frame", 0)
+    add(reader, tree, "frame_kind", range, name)
+    read_layout(reader, tree, layouts[name])
+end
+
+local special = { frame = read_frame, record = read_record, item = read_item, spans = read_spans }
 
 local function read_field(reader, tree, spec)
     if encodings[spec.type] then return add(reader, tree, spec.name, encodings[spec.type](reader)) end

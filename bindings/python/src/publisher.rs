@@ -148,7 +148,7 @@ impl Publisher {
     }
 }
 
-fn bytes_of<'a>(buffer: &'a Bound<'_, PyAny>) -> PyResult<Cow<'a, [u8]>> {
+pub fn bytes_of<'a>(buffer: &'a Bound<'_, PyAny>) -> PyResult<Cow<'a, [u8]>> {
     Ok(match buffer.cast::<PyBytes>() {
         Ok(bytes) => Cow::Borrowed(bytes.as_bytes()),
         Err(_) => Cow::Owned(PyBuffer::<u8>::get(buffer)?.to_vec(buffer.py())?),

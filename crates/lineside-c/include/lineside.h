@@ -3,7 +3,8 @@
  * Errors     A call returns LINESIDE_OK or a negative status, and lineside_last_error() then says why.
  *            NULL is refused with LINESIDE_BAD_ARGUMENT, except where a function allows it.
  * Ownership  The library copies what it is given. Each handle is released by its own _free or _close function.
- * Threads    Threads may share a publisher or a map. A subscriber, a watcher or a config is for one thread at a time.
+ * Threads    Threads may share a publisher, a map, a caller or a server. A subscriber, a watcher or a config is for
+ *            one thread at a time.
  *            A handle must not be used while or after it is released. In the child of a fork(), open another:
  *            an inherited publisher gives LINESIDE_SYSTEM_ERROR.
  * Events     Later versions add kinds of event and of update, so pass over any that you do not know.
@@ -30,6 +31,11 @@
 #define LINESIDE_MAX_MESSAGE_BYTES 1048576
 
 /**
+ * The longest request, and the longest reply, in bytes.
+ */
+#define LINESIDE_MAX_REQUEST_BYTES 65536
+
+/**
  * The outcome of a call.
  */
 typedef enum lineside_status {
@@ -51,7 +57,7 @@ typedef enum lineside_status {
      */
     LINESIDE_WINDOW_FULL = -4,
     /**
-     * A system call failed, a publisher cannot send, or the handle is from before a fork: close it, and open another.
+     * A system call failed, a publisher cannot send or its server has closed, or the handle is from before a fork: close it, and open another.
      */
     LINESIDE_SYSTEM_ERROR = -5,
     /**
@@ -73,6 +79,24 @@ typedef enum lineside_status {
 } lineside_status;
 
 /**
+ * What came of a request.
+ */
+typedef enum lineside_answer_kind {
+    /**
+     * An application may have been handed it, once, and may still be acting on it. None will be handed it from now on.
+     */
+    LINESIDE_ANSWER_UNKNOWN = 0,
+    /**
+     * A server's application was handed it, once, and replied.
+     */
+    LINESIDE_ANSWER_REPLY = 1,
+    /**
+     * No application was handed it, or ever will be. It is safe to send again.
+     */
+    LINESIDE_ANSWER_NOT_DELIVERED = 2,
+} lineside_answer_kind;
+
+/**
  * How live the picture of a topic is.
  */
 typedef enum lineside_freshness {
@@ -88,6 +112,11 @@ typedef enum lineside_freshness {
 } lineside_freshness;
 
 /**
+ * Sends requests. It is no publisher, and nobody notices its death. Threads may share it.
+ */
+typedef struct lineside_caller lineside_caller;
+
+/**
  * Settings for opening publishers and subscribers.
  */
 typedef struct lineside_config lineside_config;
@@ -101,6 +130,11 @@ typedef struct lineside_map lineside_map;
  * A publisher, with a background thread that sends heartbeats and repairs.
  */
 typedef struct lineside_publisher lineside_publisher;
+
+/**
+ * Takes the requests for some topics. Threads may share it.
+ */
+typedef struct lineside_server lineside_server;
 
 /**
  * A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
@@ -294,6 +328,41 @@ typedef struct lineside_receipt {
      */
     uint32_t unheard;
 } lineside_receipt;
+
+/**
+ * The answer to a request. Only the library makes one, and what it points to lasts until lineside_answer_free().
+ */
+typedef struct lineside_answer {
+    enum lineside_answer_kind kind;
+    /**
+     * Why it was not delivered: "no_server", "busy", "expired", "ambiguous" or "forbidden". Otherwise it is empty.
+     */
+    struct lineside_text reason;
+    /**
+     * The reply.
+     */
+    const void *payload;
+    size_t payload_size;
+    /**
+     * Who replied.
+     */
+    struct lineside_text publisher;
+    uint64_t epoch;
+} lineside_answer;
+
+/**
+ * A request that has been handed over. Only the library makes one, and what it points to lasts until
+ * lineside_request_free().
+ */
+typedef struct lineside_request {
+    struct lineside_text topic;
+    const void *payload;
+    size_t payload_size;
+    /**
+     * The caller's address and port, such as "192.0.2.7:40112".
+     */
+    struct lineside_text caller;
+} lineside_request;
 
 /**
  * Takes one warning, which lasts only for the call. It may be called from any thread, and must not call the library.
@@ -951,6 +1020,76 @@ enum lineside_status lineside_publisher_close(struct lineside_publisher *publish
  */
 enum lineside_status lineside_publisher_close_with_receipt(struct lineside_publisher *publisher,
                                                            struct lineside_receipt *receipt);
+
+/**
+ * Begins to listen for servers. Keep it open, since a new one listens for a quarter of a second before it chooses a
+ * server. A NULL `config` stands for lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_caller_open(const struct lineside_config *config, struct lineside_caller **caller);
+
+/**
+ * Sends a request of up to LINESIDE_MAX_REQUEST_BYTES to the publisher that serves `topic`, and waits for what comes of it.
+ * It is handed to an application at most once, and not after `timeout_ns`. If this fails, nothing was sent.
+ */
+enum lineside_status lineside_call(const struct lineside_caller *caller,
+                                   const char *topic,
+                                   const void *payload,
+                                   size_t payload_size,
+                                   uint64_t timeout_ns,
+                                   struct lineside_answer **answer);
+
+/**
+ * Releases an answer. NULL is allowed.
+ */
+void lineside_answer_free(struct lineside_answer *answer);
+
+/**
+ * Releases a caller. NULL is allowed.
+ */
+void lineside_caller_close(struct lineside_caller *caller);
+
+/**
+ * Takes requests for the topics that match `patterns`, which have spaces between them. The server has a thread of its
+ * own, and takes one of `unicast_ports`. That of a member takes requests only while the member is level with its source.
+ */
+enum lineside_status lineside_serve(const struct lineside_publisher *publisher,
+                                    const char *patterns,
+                                    struct lineside_server **server);
+
+/**
+ * Hands over the next request, or waits up to `timeout_ns` for one (for ever, if it is negative). `request` is set to
+ * NULL if the time ran out or a signal arrived. Once the publisher has closed, it gives LINESIDE_SYSTEM_ERROR.
+ */
+enum lineside_status lineside_receive(const struct lineside_server *server,
+                                      int64_t timeout_ns,
+                                      struct lineside_request **request);
+
+/**
+ * For your own event loop: a descriptor that is readable while a request waits. Do not read or close it.
+ */
+enum lineside_status lineside_server_fd(const struct lineside_server *server, int *fd);
+
+/**
+ * How long a request's deadline is still sure not to pass. Once this is 0, its caller may have given up.
+ */
+uint64_t lineside_time_left_ns(const struct lineside_request *request);
+
+/**
+ * Sends the reply, of up to LINESIDE_MAX_REQUEST_BYTES. Only the first counts. Success does not mean that the caller is
+ * still there to get it.
+ */
+enum lineside_status lineside_reply(const struct lineside_request *request, const void *payload, size_t payload_size);
+
+/**
+ * Releases a request. If it has had no reply, its caller gets LINESIDE_ANSWER_UNKNOWN. NULL is allowed.
+ */
+void lineside_request_free(struct lineside_request *request);
+
+/**
+ * Refuses the requests that wait, stays for up to a second while those that were handed over get their replies, and
+ * releases the server. NULL is allowed.
+ */
+void lineside_server_close(struct lineside_server *server);
 
 /**
  * Explains this thread's latest failure. The string is never NULL, and lasts until the thread's next failure.

@@ -10,6 +10,7 @@ mod event;
 mod map;
 mod member;
 mod publisher;
+mod request;
 mod status;
 mod subscriber;
 mod update;

@@ -20,7 +20,7 @@ pub enum Status {
     LINESIDE_TOO_LARGE = -3,
     /// The window has reached `window_bytes` or a memory limit. There will be room again as old messages leave it.
     LINESIDE_WINDOW_FULL = -4,
-    /// A system call failed, a publisher cannot send, or the handle is from before a fork: close it, and open another.
+    /// A system call failed, a publisher cannot send or its server has closed, or the handle is from before a fork: close it, and open another.
     LINESIDE_SYSTEM_ERROR = -5,
     /// A bug in the library. Release the handle.
     LINESIDE_INTERNAL_ERROR = -6,
@@ -56,7 +56,9 @@ impl From<Error> for Failure {
             Error::Protocol(ProtocolError::BadSetting { .. }) => Status::LINESIDE_BAD_SETTING,
             Error::Busy => Status::LINESIDE_BUSY,
             Error::Protocol(_) => Status::LINESIDE_BAD_ARGUMENT,
-            Error::Io { .. } | Error::CannotSend { .. } | Error::Forked => Status::LINESIDE_SYSTEM_ERROR,
+            Error::Io { .. } | Error::CannotSend { .. } | Error::Closed { .. } | Error::Forked => {
+                Status::LINESIDE_SYSTEM_ERROR
+            }
             _ => Status::LINESIDE_BAD_SETTING,
         };
         Self(status, error.to_string())

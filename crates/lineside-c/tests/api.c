@@ -559,6 +559,8 @@ static void a_child_that_is_forked_during_a_warning_gets_its_own(void) {
     lineside_on_warning(NULL, NULL);
 }
 
+#include "requests.h"
+
 int main(void) {
     lineside_config *config;
     lineside_publisher *publisher;
@@ -593,6 +595,7 @@ int main(void) {
     members_are_merged_with_notices_of_their_differences_and_spares();
     a_refused_topic_and_a_message_over_max_age_are_notices();
     a_close_gives_the_desks_receipt();
+    a_request_gets_each_kind_of_answer();
     a_publisher_that_cannot_keep_up_waits_or_says_so();
     a_forked_child_gets_errors_and_can_open_its_own_publisher();
     a_child_that_is_forked_during_a_warning_gets_its_own();

@@ -73,6 +73,12 @@ pub enum Error {
         /// The limit at fault.
         limit: &'static str,
     },
+    /// A caller or a server has been closed, or the server's publisher has.
+    #[error("{what} has been closed")]
+    Closed {
+        /// Which of them.
+        what: &'static str,
+    },
     /// The handle belongs to the parent of this process.
     #[error("this was opened before a fork: open another in the child")]
     Forked,

@@ -32,68 +32,89 @@ struct Rule {
 /// The file's text and the list that it holds, or what is wrong with it.
 type Reading = Result<(String, Arc<Rights>), String>;
 
-/// Keeps one subscriber's list equal to the file's, and logs its offenders.
-pub(crate) struct PublishersFile {
+/// Follows the file as it changes, and logs what is wrong with it.
+pub(crate) struct ListFile {
     path: PathBuf,
     reader: Rereader<Reading>,
     text_in_force: String,
     /// What was last said to be wrong with the file, unless it has been read since.
     problem: Option<String>,
     tended_at: Instant,
-    offenders_logged: u64,
 }
 
-impl PublishersFile {
+impl ListFile {
     /// A file that cannot be used is an error, so that no mishap starts a desk without its list.
-    pub(crate) fn open(now: Instant, given: &Path, protocol: &mut Subscriber) -> Result<Self> {
+    pub(crate) fn open(now: Instant, given: &Path) -> Result<(Self, Arc<Rights>)> {
         let bad = |problem: String| Error::bad_setting("publishers_file", given.display(), problem);
         // The program may change its directory.
         let path = std::path::absolute(given).map_err(|error| bad(error.to_string()))?;
         let (text_in_force, rights) = read(&path).map_err(bad)?;
-        protocol.set_rights(now, rights);
         let file = path.clone();
         let reader = Rereader::start("lineside-list", move || read(&file))?;
-        Ok(Self { path, reader, text_in_force, problem: None, tended_at: now, offenders_logged: 0 })
+        Ok((Self { path, reader, text_in_force, problem: None, tended_at: now }, rights))
     }
 
-    pub(crate) fn follow(&mut self, now: Instant, protocol: &mut Subscriber) {
-        match self.reader.take() {
-            Some(Ok((text, rights))) => self.adopt(now, text, rights, protocol),
-            Some(Err(problem)) => self.report(problem, protocol),
-            None => {}
-        }
+    /// The new list, if the file has changed.
+    pub(crate) fn follow(&mut self, now: Instant) -> Option<Arc<Rights>> {
+        let news = match self.reader.take() {
+            Some(Ok((text, rights))) => self.adopt(text).then_some(rights),
+            Some(Err(problem)) => {
+                self.report(problem);
+                None
+            }
+            None => None,
+        };
         if now - self.tended_at >= TEND_INTERVAL {
             self.tended_at = now;
             if self.reader.tend() {
-                self.report("it is slow to read".to_owned(), protocol);
+                self.report("it is slow to read".to_owned());
             }
         }
-        let logged = std::mem::replace(&mut self.offenders_logged, protocol.counters().offenders);
-        if logged < self.offenders_logged {
-            for it in protocol.offences_after(logged) {
-                let (name, host, topic, path) = (it.source.publisher, it.host, it.topic, self.path.display());
-                log::warn(format!("`{name}` at {host} is refused: {path} does not let it publish {topic}"));
-            }
-        }
+        news
     }
 
-    fn adopt(&mut self, now: Instant, text: String, rights: Arc<Rights>, protocol: &mut Subscriber) {
-        protocol.note_bad_rights(false);
+    /// Says whether the text has changed.
+    fn adopt(&mut self, text: String) -> bool {
         let has_changed = text != self.text_in_force;
         if self.problem.take().is_some() || has_changed {
             log::info(format!("{} has changed, and is in force", self.path.display()));
         }
-        if has_changed {
-            self.text_in_force = text;
-            protocol.set_rights(now, rights);
-        }
+        self.text_in_force = text;
+        has_changed
     }
 
-    fn report(&mut self, problem: String, protocol: &mut Subscriber) {
-        protocol.note_bad_rights(true);
+    fn report(&mut self, problem: String) {
         if self.problem.as_ref() != Some(&problem) {
             log::warn(format!("{}: {problem}; keeping the list in use", self.path.display()));
             self.problem = Some(problem);
+        }
+    }
+}
+
+/// Keeps one subscriber's list equal to the file's, and logs its offenders.
+pub(crate) struct PublishersFile {
+    file: ListFile,
+    offenders_logged: u64,
+}
+
+impl PublishersFile {
+    pub(crate) fn open(now: Instant, given: &Path, protocol: &mut Subscriber) -> Result<Self> {
+        let (file, rights) = ListFile::open(now, given)?;
+        protocol.set_rights(now, rights);
+        Ok(Self { file, offenders_logged: 0 })
+    }
+
+    pub(crate) fn follow(&mut self, now: Instant, protocol: &mut Subscriber) {
+        if let Some(rights) = self.file.follow(now) {
+            protocol.set_rights(now, rights);
+        }
+        protocol.note_bad_rights(self.file.problem.is_some());
+        let logged = std::mem::replace(&mut self.offenders_logged, protocol.counters().offenders);
+        if logged < self.offenders_logged {
+            for it in protocol.offences_after(logged) {
+                let (name, host, topic, path) = (it.source.publisher, it.host, it.topic, self.file.path.display());
+                log::warn(format!("`{name}` at {host} is refused: {path} does not let it publish {topic}"));
+            }
         }
     }
 }

@@ -24,6 +24,10 @@ impl<T> Mutex<T> {
         let _turn = self.turnstile.lock();
         self.value.lock().unwrap_or_else(PoisonError::into_inner)
     }
+
+    pub(crate) fn get_mut(&mut self) -> &mut T {
+        self.value.get_mut().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl<T> From<T> for Mutex<T> {

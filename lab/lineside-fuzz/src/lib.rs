@@ -51,3 +51,8 @@ pub fn subscriber(input: &[u8]) {
 pub fn watcher(input: &[u8]) {
     script::run(input, Victim::Watcher);
 }
+
+/// Callers and servers survive any edit of what they say to each other.
+pub fn requests(input: &[u8]) {
+    lineside_calls::world::run_forged(input);
+}

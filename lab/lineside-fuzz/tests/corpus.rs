@@ -21,4 +21,4 @@ macro_rules! replay_each {
     )*};
 }
 
-replay_each!(parser, envelope, decoder, publisher, subscriber, watcher);
+replay_each!(parser, envelope, decoder, publisher, subscriber, watcher, requests);

@@ -78,7 +78,9 @@ impl<T: Default> ErrorPolicy<T, Failure> for Throw {
             }
             Error::Protocol(ProtocolError::StateFull { .. }) => jni_str!("org/lineside/StateFullException"),
             Error::Io { .. } => jni_str!("java/io/IOException"),
-            Error::CannotSend { .. } | Error::Forked => jni_str!("java/lang/IllegalStateException"),
+            Error::CannotSend { .. } | Error::Closed { .. } | Error::Forked => {
+                jni_str!("java/lang/IllegalStateException")
+            }
             _ => jni_str!("java/lang/IllegalArgumentException"),
         };
         let _exception_is_pending = env.throw_new(class, JNIString::new(error.to_string()));

@@ -10,8 +10,8 @@ use lineside::{Error, Publisher, Role, Seq, TopicId};
 use crate::boundary::{Handle, Result, guard};
 use crate::{Strings, counters_as_text, load_config, read_strings};
 
-struct Open {
-    publisher: Publisher,
+pub struct Open {
+    pub publisher: Publisher,
     /// A payload is copied out of its array, since pinning the array would hold up the collector.
     payload: Vec<u8>,
 }

@@ -1,16 +1,18 @@
 """A publish/subscribe bus on reliable IP multicast, with no broker and nothing to start first.
 
-Open a `Publisher` or a `Subscriber`, or for keyed state a `LiveMap` or a `Watcher`. All read their settings from the
-file `config` (by default $LINESIDE_CONFIG, or /etc/lineside.toml if it exists), then from the LINESIDE_* variables,
-then from their keywords, such as `window="30s"`.
+Open a `Publisher` or a `Subscriber`, for keyed state a `LiveMap` or a `Watcher`, or for commands a `Caller`.
+
+All read their settings from the file `config` (by default $LINESIDE_CONFIG, or /etc/lineside.toml if it exists), then
+from the LINESIDE_* variables, then from their keywords, such as `window="30s"`.
 
 A bad topic, name or setting raises ValueError, and a failed system call OSError. Lost messages are not errors: they
 are events. Warnings, such as a socket buffer that is too small, go to standard error.
 """
 
 from . import _native
-from ._native import MAX_MESSAGE_BYTES
+from ._native import MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES, Request
 from ._publisher import Publisher, Receipt, StateFullError, WindowFullError
+from ._request import Answer, Caller, NotDelivered, Reply, Server, Unknown
 from ._state import Entry, LiveMap, Status, Watcher
 from ._subscriber import Freshness, Subscriber
 from .events import (
@@ -66,9 +68,12 @@ from .updates import (
 __version__ = _native.VERSION
 __all__ = [
     "MAX_MESSAGE_BYTES",
+    "MAX_REQUEST_BYTES",
+    "Answer",
     "Back",
     "Behind",
     "Blackout",
+    "Caller",
     "Closed",
     "Current",
     "Deaf",
@@ -92,6 +97,7 @@ __all__ = [
     "Multicast",
     "NameConflict",
     "NewEpoch",
+    "NotDelivered",
     "Notice",
     "Offender",
     "OtherFormat",
@@ -105,7 +111,10 @@ __all__ = [
     "Receipt",
     "Refused",
     "Removed",
+    "Reply",
+    "Request",
     "Retired",
+    "Server",
     "Silent",
     "SpareBack",
     "SpareLost",
@@ -116,6 +125,7 @@ __all__ = [
     "Subscriber",
     "Synced",
     "Unicast",
+    "Unknown",
     "Unreadable",
     "Unsynced",
     "Update",

@@ -11,13 +11,18 @@ from .updates import Update
 
 __all__ = [
     "MAX_MESSAGE_BYTES",
+    "MAX_REQUEST_BYTES",
     "PART",
     "VERSION",
+    "Call",
+    "Caller",
     "LiveMap",
     "Message",
     "Pass",
     "Publisher",
     "Receiver",
+    "Request",
+    "Server",
     "Subscriber",
     "Watcher",
     "close_on_sigterm",
@@ -31,6 +36,7 @@ _Item = TypeVar("_Item")
 
 VERSION: str
 MAX_MESSAGE_BYTES: int
+MAX_REQUEST_BYTES: int
 PART: int
 
 def close_on_sigterm(publisher: Publisher) -> None: ...
@@ -146,3 +152,41 @@ class LiveMap:
     def entries(self, pattern: str) -> list[tuple[str, str, str, bytes, bool, bool]]: ...
     def changes_into(self, queue: deque[Update]) -> None: ...
     def close(self) -> None: ...
+
+@final
+class Caller:
+    def __new__(cls, file: FilePath | None, settings: dict[str, str]) -> Self: ...
+    def start(self, topic: str, payload: bytes | bytearray | memoryview, timeout: timedelta, has_pipe: bool) -> Call: ...
+    def close(self) -> None: ...
+
+@final
+class Call:
+    def fileno(self) -> int: ...
+    def wait(self, timeout_s: float) -> tuple[str, bytes, str, int] | None: ...
+    def close(self) -> None: ...
+
+@final
+class Server:
+    def __new__(cls, publisher: Publisher, patterns: str) -> Self: ...
+    def take(self) -> tuple[Request | None, bool]: ...
+    def fileno(self) -> int: ...
+    def counters(self) -> dict[str, int]: ...
+    def close(self) -> None: ...
+
+@final
+class Request:
+    """A request that has been handed over. If it is collected with no reply, its caller is told `Unknown`."""
+
+    @property
+    def topic(self) -> str: ...
+    @property
+    def payload(self) -> bytes: ...
+    @property
+    def caller(self) -> tuple[str, int]: ...
+    @property
+    def time_left(self) -> timedelta:
+        """How long its deadline is still sure not to pass."""
+    def reply(self, payload: bytes | bytearray | memoryview) -> None:
+        """Sends the reply, of up to MAX_REQUEST_BYTES. Only the first counts. It never waits."""
+    def abandon(self) -> None:
+        """Tells the caller now that no reply will come, so that it gets `Unknown`."""

@@ -9,6 +9,8 @@ mod publish;
 mod put;
 mod record;
 mod replay;
+mod request;
+mod serve;
 mod stat;
 mod subscribe;
 mod top;
@@ -33,6 +35,10 @@ pub enum Command {
     Get(get::Arguments),
     /// Print the present state of some topics, and then every change
     Watch(watch::Arguments),
+    /// Send a request to the publisher that serves a topic, and say what came of it
+    Request(request::Arguments),
+    /// Answer the requests for some topics, by running a command for each
+    Serve(serve::Arguments),
     /// List the publishers on the bus, or their topics
     Ls(list::Arguments),
     /// Watch the bus: which desks are in trouble, and how hard each publisher works
@@ -62,6 +68,8 @@ impl Command {
             Self::Put(arguments) => put::run(&bus.config()?, arguments),
             Self::Get(arguments) => get::run(&bus.config()?, arguments),
             Self::Watch(arguments) => watch::run(&bus.config()?, arguments),
+            Self::Request(arguments) => request::run(&bus.config()?, arguments),
+            Self::Serve(arguments) => serve::run(&bus.config()?, arguments),
             Self::Ls(arguments) => list::run(&bus.config()?, arguments),
             Self::Top(arguments) => top::run(&bus.config()?, arguments),
             Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),

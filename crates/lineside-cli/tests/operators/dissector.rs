@@ -265,3 +265,21 @@ fn tshark_reads_a_members_pledge_and_answers() {
     assert!(packets.iter().any(|it| it[1..4] == ["7", "0,4", "1,5"]), "{packets:?}");
     assert!(packets.iter().any(|it| it[1].is_empty() && it[3] == "5" && !it[4].is_empty()), "{packets:?}");
 }
+
+#[test]
+fn tshark_reads_a_request_and_its_reply() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let file = directory.path().join("bus.pcapng");
+    let _dumpcap = capture(network.host(0), "eth0", &file);
+    let _server = start(network.host(0), "serve route.* --name box -- sleep 0.2");
+    let fields = ["lineside.frame_kind", "lineside.malformed", "lineside.patterns", "lineside.payload"];
+    let packets = eventually("each frame is captured", || {
+        run(network.host(1), "request route.north R17 --timeout 60s");
+        let packets = dissect(&file, fields);
+        let kinds = "Offer CallerHello CallerWelcome Request Poll RequestStatus Reply Done";
+        kinds.split(' ').all(|kind| packets.iter().any(|it| it[0] == kind)).then_some(packets)
+    });
+    assert!(packets.iter().all(|it| it[1].is_empty()), "{packets:?}");
+    assert!(packets.iter().any(|it| it[2] == "route.*"));
+    assert!(packets.iter().any(|it| it[3] == hex(b"\x0broute.northR17")));
+}

@@ -20,6 +20,7 @@ mod own_queue;
 mod pub_sub;
 mod receipts;
 mod recordings;
+mod requests;
 mod rights;
 mod routing;
 mod shell;

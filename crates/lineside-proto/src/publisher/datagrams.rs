@@ -45,7 +45,7 @@ impl Publisher {
                 }
             }
             Ok(Packet { epoch, body: Body::Welcome(welcome) }) => self.witness.hear_welcome(now, epoch, &welcome),
-            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_), .. }) => {}
+            Ok(Packet { body: Body::Catalog(_) | Body::Resend(_) | Body::Digest(_) | Body::Service(_), .. }) => {}
             Ok(Packet { body: knock @ Body::Knock(_), .. }) => self.handle_request(now, waited, from, knock),
             Ok(Packet { epoch, body }) if epoch == self.epoch => self.handle_request(now, waited, from, body),
             Ok(_) => self.counters.dropped_unknown_epoch += 1,

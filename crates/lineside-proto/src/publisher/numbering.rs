@@ -111,6 +111,12 @@ impl Publisher {
         Some(Pledge { alive_until, member })
     }
 
+    /// For a member of a feed: its run, and until when it counts as level with its source.
+    pub fn member_standing(&self, now: Instant) -> Option<(u64, Instant)> {
+        let Pledge { alive_until, member } = self.pledge_for(now)?;
+        Some((member?.run, self.born_at + alive_until))
+    }
+
     /// Tells a member's ledger which records have left the window. Call it before a desk is told of a floor, or any is freed.
     pub(super) fn expire_records(&mut self, now: Instant) {
         let unsent_from = self.member.as_ref().map(|_| self.unsent_from(now));

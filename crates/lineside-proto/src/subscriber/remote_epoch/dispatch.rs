@@ -99,6 +99,7 @@ impl RemoteEpoch {
             | Body::Inquiry(_)
             | Body::Knock(_)
             | Body::SizeProbe(_)
+            | Body::Service(_)
             | Body::Status(_) => {
                 desk.counters.dropped_malformed += 1;
             }

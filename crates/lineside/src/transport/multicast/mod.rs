@@ -279,6 +279,10 @@ impl Transport for Multicast {
         self.relay.crowd.iter_mut().for_each(|it| it.note_lacks_multicast(crate::clock::now(), host));
     }
 
+    fn queued_unicast_bytes(&self) -> usize {
+        sys::unsent_bytes(&self.peers) as usize
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(crate::clock::now(), closing_for).or_else(|| self.why_undrained())
     }

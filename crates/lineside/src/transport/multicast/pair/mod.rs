@@ -214,6 +214,11 @@ impl Transport for Pair {
         self.sides.iter_mut().flatten().for_each(|it| it.note_knock(host));
     }
 
+    /// It keeps to the quicker link, as a publisher does.
+    fn queued_unicast_bytes(&self) -> usize {
+        self.sides.iter().flatten().map(Multicast::queued_unicast_bytes).min().unwrap_or(0)
+    }
+
     fn why_unsent(&self, closing_for: Duration) -> Option<String> {
         self.refusals.verdict(clock::now(), closing_for).or_else(|| self.undrained().find_map(Multicast::why_undrained))
     }

@@ -12,7 +12,7 @@ final class Handle {
     private static final Cleaner CLEANER = Cleaner.create();
 
     /** A long wait is made of short ones, between which other threads may call, close or interrupt. */
-    private static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    static final long LONGEST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** A thread that has had to wait for the poller may have many more calls to make. */
     private static final long SHARED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -106,7 +106,7 @@ final class Handle {
         private static final long serialVersionUID = 1;
 
         ClosedException() {
-            super("this publisher, subscriber, watcher or map is closed");
+            super("this publisher, subscriber, watcher, map, caller, server or request is closed");
         }
     }
 

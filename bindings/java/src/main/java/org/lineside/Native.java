@@ -109,6 +109,37 @@ final class Native {
 
     static native void closeWatching(long watching);
 
+    static native long openCaller(String file, String[] settings) throws IOException;
+
+    /** The call belongs to this thread, which must end it. */
+    static native long startCall(long caller, String topic, byte[] payload, long timeoutNanos);
+
+    /** Returns null if there is none yet. */
+    static native byte[] awaitAnswer(long call, long timeoutNanos);
+
+    static native void endCall(long call);
+
+    static native void closeCaller(long caller);
+
+    static native long serve(long publisher, String patterns) throws IOException;
+
+    /** The share belongs to this thread, and {@link #receiveRequest} uses it up. */
+    static native long shareServer(long server);
+
+    /** Returns 0 if there is none. */
+    static native long receiveRequest(long share, long timeoutNanos);
+
+    static native void closeServer(long server);
+
+    /** The caller's address and port, the length of the topic, the topic and the payload. */
+    static native byte[] readRequest(long request);
+
+    static native long timeLeftNanos(long request);
+
+    static native void reply(long request, byte[] payload);
+
+    static native void closeRequest(long request);
+
     static Map<String, Long> parseCounters(String text) {
         Map<String, Long> counters = new TreeMap<>();
         text.lines().map(line -> line.split(" ")).forEach(it -> counters.put(it[0], Long.parseUnsignedLong(it[1])));

@@ -107,6 +107,24 @@ public final class Publisher implements AutoCloseable {
     }
 
     /**
+     * {@return a server, which takes requests from {@linkplain Caller callers}} It has a native thread, and takes one of
+     * {@code unicast_ports}. It closes when this publisher does. That of a member takes requests only while the member is
+     * level with its source.
+     *
+     * @param patterns which topics it serves. They need not be declared
+     * @throws IOException if the sockets cannot be set up
+     */
+    public Server serve(String... patterns) throws IOException {
+        String joined = String.join(" ", List.of(patterns));
+        long address = handle.acquire();
+        try {
+            return new Server(Native.serve(address, joined));
+        } finally {
+            handle.release();
+        }
+    }
+
+    /**
      * {@return topics that form one stream, so that their messages keep their order against each other}
      *
      * @param stream the name by which losses are reported

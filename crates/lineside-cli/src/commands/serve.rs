@@ -1,0 +1,106 @@
+//! `lineside serve`
+
+use std::ffi::OsString;
+use std::io::{self, Seek, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::process::{Child, Command, ExitCode, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use lineside::{Config, Publisher, Request, Server};
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use super::publish::default_name;
+use super::request::read_whole;
+use crate::interrupt::Interrupt;
+use crate::say;
+use crate::state_output::harmless;
+
+#[derive(clap::Args)]
+#[command(
+    group = clap::ArgGroup::new("action").required(true),
+    after_help = "COMMAND is run for one request at a time, with the payload as its standard input, and REQUEST_TOPIC and \
+REQUEST_CALLER in its environment. What it prints is the reply. If it fails, or prints over 64 KiB, the caller is told that \
+the outcome is unknown. So to decline a request, print why and exit with 0.
+
+Examples:
+  lineside serve route.north --name interlocking -- ./set-route.sh
+  lineside serve 'route.*' --reply set"
+)]
+pub struct Arguments {
+    /// Topics, in which * stands for one token and a final > for one or more
+    #[arg(required = true, value_name = "PATTERN")]
+    patterns: Vec<String>,
+    /// The publisher's name [default: HOST-PID]
+    #[arg(long)]
+    name: Option<String>,
+    /// Print each request, and reply with this
+    #[arg(long, value_name = "TEXT", group = "action")]
+    reply: Option<OsString>,
+    /// Exit after so many requests
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// Run this for each request
+    #[arg(last = true, group = "action")]
+    command: Vec<OsString>,
+}
+
+pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+    arguments.patterns.iter().try_for_each(|it| lineside::check_pattern(it))?;
+    let too_long = arguments.reply.as_ref().is_some_and(|it| it.len() > lineside::MAX_REQUEST_BYTES);
+    ensure!(!too_long, "--reply is longer than the limit of {} bytes", lineside::MAX_REQUEST_BYTES);
+    let (name, interrupt) = (arguments.name.clone().map_or_else(default_name, Ok)?, Interrupt::watch()?);
+    // It publishes nothing, so its crash should cast doubt on as little as can be.
+    let scope = if config.scope.is_empty() { arguments.patterns.clone() } else { config.scope.clone() };
+    let publisher = Publisher::open(&Config { scope, ..config.clone() }, &name)?;
+    let patterns = arguments.patterns.join(" ");
+    let server = publisher.serve(&patterns)?;
+    say(format_args!("# serving {patterns} as {name}, until Ctrl-C"));
+    serve(&server, &arguments, &interrupt)?;
+    server.close();
+    publisher.close()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn serve(server: &Server, arguments: &Arguments, interrupt: &Interrupt) -> Result<()> {
+    let mut left = arguments.count.unwrap_or(u64::MAX);
+    while left > 0 && !interrupt.is_requested() {
+        let Some(request) = server.receive(Interrupt::CHECK_INTERVAL)? else { continue };
+        left -= 1;
+        if let Some(reply) = &arguments.reply {
+            writeln!(io::stdout(), "{} {}", request.topic(), harmless(request.payload()))?;
+            request.reply(reply.as_bytes())?;
+            continue;
+        }
+        let program = arguments.command[0].display();
+        let child = start(&arguments.command, &request).with_context(|| format!("cannot run {program}"))?;
+        match finish(child) {
+            Ok(reply) => request.reply(&reply)?,
+            Err(error) => {
+                say(format_args!("lineside: no reply to {} on {}: {error:#}", request.caller(), request.topic()))
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Its input is a file in memory, so that it may read as little of that as it likes, and write first.
+fn start(command: &[OsString], request: &Request) -> io::Result<Child> {
+    let mut input = std::fs::File::from(memfd_create("request", MemfdFlags::CLOEXEC)?);
+    input.write_all(request.payload())?;
+    input.rewind()?;
+    Command::new(&command[0])
+        .args(&command[1..])
+        .env("REQUEST_TOPIC", request.topic())
+        .env("REQUEST_CALLER", request.caller().to_string())
+        .stdin(input)
+        .stdout(Stdio::piped())
+        .spawn()
+}
+
+fn finish(mut child: Child) -> Result<Vec<u8>> {
+    let output = read_whole(child.stdout.take().expect("it is piped"));
+    let status = child.wait()?;
+    let output = output.context("the command's output")?;
+    ensure!(status.success(), "the command ended with {status}");
+    Ok(output)
+}
