@@ -10,12 +10,14 @@ const BUFFER_BYTES: usize = 256 << 10;
 /// With so many waiting for the disk, the writer waits too.
 const MOST_WAITING: usize = 4;
 
+type Writing = JoinHandle<io::Result<File>>;
+
 pub struct WriteBehind {
     /// What has not been handed to the thread yet.
     pub buffer: Vec<u8>,
     emptied: Receiver<Vec<u8>>,
     /// Absent once it has ended.
-    thread: Option<(SyncSender<Vec<u8>>, JoinHandle<io::Result<File>>)>,
+    thread: Option<(SyncSender<Vec<u8>>, Writing)>,
 }
 
 impl WriteBehind {
