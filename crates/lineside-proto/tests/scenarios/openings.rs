@@ -103,6 +103,23 @@ fn a_crowd_whose_first_hellos_are_slow_does_not_greet_every_publisher() {
 }
 
 #[test]
+fn two_chance_losses_do_not_pass_for_a_shared_one_before_the_crowd_has_reported() {
+    let mut bus = Bus::new();
+    let (desks, feeds) = (start_desks(&mut bus, DESKS), start_feeds(&mut bus));
+    bus.run(ms(1000));
+    let (first, resent) = (desks[0], bus.net.record(|it| it.is_repair() && it.is_multicast));
+    for pair in desks.chunks(2).take(40).map(<[Node]>::to_vec) {
+        bus.net.lose(move |it| matches!(it.body(), Body::Data(_)) && pair.contains(&it.to));
+        bus.publish(feeds[0], "t.0", 1);
+        bus.run(ms(110));
+        bus.net.heal();
+    }
+    desks.iter().for_each(|&desk| bus.assert_got_all(desk, feeds[0], "t.0"));
+    let multicast = resent.borrow().iter().filter(|it| it.to == first).count();
+    assert!(multicast <= 4, "{multicast} of 40 were resent to all");
+}
+
+#[test]
 fn publishers_that_all_restart_are_greeted_by_a_sample_and_lose_nothing() {
     let mut bus = Bus::new();
     let (desks, old) = (start_desks(&mut bus, DESKS), start_feeds(&mut bus));
