@@ -22,6 +22,11 @@ const BUSY: Tier = Tier { datagrams: 600, read_interval: Duration::from_micros(1
 /// Only if no publisher is in a hurry. Messages have then waited up to a millisecond for their packets to fill.
 const STEADY: Tier = Tier { datagrams: 80, read_interval: Duration::from_micros(200) };
 
+/// Publishers that take turns have made their messages wait to save CPU. A desk that naps anyway then does so for one part
+/// in so many of their round, and at most for the second.
+const PART_OF_ROUND: u32 = 3;
+const LONGEST_FOR_ROUND: Duration = Duration::from_millis(1);
+
 /// A machine is crowded when most wake-ups are this late. An idle core takes a tenth of that.
 const LATE: Duration = Duration::from_micros(500);
 
@@ -46,6 +51,8 @@ pub(crate) struct Load {
     sample_began: Instant,
     datagrams: usize,
     read_interval: Duration,
+    /// What the publishers' rounds allow for that.
+    for_round: Duration,
     next_read: Instant,
     crowding: Duration,
     buffer_lasts: Duration,
@@ -62,6 +69,7 @@ impl Load {
             sample_began: now,
             datagrams: 0,
             read_interval: Duration::ZERO,
+            for_round: Duration::ZERO,
             next_read: now,
             crowding: Duration::ZERO,
             buffer_lasts,
@@ -70,12 +78,18 @@ impl Load {
         }
     }
 
+    /// The publishers send in turns that are usually this far apart.
+    pub(crate) fn note_round(&mut self, round: Duration) {
+        self.for_round = (round / PART_OF_ROUND).min(LONGEST_FOR_ROUND).min(self.buffer_lasts / 4);
+    }
+
     pub(crate) fn note_read(&mut self, now: Instant, datagrams: usize, is_hurried: bool) {
         if now - self.sample_began >= SAMPLE {
             let tiers: &[Tier] = if is_hurried { &[BUSY] } else { &[BUSY, STEADY] };
             let is_recent = now - self.sample_began < 2 * SAMPLE;
             let tier = tiers.iter().find(|tier| is_recent && self.datagrams >= tier.datagrams);
-            self.read_interval = tier.map_or(Duration::ZERO, |tier| tier.read_interval);
+            let least = if is_hurried { Duration::ZERO } else { self.for_round };
+            self.read_interval = tier.map_or(Duration::ZERO, |tier| tier.read_interval.max(least));
             (self.sample_began, self.datagrams) = (now, 0);
         }
         self.datagrams += datagrams;
@@ -146,6 +160,21 @@ mod tests {
     fn naps_under_a_lighter_load_if_no_publisher_is_in_a_hurry() {
         let naps = [0, 2, 20].map(|datagrams| nap_after(datagrams, false));
         assert_eq!(naps, [Duration::ZERO, STEADY.read_interval, BUSY.read_interval]);
+    }
+
+    #[test]
+    fn a_busy_desk_naps_for_part_of_its_publishers_round_if_its_socket_has_room() {
+        let nap_us = |round_us, datagrams, is_hurried, buffer_bytes| {
+            let at = |read: u64| Instant::from_nanos(read * 100_000);
+            let mut load = Load::new(at(0), buffer_bytes);
+            load.note_round(Duration::from_micros(round_us));
+            (0..=300).for_each(|read| load.note_read(at(read), datagrams, is_hurried));
+            load.nap(at(300)).as_micros()
+        };
+        assert_eq!([0, 1500, 50_000].map(|round_us| nap_us(round_us, 2, false, 8 << 20)), [200, 500, 1000]);
+        assert_eq!(nap_us(3000, 0, false, 8 << 20), 0, "a quiet desk is woken by each datagram");
+        assert_eq!(nap_us(3000, 20, true, 8 << 20), 100, "a publisher is in a hurry");
+        assert_eq!(nap_us(3000, 20, false, 212_992), 425, "a stock socket is soon full");
     }
 
     #[test]

@@ -71,6 +71,7 @@ pub struct Subscriber {
     pub(super) awaited: Vec<Awaited>,
     pub(super) blackouts: Blackouts,
     pub(super) is_hurried: bool,
+    pub(super) usual_round: Duration,
     /// Events may wait for this long, or for their publishers' windows if those are longer.
     pub(super) window: Duration,
     /// Of updates that a watcher has made of events, and that wait in their place.
@@ -121,6 +122,7 @@ impl Subscriber {
             awaited: Vec::new(),
             blackouts: Blackouts::new(now),
             is_hurried: false,
+            usual_round: Duration::ZERO,
             window: settings.window,
             outside_bytes: 0,
             has_moved_on: false,

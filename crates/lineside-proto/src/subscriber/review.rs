@@ -75,6 +75,11 @@ impl Subscriber {
         self.is_hurried
     }
 
+    /// The time between the turns in which its publishers send, as a mean over its messages. It is zero if none takes turns.
+    pub fn usual_round(&self) -> Duration {
+        self.usual_round
+    }
+
     /// Whether the driver lets datagrams gather for milliseconds, since its machine is short of cores. Publishers learn
     /// of that with the next report, and send fewer probes if most of their subscribers do.
     pub fn note_naps(&mut self, naps: bool) {
@@ -202,6 +207,9 @@ impl Subscriber {
         let audience = awaited().map(RemoteEpoch::proven_audience).max().unwrap_or(0);
         self.desk.ration.share_among(audience, awaited().count() as u32);
         self.is_hurried = live().any(|feed| feed.live.is_hurried);
+        let rounds = live().map(|feed| (feed.streams().messages_per_second().max(0.0), feed.live.step.round()));
+        let (rate, sum) = rounds.fold((0.0, 0.0), |all, (rate, it)| (all.0 + rate, all.1 + rate * it.as_secs_f64()));
+        self.usual_round = Duration::try_from_secs_f64(sum / rate).unwrap_or_default();
         let counters = &mut self.desk.counters;
         counters.backlog_messages = live().map(|feed| feed.recovery.backlog).fold(0, u64::saturating_add);
         counters.publishers = live().count() as u64;

@@ -57,7 +57,7 @@ pub(in crate::subscriber) struct LiveReception {
     /// Its last heartbeat waited in a long queue before it reached the socket.
     pub(super) came_late: bool,
     /// How long its packets wait to fill, and when the last rise in that has had time to drain the queues.
-    step: LingerStep,
+    pub step: LingerStep,
     step_shows_at: Instant,
     /// Nothing but short waits speaks of a full path, as of the last review.
     is_mild: bool,
