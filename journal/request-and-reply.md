@@ -42,10 +42,12 @@ Each rule was seen to fire on a spoilt build, in the 400 worlds that the tests r
 | A session follows any address; or a hello is not padded | `NoAmplifier` |
 | A session's id is used again | **None.** It needs a cut of over 10 s within one call, so `a_request_that_outlives_its_session_is_not_handed_over_again` scripts that |
 
+`lineside-callers faults` holds real processes to the same rules, but for those about amplifying, who is asked and answering by the deadline. Four runs of 150 kills, pauses and cuts, with and without a key and a second LAN, broke none.
+
 Two faults were found, both in the choice of server:
 
 - In 21 of the first 10,000 worlds a calm call had the wrong answer by the rule for who is asked. In those that were traced, on a path of 80 ms, a rival that had never been greeted needed two round trips and was given time for one. Its first answer now restarts the wait.
-- On real processes, 7 of 33,000 calls were refused as ambiguous, though no two servers of one name ever ran together. An answer that is read late can make a dead server look alive beside its successor. Two servers are now rivals only if each has answered something that was sent after the other was first heard.
+- On real processes, 7 of 33,000 calls were refused as ambiguous, though no two servers of one name ever ran together. The first guess was that an answer which is read late makes a dead server look alive beside its successor. It can, so two servers are now rivals only if each has answered something that was sent after the other was first heard. But the rate only fell to 125 in 950,000. The rest were short calls whose time ran out while that was still in doubt, and which now say `no_server`.
 
 ## Speed
 
@@ -81,11 +83,11 @@ One caller and one server in the same language, on the loopback interface, with 
 
 | | 100 bytes, 2,000 calls | 64 KiB, 200 calls |
 |---|---|---|
-| C | 0.25, 0.42 | 0.95, 1.4 |
-| Python | 0.27, 0.51 | 0.96, 1.8 |
-| Python's asyncio, as the caller | 0.31, 0.66 | 1.1, 1.9 |
-| Java | 0.23, 0.55 | 1.3, 2.2 |
-| `lineside request`, one run | 263, of which 250 is a new caller's listening | |
+| C | 0.23, 0.43 | 0.95, 1.3 |
+| Python | 0.26, 0.50 | 1.1, 1.6 |
+| Python's asyncio, as the caller | 0.33, 0.69 | 1.2, 3.6 |
+| Java | 0.27, 0.63 | 1.3, 2.2 |
+| `lineside request`, one run | 264, of which 250 is a new caller's listening | |
 
 ## What is left
 

@@ -129,6 +129,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     drop(processes);
     let verdict = check(&scene.record()?);
     println!("{:?}", verdict.answers);
+    ensure!(!verdict.answers.contains_key("ambiguous"), "a dead member was taken for its successor's rival");
     ensure!(
         verdict.violations.is_empty(),
         "{:?}; the records are in {}",

@@ -125,11 +125,7 @@ impl Directory {
             let lives = || ready.iter().filter_map(|(_, it)| it.lived);
             let since = lives().map(|it| it.0).fold(called_at, Instant::max);
             let are_all_alive = lives().all(|it| it.1 >= since);
-            return if are_all_alive {
-                Choice::Refuse(Reason::Ambiguous)
-            } else {
-                Choice::Wait(look_at, Reason::Ambiguous)
-            };
+            return if are_all_alive { Choice::Refuse(Reason::Ambiguous) } else { Choice::Wait(look_at, reason) };
         }
         match last_asked_at.map(|at| at + RIVAL_PATIENCE + first.round_trip.timeout()) {
             Some(until) if now < until => Choice::Wait(look_at.min(until), reason),
