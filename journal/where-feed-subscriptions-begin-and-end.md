@@ -52,6 +52,7 @@ It may be dead, or cut off with the very numbers that the other has missed. Wait
 The desk now waits, and gives an open notice after the 200 ms at which it used to give up. It does not wait for numbers that have left another member's window, nor for the end of a run once the next has begun. Watchers and `max_age` never wait.
 
 **A wrong guess:** waiting with no notice, and for any gap. Two tests showed that a desk then says nothing for a window, and waits for what no member can have.
+The first version also gave a gap up at the very moment that the member returned, if another packet came before its first heartbeat. Only real processes showed that (`drive.py` 9003, with `overlap=1`).
 
 ## `Behind` as a run begins
 
@@ -68,5 +69,8 @@ A member that replays an hour-old backlog sends the same datagrams, and calling 
 ## What was not traced
 
 The seeds of the seven worlds that failed on f3085504 were not written down, and finding them again takes 80 minutes of a core. Seed 1,649 of the search with one member well passes on f3085504, af287a29 and 17fcd608.
+
+After the fixes, 5,500 fresh worlds ran on two builds: 1,500 of the old kind, 3,000 with changing subscriptions and 1,000 with one member well. Seven broke `Unasked`, all by the known issue of rights, and none broke another rule.
+The pure merge passed 20,000 more. The target of 100,000 over the protocol is not met.
 
 A world costs 0.4 s of a core, and its profile is flat: no function has 3%, and the judge has about 3% in all. The rest is the protocol, polled each millisecond for half a minute. So it was not made cheaper.

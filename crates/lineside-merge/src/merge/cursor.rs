@@ -35,7 +35,7 @@ pub(super) struct Deadlines {
     pub within_window: Option<Position>,
     /// For a reader of keys: a gap waits for a member only if that has been heard since this time, and is at work on it.
     pub impatient_since: Option<Duration>,
-    /// A member of the present run has left the merge, but may only be cut off.
+    /// A member of the present run has been unheard for a window, and may only be cut off.
     pub has_absentee: bool,
 }
 
@@ -69,7 +69,7 @@ impl Cursor {
         held_after: Option<Position>,
         deadlines: &Deadlines,
     ) -> Option<Gap> {
-        let is_heard = |member: &&Member| member.sent_at.is_some_and(|at| deadlines.now < at + deadlines.window);
+        let is_heard = |member: &&Member| member.is_heard(deadlines.now, deadlines.window);
         let offer = |member: &Member| member.offer(progress(member)?, self.at);
         let through = members
             .iter()

@@ -55,6 +55,10 @@ impl Member {
         Position::new(self.run, number)
     }
 
+    pub fn is_heard(&self, now: Duration, window: Duration) -> bool {
+        self.sent_at.is_some_and(|at| now < at + window)
+    }
+
     pub fn speaks_for_feed(&self) -> bool {
         self.rights == Rights::WholeFeed
     }

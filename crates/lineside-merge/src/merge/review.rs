@@ -61,7 +61,12 @@ impl Merge {
 
     fn advance(&mut self, deadlines: &Deadlines, sink: &mut impl Sink) {
         let (members, run) = (&self.members, self.delivery.run);
-        let has_absentee = self.absent_runs.contains(&run) && deadlines.impatient_since.is_none();
+        // One that has just come back is in the merge before its first new pledge.
+        let unheard = members
+            .iter()
+            .filter(|it| it.sent_at.is_some() && !it.pledge.is_closed && !it.is_heard(deadlines.now, deadlines.window));
+        let has_absentee = deadlines.impatient_since.is_none()
+            && unheard.map(|it| &it.run).chain(&self.absent_runs).any(|&it| it == run);
         let deadlines = &Deadlines { has_absentee, ..*deadlines };
         for topic in self.topics.iter_mut().filter(|it| it.is_wanted && it.cursor.at.run == run) {
             topic.advance(members, &mut self.delivery, sink);

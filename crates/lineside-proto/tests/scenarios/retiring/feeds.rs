@@ -649,3 +649,24 @@ fn a_later_subscription_does_not_make_an_earlier_one_that_has_yet_to_start_pass_
         take_events(&mut bus, desk, |event| assert!(!matches!(event, Event::Current(it) if it.topic == "t")));
     }
 }
+
+#[test]
+fn a_gap_still_waits_for_such_a_member_when_it_is_heard_before_its_heartbeats_are() {
+    let (mut bus, [a, b], desk) = feed();
+    bus.net.cut(b);
+    bus.run(ms(15_000));
+    publish(&mut bus, b, "t", &[2, 3], false);
+    publish(&mut bus, a, "t", &[3], false);
+    bus.run(ms(3000));
+    bus.net.heal();
+    bus.net.lose(move |it| it.from == b && matches!(it.body(), Body::Heartbeat(_) | Body::Greeting(_)));
+    for number in 4..=60 {
+        publish(&mut bus, b, "t", &[number], false);
+        bus.run(ms(100));
+    }
+    bus.net.heal();
+    bus.run(ms(1000));
+    let story = messages_and_notices(&mut bus, desk);
+    assert_eq!(story[..2], ["t 1:2.. Overdue", "> 1:2.. Overdue"]);
+    assert_eq!(story[2..], Vec::from_iter((2..=60).map(|number| format!("t 1:{number}"))));
+}
