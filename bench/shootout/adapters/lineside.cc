@@ -32,11 +32,29 @@ int open_publisher(const so_config *c) {
     return 0;
 }
 
-int publish(uint32_t topic, const void *data, size_t size) {
-    return lineside_publish(publisher, topic_ids[topic], data, size, nullptr);
+// Messages gather here until the end of a tick, as they do in the adapters that pack them.
+const bool uses_batches = tune("BATCH", 1);
+lineside_outgoing batch[64];
+char batch_bytes[32 << 10];
+size_t batch_count, batch_used;
+
+void publish_batch() {
+    OK(lineside_publish_batch(publisher, batch, batch_count, nullptr));
+    batch_count = batch_used = 0;
 }
 
-void flush(uint64_t) { OK(lineside_flush(publisher)); }
+int publish(uint32_t topic, const void *data, size_t size) {
+    if (!uses_batches) return lineside_publish(publisher, topic_ids[topic], data, size, nullptr);
+    if (batch_count == std::size(batch) || batch_used + size > sizeof batch_bytes) publish_batch();
+    batch[batch_count++] = {topic_ids[topic], memcpy(batch_bytes + batch_used, data, size), size};
+    batch_used += size;
+    return 0;
+}
+
+void flush(uint64_t) {
+    publish_batch();
+    OK(lineside_flush(publisher));
+}
 
 int open_subscriber(const so_config *c, const so_sink *s) {
     sink = *s;
