@@ -196,7 +196,8 @@ impl Publisher {
                 if !withdrawals.is_empty() {
                     self.replies.push(now, from, Reply::Snapshots(withdrawals));
                 }
-                let (mut fetch, most) = self.roster.restrict(now, from, fetch);
+                let is_link_full = self.lanes.playhead.pacer.is_paced_by_link(now);
+                let (mut fetch, most) = self.roster.restrict(now, from, fetch, is_link_full);
                 fetch.can_share &= self.quiet_start.is_none();
                 if self.settings.is_routed() {
                     let price = mapping::tree_bytes(now - self.born_at, self.map.group_range.publishers());

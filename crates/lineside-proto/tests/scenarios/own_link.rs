@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use lineside_proto::Purpose;
 use lineside_proto::lans::Reach;
+use lineside_proto::wire::{Body, Fetch, Hello, Packet};
 
 use crate::harness::Told::Silent;
-use crate::harness::{Bus, Node, ms};
+use crate::harness::siege::plain_fetch;
+use crate::harness::{Bus, Datagram, Node, ms};
 
 /// Keeps 2,000 messages waiting, as back-pressure would, and so for this long.
 fn flood(bus: &mut Bus, feed: Node, time: Duration) {
@@ -21,7 +24,7 @@ fn flood(bus: &mut Bus, feed: Node, time: Duration) {
 fn a_publisher_that_begins_to_fill_a_slow_link_repairs_a_loss_within_half_a_second() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.narrow_own_link(feed, 200);
-    bus.net.lose_next(1, lineside_proto::Purpose::Data);
+    bus.net.lose_next(1, Purpose::Data);
     flood(&mut bus, feed, ms(500));
     assert!(bus.subscriber(desk).0.counters().messages_delivered > 20, "{:?}", bus.story(desk));
 }
@@ -135,7 +138,7 @@ fn a_paused_desk_does_not_keep_what_a_dead_lan_lost_behind_the_rest_of_a_flood()
     bus.narrow_own_link(feed, 1000);
     bus.publisher(feed).0.note_reach([Reach::Nobody, Reach::Sole]);
     bus.run(ms(1000));
-    let new = bus.net.record(|it| it.purpose == lineside_proto::Purpose::Data);
+    let new = bus.net.record(|it| it.purpose == Purpose::Data);
     bus.run(ms(1000));
     assert!(new.borrow().len() < 100, "{} new packets went first", new.borrow().len());
 }
@@ -224,5 +227,30 @@ fn a_feed_in_batches_does_not_starve_a_desk_whose_copies_fit_the_link() {
             assert!(!bus.story(it).contains(&Silent(feed)), "silent in {tick:?}");
             bus.assert_got_all(it, feed, "a");
         }
+    }
+}
+
+/// The desk takes the link's queue for a full path. Without copies it had to fetch the whole feed through that queue.
+#[test]
+fn a_desk_that_says_it_is_congested_keeps_its_copies_only_if_the_publishers_own_link_is_full() {
+    for is_own_link in [true, false] {
+        let (mut bus, feed, desk) = Bus::pair();
+        let requests = bus.net.record(move |it| it.from != desk && matches!(it.body(), Body::Hello(_)));
+        let other = start_desks_with_peers(&mut bus, (feed, desk), 1)[0];
+        bus.narrow_own_link(feed, if is_own_link { 2000 } else { 1_000_000 });
+        (0..3600).for_each(|_| _ = bus.try_publish(feed, "a", 256).unwrap());
+        let hello = requests.borrow().last().unwrap().clone();
+        let Packet { epoch, body: Body::Hello(Hello { token, .. }) } = Packet::parse(&hello.bytes).unwrap() else {
+            panic!()
+        };
+        bus.run(ms(10));
+        let (fetch, mut buffer) = (Fetch { is_congested: true, ..plain_fetch(token, bus.now()) }, [0; 100]);
+        let len = Body::Fetch(fetch).start(epoch, &mut buffer).finish();
+        bus.net.inject(bus.now(), Datagram { purpose: Purpose::Fetch, bytes: buffer[..len].into(), ..hello });
+        bus.run(ms(100));
+        (0..100).for_each(|_| _ = bus.try_publish(feed, "a", 256).unwrap());
+        let copies = bus.net.record(move |it| it.to == other && matches!(it.body(), Body::Data(_)));
+        bus.run(ms(150));
+        assert_eq!(!copies.borrow().is_empty(), is_own_link);
     }
 }
