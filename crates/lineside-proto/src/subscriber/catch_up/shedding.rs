@@ -29,8 +29,7 @@ pub struct Plight {
     /// Of the oldest message that the epoch's streams lack.
     pub lag: Duration,
     pub window: Duration,
-    /// The desk's counts of the messages that it has lost, and of the records that it had no room to hold.
-    pub lost: u64,
+    /// The desk's count of the records that it had no room to hold.
     pub unheld: u64,
     pub is_off_lanes: bool,
 }
@@ -38,7 +37,8 @@ pub struct Plight {
 /// For one epoch.
 #[derive(Debug, Default)]
 pub struct Shedding {
-    lost: u64,
+    /// How many of its messages had expired, if it was at the window's edge in the last step.
+    expired: Option<u64>,
     unheld: u64,
     /// Until when it counts as losing at the edge, and as adding live data to its debt.
     loses_until: Instant,
@@ -49,10 +49,12 @@ pub struct Shedding {
 }
 
 impl Shedding {
-    /// Says whether to give up the debt now.
-    pub fn review(&mut self, now: Instant, Plight { lag, window, lost, unheld, is_off_lanes }: Plight) -> bool {
+    /// Says whether to give up the debt now. Only the epoch's own losses count, and only those at the window's edge.
+    pub fn review(&mut self, now: Instant, plight: Plight, count_expired: impl FnOnce() -> u64) -> bool {
+        let Plight { lag, window, unheld, is_off_lanes } = plight;
         let pause = window.mul_f64(LONGEST_PAUSE);
-        if std::mem::replace(&mut self.lost, lost) < lost && lag > window.mul_f64(EDGE) {
+        let expired = (lag > window.mul_f64(EDGE)).then(count_expired);
+        if std::mem::replace(&mut self.expired, expired).is_some_and(|before| expired > Some(before)) {
             self.loses_until = now + pause;
         }
         if std::mem::replace(&mut self.unheld, unheld) < unheld || is_off_lanes {
@@ -81,8 +83,8 @@ mod tests {
         let mut shedding = Shedding::default();
         (1..=60).find(|&second| {
             let (lost, unheld) = (second.min(losing_s), second.min(dropping_s));
-            let plight = Plight { lag: WINDOW, window: WINDOW, lost, unheld, is_off_lanes: false };
-            shedding.review(Instant::default() + ms(1000 * second), plight)
+            let plight = Plight { lag: WINDOW, window: WINDOW, unheld, is_off_lanes: false };
+            shedding.review(Instant::default() + ms(1000 * second), plight, || lost)
         })
     }
 

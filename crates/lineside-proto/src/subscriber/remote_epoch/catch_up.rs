@@ -137,10 +137,9 @@ impl RemoteEpoch {
         // A member's feed may come from another member, and a silent publisher has nothing newer.
         let may_shed = self.recovery.catch_up.has_large_debt && !self.liveness.is_silent() && !self.survey.is_merged;
         let lag = if may_shed { self.streams.lag_of_backlogs(self.contact.uptime_at(now)) } else { Duration::ZERO };
-        let (lost, unheld) = (desk.counters.messages_lost, desk.counters.records_unheld);
-        let plight =
-            Plight { lag, window: self.liveness.window(), lost, unheld, is_off_lanes: desk.swamp.keeps_off_lanes() };
-        if self.recovery.shedding.review(now, plight) {
+        let (window, unheld) = (self.liveness.window(), desk.counters.records_unheld);
+        let plight = Plight { lag, window, unheld, is_off_lanes: desk.swamp.keeps_off_lanes() };
+        if self.recovery.shedding.review(now, plight, || self.streams.count_expired()) {
             self.streams.shed_backlogs(&mut desk.sink());
             desk.swamp.note_shedding(now);
             self.recovery.catch_up.hurry(now);

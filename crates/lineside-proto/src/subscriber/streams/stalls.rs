@@ -99,6 +99,11 @@ impl Streams {
         uptime.saturating_sub(streams.map(|it| it.progress.owed_from(it.next().seq).uptime()).min().unwrap_or(uptime))
     }
 
+    /// How many messages its streams have ever lost at the window's edge.
+    pub fn count_expired(&self) -> u64 {
+        self.all().iter().map(|it| it.expired).fold(0, u64::saturating_add)
+    }
+
     /// Gives up all that they lack, and delivers what they hold.
     pub fn shed_backlogs(&mut self, sink: &mut Sink<'_>) {
         for id in Vec::from_iter(self.with_backlogs()) {

@@ -74,6 +74,8 @@ pub struct Stream {
     pub(super) rewind: Option<Box<Rewind>>,
     /// The first message that was in the window at the latest heartbeat.
     pub(super) oldest: u64,
+    /// How many of its messages have left the window before they came.
+    pub expired: u64,
     /// That heartbeat's time, and the last message that it listed.
     pub(super) listed: (Stamp, u64),
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
@@ -115,6 +117,7 @@ impl Stream {
             skips: Skips::default(),
             rewind: None,
             oldest: 1,
+            expired: 0,
             listed: (Stamp(0), 0),
             next: start,
             known: start,
