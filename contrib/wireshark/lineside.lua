@@ -24,7 +24,7 @@ local layouts = {
     Parity = { "lane Lane", "span number", "row number", "symbol rest" },
     Nak = {
         "token tag", "group number", "echo time", "is_repeat flag", "can_decode flag", "is_of_outage flag",
-        "is_scout flag", "is_clear flag", "missing *number",
+        "is_scout flag", "is_clear flag", "answer_time time", "missing *number",
     },
 
     StreamState = { "newest number", "repairable number", "route number", "next_route ?number", "shadow_group number" },

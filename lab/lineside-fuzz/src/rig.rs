@@ -191,6 +191,7 @@ impl Rig {
                 is_of_outage: false,
                 is_scout: false,
                 is_clear: false,
+                answer_time: Duration::ZERO,
                 missing: List::default(),
             };
             let mut request = [0; 64];

@@ -56,3 +56,24 @@ fn a_slow_publisher_sends_parity_before_naks_fill_its_core() {
     let sent = |purpose| costs.publishers.outgoing.of(purpose).packets;
     assert!((1..sent(Purpose::Data) / 4).contains(&sent(Purpose::Parity)), "{costs}");
 }
+
+/// Two desks lose each packet on average, so resending took twice as many packets as the data.
+#[test]
+fn where_answers_are_slow_a_crowds_losses_are_mended_by_parity() {
+    let text = r#"
+        duration_s = 3
+        warmup_s = 1
+        network = { delay_us = 1000 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 6000 }]
+        desks = [{ name = "dispatch", count = 200, racks = [1, 5], topics = 8 }]
+        fault = [
+            { kind = "link", on = "desks", dir = "both", loss = 0.01, stall = 0.2, stall_ms = 3 },
+            { kind = "link", on = "racks", dir = "both", stall = 0.3, stall_ms = 8 },
+        ]
+    "#;
+    let (report, costs) = run(text, Conditions::default());
+    let [data, parity, repairs] =
+        [Purpose::Data, Purpose::Parity, Purpose::Repair].map(|it| costs.publishers.outgoing.of(it).packets);
+    assert!(parity < data / 8 && repairs < data * 2 / 3, "{costs}");
+    assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
+}

@@ -259,9 +259,6 @@ impl LiveReception {
             }
         }
         let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
-        if let Body::Data(data) = body {
-            self.backoff.for_parity = data.patience.min(CAUTIOUS_BACKOFF);
-        }
         let Desk { ring, rng, counters, controller, place, .. } = desk;
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
         let gap_end = header.number + u64::from(!matches!(body, Body::Data(_) | Body::Resend(_)));
