@@ -37,8 +37,9 @@ pub struct Plight {
 /// For one epoch.
 #[derive(Debug, Default)]
 pub struct Shedding {
-    /// How many of its messages had expired, if it was at the window's edge in the last step.
-    expired: Option<u64>,
+    /// How many of its messages had expired by the last step. They are counted only while it is at the window's edge.
+    expired: u64,
+    was_off_edge: bool,
     unheld: u64,
     /// Until when it counts as losing at the edge, and as adding live data to its debt.
     loses_until: Instant,
@@ -53,8 +54,9 @@ impl Shedding {
     pub fn review(&mut self, now: Instant, plight: Plight, count_expired: impl FnOnce() -> u64) -> bool {
         let Plight { lag, window, unheld, is_off_lanes } = plight;
         let pause = window.mul_f64(LONGEST_PAUSE);
-        let expired = (lag > window.mul_f64(EDGE)).then(count_expired);
-        if std::mem::replace(&mut self.expired, expired).is_some_and(|before| expired > Some(before)) {
+        let is_at_edge = lag > window.mul_f64(EDGE);
+        let was_off_edge = std::mem::replace(&mut self.was_off_edge, !is_at_edge);
+        if is_at_edge && std::mem::replace(&mut self.expired, count_expired()) < self.expired && !was_off_edge {
             self.loses_until = now + pause;
         }
         if std::mem::replace(&mut self.unheld, unheld) < unheld || is_off_lanes {
@@ -92,5 +94,16 @@ mod tests {
     fn a_debt_is_given_up_only_after_a_window_of_both_losing_and_dropping_live_data() {
         assert_eq!(gives_up_at(60, 60), Some(12));
         assert_eq!([(10, 60), (60, 0), (0, 60)].map(|(losing, dropping)| gives_up_at(losing, dropping)), [None; 3]);
+    }
+
+    #[test]
+    fn what_expired_before_it_came_near_the_edge_does_not_start_that_window() {
+        let mut shedding = Shedding::default();
+        let gives_up_at = (1..=60).find(|&second| {
+            let plight =
+                Plight { lag: ms(1000 * second).min(WINDOW), window: WINDOW, unheld: second, is_off_lanes: false };
+            shedding.review(Instant::default() + ms(1000 * second), plight, || 5 + second.saturating_sub(11))
+        });
+        assert_eq!(gives_up_at, Some(23));
     }
 }
