@@ -122,6 +122,11 @@ typedef struct lineside_caller lineside_caller;
 typedef struct lineside_config lineside_config;
 
 /**
+ * A subscriber that can stop, and go on later from where it was. It is for one thread at a time.
+ */
+typedef struct lineside_durable_subscriber lineside_durable_subscriber;
+
+/**
  * The present state of the topics that it watches, kept up by a thread of its own. Threads and handlers may share it.
  */
 typedef struct lineside_map lineside_map;
@@ -213,6 +218,29 @@ typedef struct lineside_event {
      */
     struct lineside_text host;
 } lineside_event;
+
+/**
+ * How far a publisher's history has got. A plain publisher's positions count the messages, changes and retirements of
+ * its epoch, from 1. A member's are its numbers.
+ */
+typedef struct lineside_history_progress {
+    /**
+     * The position of the last that was published.
+     */
+    uint64_t published;
+    /**
+     * Everything up to this position survives a loss of power. It never passes one that was dropped.
+     */
+    uint64_t on_disk;
+    /**
+     * How many positions are waiting for the disk.
+     */
+    uint64_t waiting;
+    /**
+     * How many have been dropped from the history, because the disk was too slow or full for too long.
+     */
+    uint64_t dropped;
+} lineside_history_progress;
 
 /**
  * How far a watch can be trusted at this moment.
@@ -690,6 +718,60 @@ uint64_t lineside_age_ns(const struct lineside_event *event);
  * A kind of event in words, such as "behind". The string is never NULL, and lasts for ever.
  */
 const char *lineside_kind_name(lineside_event_kind kind);
+
+/**
+ * For a publisher with a `history_dir`: waits up to `timeout_ns` until all that it has published is on disk, and says
+ * how far that has got. With a timeout of 0 it only looks.
+ */
+enum lineside_status lineside_sync_history(const struct lineside_publisher *publisher,
+                                           int64_t timeout_ns,
+                                           struct lineside_history_progress *progress);
+
+/**
+ * Subscribes to `pattern_count` patterns, from a place in the past. Each message after that comes once and in order, out
+ * of the publishers' histories and then live, or is named in a LINESIDE_LOSS. The place is the first of these:
+ *
+ * - the bookmark in `bookmark_file`, unless that is NULL or does not exist;
+ * - `bookmark`, as lineside_durable_bookmark() gave it, unless that is NULL;
+ * - `since_ns`, in nanoseconds since 1970, unless that is 0;
+ * - now.
+ *
+ * A `bookmark_file` is written at once. A bookmark must be of the same patterns. A NULL `config` stands for
+ * lineside_config_load(NULL, ...).
+ */
+enum lineside_status lineside_durable_open(const struct lineside_config *config,
+                                           const char *const *patterns,
+                                           size_t pattern_count,
+                                           const char *bookmark_file,
+                                           const char *bookmark,
+                                           uint64_t since_ns,
+                                           struct lineside_durable_subscriber **subscriber);
+
+/**
+ * What lineside_durable_next() calls. Use it directly only from another language, with the size of your own lineside_event.
+ */
+enum lineside_status lineside_durable_next_sized(struct lineside_durable_subscriber *subscriber,
+                                                 struct lineside_event *event,
+                                                 size_t event_size,
+                                                 int64_t timeout_ns,
+                                                 size_t *count);
+
+/**
+ * Gives the place just after the last event, as one line of text. Store it together with whatever the events have changed,
+ * and each message then takes effect exactly once. It lasts until this is next called, or the subscriber is closed.
+ */
+enum lineside_status lineside_durable_bookmark(struct lineside_durable_subscriber *subscriber,
+                                               const char **bookmark);
+
+/**
+ * Replaces the bookmark in `bookmark_file`, and waits for the disk. After a crash, the events since the last call come again.
+ */
+enum lineside_status lineside_durable_save(const struct lineside_durable_subscriber *subscriber);
+
+/**
+ * Leaves the bus and releases the subscriber. It saves nothing. NULL is allowed.
+ */
+void lineside_durable_close(struct lineside_durable_subscriber *subscriber);
 
 /**
  * Joins the bus, and starts the thread. A NULL `config` stands for lineside_config_load(NULL, ...).
@@ -1263,6 +1345,15 @@ void lineside_watcher_close(struct lineside_watcher *watcher);
 static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lineside_event *events, size_t capacity,
                                             int64_t timeout_ns, size_t *count) {
     return lineside_poll_sized(subscriber, events, sizeof *events, UINT32_MAX, capacity, timeout_ns, count);
+}
+
+/**
+ * Stores a durable subscriber's next event, or waits up to `timeout_ns` for it (for ever, if that is negative). `count` is
+ * then 1, or 0 if the time ran out or a signal arrived. What the event points to lasts until the next such call.
+ */
+static inline lineside_status lineside_durable_next(lineside_durable_subscriber *subscriber, lineside_event *event,
+                                                    int64_t timeout_ns, size_t *count) {
+    return lineside_durable_next_sized(subscriber, event, sizeof *event, timeout_ns, count);
 }
 
 /**

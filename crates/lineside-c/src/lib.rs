@@ -7,6 +7,7 @@ mod arguments;
 mod config;
 mod counters;
 mod event;
+mod history;
 mod map;
 mod member;
 mod publisher;

@@ -55,7 +55,7 @@ impl From<Error> for Failure {
             Error::Protocol(ProtocolError::StateFull { .. }) => Status::LINESIDE_STATE_FULL,
             Error::Protocol(ProtocolError::BadSetting { .. }) => Status::LINESIDE_BAD_SETTING,
             Error::Busy => Status::LINESIDE_BUSY,
-            Error::Protocol(_) => Status::LINESIDE_BAD_ARGUMENT,
+            Error::Protocol(_) | Error::BadBookmark { .. } => Status::LINESIDE_BAD_ARGUMENT,
             Error::Io { .. } | Error::CannotSend { .. } | Error::Closed { .. } | Error::Forked => {
                 Status::LINESIDE_SYSTEM_ERROR
             }

@@ -41,6 +41,8 @@ static lineside_event next_event(lineside_subscriber *subscriber) {
     }
 }
 
+#include "history.h"
+
 static void null_handles_are_refused(void) {
     lineside_publisher *publisher;
     lineside_event event;
@@ -636,6 +638,7 @@ int main(void) {
     a_publisher_refuses_a_topic_outside_its_scope();
     a_stray_publisher_is_left_out_or_disputed();
     members_are_merged_with_notices_of_their_differences_and_spares();
+    a_durable_subscriber_goes_on_from_its_bookmark();
     a_refused_topic_and_a_message_over_max_age_are_notices();
     a_close_gives_the_desks_receipt();
     a_request_gets_each_kind_of_answer();

@@ -1,11 +1,13 @@
-//! The options by which `pub` and `put` promise signs of life, or are members of a feed.
+//! The options by which `pub` and `put` promise signs of life, are members of a feed, or keep a history.
 
 use std::cell::Cell;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, Role};
 
+use crate::commands::default_name;
 use crate::lines::Line;
 
 #[derive(clap::Args)]
@@ -24,6 +26,9 @@ pub struct RoleOptions {
     /// with its input in that time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     alive_within: Option<Duration>,
+    /// Keep a history in this folder, for desks that resume. The settings history_age and history_bytes bound it
+    #[arg(long, value_name = "FOLDER", requires = "name")]
+    history: Option<PathBuf>,
     #[arg(skip)]
     is_source_gone: Cell<bool>,
 }
@@ -32,7 +37,13 @@ impl RoleOptions {
     /// For a publisher of one topic. Unless the settings give a scope, that topic is its scope.
     pub fn open(&self, config: &Config, name: &str, topic: &str) -> Result<Publisher> {
         let scope = if config.scope.is_empty() { vec![topic.to_owned()] } else { config.scope.clone() };
-        let config = &Config { scope, ..config.clone() };
+        // A default name is never used again, so nothing would read its history or delete it.
+        let history_dir = self
+            .history
+            .clone()
+            .or(config.history_dir.clone())
+            .filter(|_| default_name().ok().as_deref() != Some(name));
+        let config = &Config { scope, history_dir, ..config.clone() };
         let publisher =
             Publisher::open_as(config, name, Role::new(self.member.as_deref(), self.run, self.alive_within)?)?;
         self.after.map_or(Ok(()), |number| publisher.resume_after(number))?;

@@ -124,6 +124,12 @@ impl Keyring {
         self.sealing_key().id
     }
 
+    /// A secret for some other use from each key, that of the sealing key first. No label may be used for two things.
+    pub fn derive(&self, label: &[u8]) -> Vec<[u8; 32]> {
+        let (before, from) = self.keys.split_at(self.sealing);
+        from.iter().chain(before).map(|key| expand(&key.secret, label)).collect()
+    }
+
     /// Step one: adds a fresh key that opens but does not yet seal.
     pub fn add(&mut self) -> Result<(), KeyError> {
         self.push(Key::generate())
@@ -182,13 +188,18 @@ impl Key {
     }
 
     fn new(secret: Zeroizing<[u8; 32]>) -> Self {
-        let mut name = [0; 32];
-        Prk::new_less_safe(HKDF_SHA256, &*secret)
-            .expand(&[b"lineside 1 key id"], HKDF_SHA256)
-            .and_then(|output| output.fill(&mut name))
-            .expect("HKDF can give 32 bytes");
+        let name = expand(&secret, b"lineside 1 key id");
         Self { id: KeyId([name[0], name[1], name[2]]), secret }
     }
+}
+
+fn expand(secret: &[u8; 32], label: &[u8]) -> [u8; 32] {
+    let mut output = [0; 32];
+    Prk::new_less_safe(HKDF_SHA256, secret)
+        .expand(&[label], HKDF_SHA256)
+        .and_then(|it| it.fill(&mut output))
+        .expect("HKDF can give 32 bytes");
+    output
 }
 
 impl fmt::Debug for Key {

@@ -47,6 +47,12 @@ pub enum Error {
         /// What is wrong with it.
         problem: String,
     },
+    /// A bookmark, or the time to begin at, cannot be used.
+    #[error("{problem}")]
+    BadBookmark {
+        /// Why not.
+        problem: String,
+    },
     /// No network interface fits the `interface` setting.
     #[error("{problem}; set `interface` to one of: {}", available.join(", "))]
     NoInterface {
@@ -90,6 +96,12 @@ pub enum Error {
         /// What the kernel said.
         cause: io::Error,
     },
+}
+
+impl From<crate::BadBookmark> for Error {
+    fn from(error: crate::BadBookmark) -> Self {
+        Self::BadBookmark { problem: error.to_string() }
+    }
 }
 
 impl Error {

@@ -10,6 +10,7 @@ are events. Warnings, such as a socket buffer that is too small, go to standard 
 """
 
 from . import _native
+from ._history import DurableSubscriber, HistoryProgress
 from ._native import MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES, Request
 from ._publisher import Publisher, Receipt, StateFullError, WindowFullError
 from ._request import Answer, Caller, NotDelivered, Reply, Server, Unknown
@@ -79,12 +80,14 @@ __all__ = [
     "Deaf",
     "Delete",
     "Disagreement",
+    "DurableSubscriber",
     "Entry",
     "Epoch",
     "Event",
     "Fresh",
     "Freshness",
     "Hearing",
+    "HistoryProgress",
     "InStep",
     "LanDown",
     "LanUp",

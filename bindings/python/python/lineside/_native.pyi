@@ -16,6 +16,7 @@ __all__ = [
     "VERSION",
     "Call",
     "Caller",
+    "DurableSubscriber",
     "LiveMap",
     "Message",
     "Pass",
@@ -30,6 +31,7 @@ __all__ = [
     "die_on_sigterm",
     "has_items",
     "length",
+    "sync_history",
 ]
 
 _Item = TypeVar("_Item")
@@ -44,6 +46,23 @@ def die_on_sigterm() -> None: ...
 def complete(list: object, _other: object = None, /) -> object: ...
 def has_items(list: object, /) -> bool: ...
 def length(list: object, /) -> int: ...
+def sync_history(publisher: Publisher, timeout: timedelta) -> tuple[int, int, int, int]: ...
+
+@final
+class DurableSubscriber:
+    def __new__(
+        cls,
+        patterns: Sequence[str],
+        bookmark_file: FilePath | None,
+        bookmark: str | None,
+        since_1970: timedelta | None,
+        file: FilePath | None,
+        settings: dict[str, str],
+    ) -> Self: ...
+    def next(self, timeout_s: float) -> Event | None: ...
+    def bookmark(self) -> str: ...
+    def save(self) -> None: ...
+    def close(self) -> None: ...
 
 @final
 class Message:

@@ -10,6 +10,7 @@ mod put;
 mod record;
 mod replay;
 mod request;
+mod resume;
 mod serve;
 mod stat;
 mod subscribe;
@@ -19,6 +20,7 @@ mod watch;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+pub use self::publish::default_name;
 use crate::bus_options::BusOptions;
 
 pub const EXIT_LOSS: u8 = 3;

@@ -77,7 +77,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
                 "desks on `{bus}` would take old messages for live ones; name another bus"
             );
             // Its publishers have whatever topics were recorded.
-            let config = Config { bus, scope: Vec::new(), ..config };
+            let config = Config { bus, scope: Vec::new(), history_dir: None, ..config };
             Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, until, open)?))
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),

@@ -7,6 +7,7 @@ mod files;
 mod formats;
 mod freshness;
 mod full_links;
+mod history;
 mod host_limits;
 mod left_out;
 mod logs;

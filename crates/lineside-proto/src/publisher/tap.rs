@@ -36,6 +36,11 @@ impl Publisher {
         self.tap = Some(tap);
     }
 
+    /// Present if it is a member of a feed.
+    pub fn run(&self) -> Option<u64> {
+        self.member.as_ref().map(|it| it.ledger.run())
+    }
+
     #[inline]
     pub(super) fn tell_tap(&mut self, at: Instant, accepted: Accepted<'_>) {
         if let Some(tap) = &mut self.tap {

@@ -21,13 +21,17 @@ pub struct Acquaintance<'a> {
     pub hosts: Option<[Ipv4Addr; 2]>,
     /// Whether it ought to answer now: it has neither fallen silent nor left.
     pub is_heard: bool,
-    /// Whether it has closed, though it may linger.
-    pub is_closed: bool,
     /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
     pub is_of_concern: bool,
 }
 
 impl Subscriber {
+    /// Says that the caller reads the histories of the publishers that keep one. Rewinds then leave those out, but for the
+    /// members of feeds. Call it first.
+    pub fn leave_past_to_histories(&mut self) {
+        self.desk.reads_histories = true;
+    }
+
     /// Every epoch in its table, living or not.
     pub fn acquaintances(&self, now: crate::Instant) -> impl Iterator<Item = Acquaintance<'_>> {
         self.feeds.iter().flatten().map(move |it| Acquaintance {
@@ -37,7 +41,6 @@ impl Subscriber {
             addresses: it.contact.answered_from.map(|address| it.contact.heard_from(address)),
             hosts: StateSource(it, &self.desk.inbox).hosts(),
             is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
-            is_closed: it.liveness.is_leaving(),
             is_of_concern: !it.is_of_no_concern(),
         })
     }

@@ -137,6 +137,7 @@ impl Subscriber {
                 subscriptions: Subscriptions::new(settings.window),
                 guard: Guard::default(),
                 has_watcher: false,
+                reads_histories: false,
                 behind_by: None,
                 incomplete_since: None,
                 unnamed_state: UnnamedState::default(),

@@ -16,3 +16,9 @@ pub(crate) fn spawn_without_signals<T: Send + 'static>(
     usual.thread_set_mask()?;
     thread
 }
+
+/// From now on the calling thread gives way at once to any other that wakes, and has a small share of a core that is busy.
+pub(crate) fn yield_to_other_threads() {
+    // SAFETY: zeros are a valid `sched_param`, which is only read. The first 0 stands for this thread alone.
+    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+}

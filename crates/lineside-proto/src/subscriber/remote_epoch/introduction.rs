@@ -45,6 +45,7 @@ impl Introduction {
         let has_missed_messages = beat.opening.is_some_and(|it| it.quiet_until + beat.unsent_for < uptime_at_start);
         let needs_token = has_missed_messages
             || desk.has_two_lans
+            || (desk.reads_histories && beat.keeps_history)
             || desk.guard.needs_addresses()
             || beat.pledge.is_some_and(|it| it.member.is_some())
             || (desk.has_watcher && beat.state.is_some());

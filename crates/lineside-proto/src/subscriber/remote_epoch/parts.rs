@@ -68,6 +68,9 @@ impl RemoteEpoch {
         (streams.is_member, streams.awaits_merge) = (is_merged, is_merged);
         let mut survey = Survey::default();
         survey.is_merged = is_merged;
+        let mut contact = Contact::new(now, desk.came_at, address, beat.uptime, &mut desk.rng);
+        // A member's history may trail another member's live messages, and one that has closed may be about to leave.
+        contact.has_past_elsewhere = desk.reads_histories && beat.keeps_history && !is_merged && !beat.has_closed();
         Self {
             epoch,
             name: beat.name.into(),
@@ -76,7 +79,7 @@ impl RemoteEpoch {
             admission: Admission::default(),
             live: LiveReception::new(now, *address.ip(), beat, &desk.groups),
             recovery: Recovery::new(now),
-            contact: Contact::new(now, desk.came_at, address, beat.uptime, &mut desk.rng),
+            contact,
             discovery: Discovery::new(Introduction::new(beat, desk), &mut desk.rng),
             liveness: Liveness::new(desk.came_at),
             survey,

@@ -211,15 +211,15 @@ impl Streams {
 
 fn is_owed_everything(stream: &Stream, contact: &Contact, asks_until: Instant, quiet_until: Duration) -> bool {
     let Interest::Locating(join) = stream.interest() else { return false };
-    let reach = if join.since <= asks_until { join.rewind } else { Duration::ZERO };
-    contact.uptime_at(join.since).saturating_sub(reach) <= stream.born_after.max(quiet_until)
+    let rewind = if join.since <= asks_until { join.rewind } else { Duration::ZERO };
+    JoinPoint { rewind, ..join }.uptime(contact) <= stream.born_after.max(quiet_until)
 }
 
 /// Whether it is certain that no subscription wants what the stream had published by this uptime.
 pub fn is_owed_nothing_by(stream: &Stream, uptime: Duration, contact: &Contact) -> bool {
     match stream.interest() {
         Interest::None => true,
-        Interest::Locating(join) => uptime < contact.uptime_at(join.since).saturating_sub(join.rewind),
+        Interest::Locating(join) => uptime < join.uptime(contact),
         Interest::Following => false,
     }
 }

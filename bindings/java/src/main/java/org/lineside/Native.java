@@ -22,6 +22,9 @@ final class Native {
 
     private Native() {}
 
+    /** Loads the native library, unless that has been done. */
+    static void load() {}
+
     static native long openPublisher(String name, String file, String[] settings) throws IOException;
 
     static native int declare(long publisher, String topic);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
@@ -230,6 +231,21 @@ public final class Publisher implements AutoCloseable {
         } finally {
             handle.release();
         }
+    }
+
+    /**
+     * For a publisher with a {@code history_dir}: waits until all that has been published is on disk, or the time is up.
+     * It is never needed, since the history is synced every 50 ms. Call it before telling a source that it may forget
+     * something, and compare {@code onDisk} with {@code published}.
+     *
+     * @param timeout how long to wait. With zero it only looks
+     * @return how far the history has got
+     */
+    public HistoryProgress syncHistory(Duration timeout) {
+        long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        long[] found = new long[4];
+        NativeHistory.syncHistory(handle.call(NativeHistory::historyOf), timeoutNanos, found);
+        return new HistoryProgress(found[0], found[1], found[2], found[3]);
     }
 
     /** {@return the epoch that subscribers see in this publisher's events} */

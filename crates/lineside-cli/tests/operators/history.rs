@@ -1,0 +1,298 @@
+//! Resuming from a bookmark, out of publishers' histories on real disks.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use lineside_testnet::{Direction, Link, Namespace, Network, Process, address_of, mortal};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::shell::{LINESIDE, eventually, feed, finish, follow, parse_lines, run, start};
+
+/// Whatever comes to a desk that was off must come from the disk.
+const SHORT: &str = "--set window=300ms";
+
+struct Yard {
+    network: Network,
+    folder: TempDir,
+    options: String,
+}
+
+impl Yard {
+    fn new(options: &str) -> Self {
+        Self {
+            network: Network::with_hosts(3).unwrap(),
+            folder: TempDir::new().unwrap(),
+            options: format!("{SHORT} {options}"),
+        }
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.folder.path().join(name).display().to_string()
+    }
+
+    fn publisher(&self, host: usize, more: &str) -> Process {
+        let history = self.path(&format!("host{host}"));
+        start(self.network.host(host), &format!("pub t.a --name box --history {history} {} {more}", self.options))
+    }
+
+    /// Publishes these numbers, and waits until they are in the files and have left the window.
+    fn publish(&self, publisher: &mut Process, host: usize, numbers: RangeInclusive<u32>) {
+        feed(publisher, String::from_iter(numbers.clone().map(|it| format!("<{it}>\n"))));
+        self.await_on_disk(host, *numbers.end());
+    }
+
+    fn await_on_disk(&self, host: usize, number: u32) {
+        let mut grep = Command::new("grep");
+        grep.args(["-rqsF", &format!("<{number}>"), &self.path(&format!("host{host}"))]);
+        eventually("it is written", || grep.status().unwrap().success().then_some(()));
+        std::thread::sleep(Duration::from_millis(400));
+    }
+
+    fn desk(&self, more: &str) -> Process {
+        let bookmark = self.path("desk.bookmark");
+        start(self.network.host(2), &format!("sub t.> --json --bookmark {bookmark} --since 1h {} {more}", self.options))
+    }
+
+    /// The exit code, the numbers, and the notices of loss.
+    fn resume(&self, count: usize) -> (i32, Vec<u32>, Vec<Value>) {
+        let (code, out) = finish(self.desk(&format!("--count {count} --timeout 60s")));
+        let events = parse_lines(&out);
+        (
+            code,
+            events.iter().filter_map(number).collect(),
+            events.into_iter().filter(|it| it["event"] == "loss").collect(),
+        )
+    }
+
+    #[track_caller]
+    fn expect_whole(&self, numbers: RangeInclusive<u32>) {
+        assert_eq!(self.resume(numbers.clone().count()), (0, Vec::from_iter(numbers), Vec::new()));
+    }
+}
+
+fn number(event: &Value) -> Option<u32> {
+    event["payload"].as_str().map(|it| it.trim_matches(['<', '>']).parse().unwrap())
+}
+
+fn close(mut publisher: Process) {
+    drop(publisher.stdin.take());
+    // A desk that has had its count and gone is no failure here.
+    assert!(matches!(finish(publisher).0, 0 | 3));
+}
+
+fn copy(from: impl AsRef<Path>, to: impl AsRef<Path>) {
+    assert!(Command::new("cp").arg("-a").args([from.as_ref(), to.as_ref()]).status().unwrap().success());
+}
+
+#[test]
+fn a_desk_gets_all_that_it_missed_across_restarts_and_then_joins_the_live_messages() {
+    let yard = Yard::new("");
+    let mut first = yard.publisher(0, "");
+    yard.publish(&mut first, 0, 1..=100);
+    yard.expect_whole(1..=40);
+    yard.publish(&mut first, 0, 101..=200);
+    close(first);
+    let mut second = yard.publisher(0, "");
+    yard.publish(&mut second, 0, 201..=300);
+    yard.expect_whole(41..=250);
+
+    let mut desk = yard.desk("--count 51 --timeout 60s");
+    let mut events = follow(&mut desk).filter(|it| it["topic"] == "t.a");
+    assert_eq!(events.next().unwrap()["event"], "behind");
+    let backlog = Vec::from_iter(events.by_ref().take_while(|it| it["event"] != "current"));
+    assert_eq!(Vec::from_iter(backlog.iter().filter_map(number)), Vec::from_iter(251..=300));
+    assert!(backlog[0]["age_us"].as_u64().unwrap() >= 400_000);
+    feed(&mut second, "<301>\n");
+    assert_eq!(events.find_map(|it| number(&it)), Some(301));
+}
+
+#[test]
+fn a_crash_costs_a_notice_and_nothing_that_was_on_disk() {
+    let yard = Yard::new("");
+    let mut first = yard.publisher(0, "");
+    yard.publish(&mut first, 0, 1..=100);
+    yard.expect_whole(1..=10);
+    first.crash().unwrap();
+    let mut down = yard.desk("");
+    assert_eq!(follow(&mut down).find(|it| it["event"] == "loss" && it["stream"] == "t.a").unwrap()["first"], 11);
+    drop(down);
+
+    let mut second = yard.publisher(0, "");
+    yard.publish(&mut second, 0, 101..=110);
+    let (code, numbers, losses) = yard.resume(100);
+    assert_eq!((code, numbers), (3, Vec::from_iter(11..=110)));
+    assert!(losses.iter().any(|it| it["stream"] == "t.a" && it["first"] == 101 && it["last"].is_null()), "{losses:?}");
+}
+
+#[test]
+fn a_disk_that_comes_back_old_or_empty_is_named() {
+    for is_empty in [false, true] {
+        let yard = Yard::new("");
+        let mut first = yard.publisher(0, "");
+        yard.publish(&mut first, 0, 1..=10);
+        yard.expect_whole(1..=10);
+        close(first);
+        copy(yard.path("host0"), yard.path("backup"));
+        let mut second = yard.publisher(0, "");
+        yard.publish(&mut second, 0, 11..=20);
+        close(second);
+        std::fs::remove_dir_all(yard.path("host0")).unwrap();
+        if !is_empty {
+            copy(yard.path("backup"), yard.path("host0"));
+        }
+        let mut third = yard.publisher(0, "");
+        yard.publish(&mut third, 0, 21..=30);
+        let (code, numbers, losses) = yard.resume(10);
+        assert_eq!((code, numbers), (3, Vec::from_iter(21..=30)));
+        assert!(losses.iter().any(|it| it["stream"] == ">"));
+    }
+}
+
+#[test]
+fn a_full_disk_holds_nothing_up_and_fails_the_close() {
+    let yard = Yard::new("");
+    let folder = yard.path("small");
+    std::fs::create_dir(&folder).unwrap();
+    let script = format!(
+        "mount -t tmpfs -o size=16k none {folder} && exec {LINESIDE} pub t.a --name box --history {folder} {SHORT}"
+    );
+    let mut command = mortal("unshare");
+    command.args(["--mount", "sh", "-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut publisher = yard.network.host(0).spawn(&mut command).unwrap();
+    feed(&mut publisher, String::from_iter((1..=5000).map(|it| format!("<{it}>\n"))));
+    yard.expect_whole(1..=5000);
+    drop(publisher.stdin.take());
+    let log = std::io::read_to_string(publisher.stderr.take().unwrap()).unwrap();
+    assert!(finish(publisher).0 == 1 && log.contains("cannot write all of the history: No space left"), "{log}");
+}
+
+#[test]
+fn a_feeds_history_comes_from_whichever_member_has_it() {
+    let yard = Yard::new("");
+    let member = |host, after: u32, through| {
+        let mut member = yard.publisher(host, &format!("--member m{host} --run 1 --alive-within 10s --after {after}"));
+        feed(&mut member, String::from_iter((after + 1..=through).map(|it| format!("{it} <{it}>\n"))));
+        yard.await_on_disk(host, through);
+        member
+    };
+    member(0, 0, 100).crash().unwrap();
+    let _members = [member(1, 80, 200), member(0, 150, 300)];
+    yard.expect_whole(1..=90);
+    yard.expect_whole(91..=300);
+}
+
+#[test]
+fn it_works_under_a_key_and_takes_nothing_that_the_list_refuses() {
+    let mut yard = Yard::new("");
+    assert_eq!(run(yard.network.host(0), &format!("keygen {}", yard.path("key"))).0, 0);
+    yard.options += &format!(" --set key_file={}", yard.path("key"));
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=20);
+    yard.expect_whole(1..=10);
+
+    let rules = r#"rules = [{ pattern = "t.a", names = ["another"] }]"#;
+    std::fs::write(yard.path("list"), rules).unwrap();
+    let mut desk = yard.desk(&format!("--set publishers_file={}", yard.path("list")));
+    let mut events = follow(&mut desk);
+    assert!(events.by_ref().take_while(|it| it["event"] != "refused").all(|it| it["event"] != "message"));
+    desk.terminate().unwrap();
+    assert!(events.all(|it| it["event"] != "message"));
+}
+
+#[test]
+fn it_works_on_either_of_two_lans_and_with_peers() {
+    let yard = Yard::new("--interface eth0,eth1");
+    let spare = yard.network.second_lan().unwrap();
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=20);
+    for (lan, numbers) in [(&yard.network, 1..=10), (&spare, 11..=20)] {
+        lan.cut(Link::Host(2)).unwrap();
+        yard.expect_whole(numbers);
+        lan.heal(Link::Host(2)).unwrap();
+    }
+
+    let yard = Yard::new(&format!("--peers {}", address_of(0)));
+    yard.network.drop_matching(Link::Host(2), Direction::Down, "ip daddr 224.0.0.0/4").unwrap();
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=20);
+    yard.expect_whole(1..=10);
+    yard.expect_whole(11..=20);
+}
+
+#[test]
+fn a_history_that_cannot_be_reached_is_named_and_live_messages_go_on() {
+    let yard = Yard::new("");
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=20);
+    yard.expect_whole(1..=10);
+    yard.network.drop_matching(Link::Host(2), Direction::Down, "ip protocol tcp").unwrap();
+    let mut desk = yard.desk("");
+    let mut events = follow(&mut desk);
+    assert_eq!(events.find(|it| it["event"] == "loss" && it["stream"] == "t.a").unwrap()["first"], 11);
+    feed(&mut publisher, "<21>\n");
+    assert_eq!(events.find_map(|it| number(&it)), Some(21));
+}
+
+/// The desk is stopped, paused and cut off at random, and the publisher is paused and restarted.
+#[test]
+fn nothing_is_lost_or_repeated_under_load() {
+    const EACH_LIFE: u64 = 100_000;
+    let (yard, mut dice) = (Yard::new(""), fastrand::Rng::with_seed(7));
+    let mut record = Vec::new();
+    for life in 1..=3 {
+        let mut publisher = yard.publisher(0, &format!("{{n}} --count {EACH_LIFE} --rate 25000"));
+        while publisher.try_wait().unwrap().is_none() {
+            let mut desk = yard.desk("");
+            let mut out = desk.stdout.take().unwrap();
+            let reader = std::thread::spawn(move || std::io::read_to_string(&mut out).unwrap());
+            eventually("it handles signals", || crate::shell::reading(&desk));
+            let mut wait = || std::thread::sleep(Duration::from_millis(dice.u64(50..700)));
+            wait();
+            match record.len() % 3 {
+                0 => desk.pause().and_then(|()| (wait(), desk.resume()).1),
+                // It may have ended meanwhile.
+                1 => publisher.pause().map_or(Ok(()), |()| (wait(), publisher.resume()).1),
+                _ => yard.network.cut(Link::Host(2)).and_then(|()| (wait(), yard.network.heal(Link::Host(2))).1),
+            }
+            .unwrap();
+            wait();
+            desk.terminate().unwrap();
+            record.push(reader.join().unwrap());
+        }
+        if life == 3 {
+            let had: usize = record.iter().map(|it| it.matches(r#""event":"message""#).count()).sum();
+            let _successor = yard.publisher(0, "");
+            record.push(finish(yard.desk(&format!("--count {} --timeout 60s", 3 * EACH_LIFE as usize - had))).1);
+        }
+    }
+    // A desk may have found the publisher down, and said so. That gives nothing up.
+    let messages = record.iter().flat_map(|it| parse_lines(it)).filter(|it| it["event"] == "message");
+    let numbers = messages.map(|it| it["payload"].as_str().unwrap().parse::<u64>().unwrap());
+    assert!(numbers.eq((0..3).flat_map(|_| 1..=EACH_LIFE)));
+}
+
+/// Never change these files. Every later release must open them.
+#[test]
+fn the_first_format_of_histories_and_bookmarks_still_opens() {
+    let (yard, stored) = (Yard::new(""), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/history-1"));
+    copy(stored.join("host0"), yard.path("host0"));
+    copy(stored.join("desk.bookmark"), yard.path("desk.bookmark"));
+    let _publisher = yard.publisher(0, "--set history_age=200years");
+    // The first life closed, and the second crashed.
+    let (_, numbers, losses) = yard.resume(15);
+    assert_eq!((numbers, losses), (Vec::from_iter(6..=20), Vec::new()));
+}
+
+#[test]
+fn a_bookmark_that_is_damaged_or_of_other_topics_is_refused_and_left_alone() {
+    let (host, folder) = (Namespace::new().unwrap(), TempDir::new().unwrap());
+    let file = folder.path().join("desk.bookmark");
+    let sub = |pattern| run(&host, &format!("sub {pattern} --interface lo --count 0 --bookmark {}", file.display())).0;
+    assert_eq!([sub("a"), sub("a"), sub("b")], [0, 0, 1]);
+    let damaged = std::fs::read_to_string(&file).unwrap().replace("origin\":", "origin\":1");
+    std::fs::write(&file, &damaged).unwrap();
+    assert_eq!((sub("a"), std::fs::read_to_string(&file).unwrap()), (1, damaged));
+}

@@ -1,0 +1,236 @@
+//! What a subscriber has handed to its application, publisher by publisher. A bookmark is a copy of it.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use lineside_proto::{Instant, topic};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::format::Time;
+
+const VERSION: u32 = 1;
+
+/// The live subscription of one who resumes reaches this much further back than it must, since clocks err.
+const MARGIN: Duration = Duration::from_secs(1);
+/// The same, if the time away is known only by the wall clock.
+const WALL_CLOCK_MARGIN: Duration = Duration::from_secs(8);
+/// What has ended is remembered for this long, so that neither margin repeats it.
+pub(super) const OVERLAP: Duration = Duration::from_secs(10);
+
+/// A host's clocks at one moment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// The same for all processes whose `monotonic` is the same clock.
+    pub boot: Option<u64>,
+    /// What the follower is told as the time.
+    #[serde(with = "nanos")]
+    pub monotonic: Instant,
+    /// The wall clock.
+    pub wall: Time,
+}
+
+/// A subscriber's place in everything that it subscribes to. It is one line of text, which every later release can read.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub(super) lineside_bookmark: u32,
+    pub(super) bus: String,
+    pub(super) patterns: Vec<String>,
+    /// The other times here are on this monotonic clock.
+    pub(super) taken: Clocks,
+    /// Nothing older than this is owed.
+    #[serde(with = "nanos")]
+    pub(super) origin: Instant,
+    /// The live subscription had handed over, or named, all that was published before this.
+    #[serde(with = "nanos")]
+    pub(super) live_until: Instant,
+    /// Feeds' topics are numbered here, since members number them differently. Two feeds may have one run, so they share these.
+    pub(super) next_id: u32,
+    pub(super) authors: Vec<Author>,
+}
+
+/// Why a bookmark cannot be used.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadBookmark(pub(super) String);
+
+/// A publisher's name, or a feed's.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Author {
+    pub name: String,
+    pub is_feed: bool,
+    /// When it was last heard.
+    #[serde(with = "nanos")]
+    pub heard_at: Instant,
+    /// By its own clock, the latest birth among the lives whose history has been read.
+    pub latest_birth: Option<Time>,
+    /// In the order in which they were met.
+    pub lives: Vec<Life>,
+}
+
+/// An epoch, or a feed's run.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Life {
+    pub epoch: u64,
+    pub keeps_history: bool,
+    /// Every wanted event up to this position has been handed over or named.
+    pub floor: Option<u64>,
+    /// The position before the first hole, until the topics' own numbers have shown what that held.
+    pub hole_after: Option<u64>,
+    /// It has had its `NewEpoch`.
+    pub is_announced: bool,
+    /// Nothing more will come of it.
+    pub is_over: bool,
+    /// Open notices stand for all that is after its cursors.
+    pub is_in_doubt: bool,
+    /// Its history could not be read, so live messages have been handed over without what came before them.
+    pub has_skipped: bool,
+    /// It has dropped cursors that lay beyond its floor, so it cannot read on from there.
+    pub has_forgotten: bool,
+    /// Events beyond the floor come in no order across topics, so each has its own place.
+    pub cursors: FxHashMap<String, Cursor>,
+    /// Whether live events follow on from what has been handed over.
+    #[serde(skip)]
+    pub is_joined: bool,
+    /// Whether any cursor's stream has another name than its topic.
+    #[serde(skip)]
+    pub has_shared_streams: bool,
+}
+
+/// The last event of a topic that has been handed over or named.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    pub id: u32,
+    pub seq: u64,
+    /// Absent if it is named as the topic.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired: Option<Retirement>,
+    /// Whether the live subscriber knows the topic, and so names it in its notices.
+    #[serde(skip)]
+    pub is_live: bool,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Retirement {
+    #[serde(with = "nanos")]
+    pub at: Instant,
+    pub is_below_floor: bool,
+}
+
+impl Life {
+    /// Whether something of it may be missing, with no notice for that.
+    pub fn is_unaccounted(&self) -> bool {
+        !self.is_over && !self.is_joined && !self.is_in_doubt
+    }
+}
+
+impl Bookmark {
+    /// The place of one who has had nothing yet, and is owed everything from this long ago.
+    pub fn new(bus: &str, patterns: Vec<String>, now: Clocks, ago: Duration) -> Self {
+        let (bus, origin) = (bus.to_owned(), now.monotonic - ago);
+        Self {
+            lineside_bookmark: VERSION,
+            bus,
+            patterns,
+            taken: now,
+            origin,
+            live_until: origin,
+            next_id: 0,
+            authors: Vec::new(),
+        }
+    }
+
+    /// What it is a place in.
+    pub fn patterns(&self) -> &[String] {
+        &self.patterns
+    }
+
+    /// Fails unless it is for this bus, and these patterns in any order.
+    pub fn check(&self, bus: &str, patterns: &[String]) -> Result<(), BadBookmark> {
+        let has_all = |one: &[String], other: &[String]| other.iter().all(|it| one.contains(it));
+        if self.bus != bus {
+            Err(BadBookmark(format!("the bookmark is for the bus {:?}, and not {bus:?}", self.bus)))
+        } else if !has_all(&self.patterns, patterns) || !has_all(patterns, &self.patterns) {
+            let own = &self.patterns;
+            Err(BadBookmark(format!(
+                "the bookmark is for {own:?}; subscribe to just those, and keep another for the rest"
+            )))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Moves its times to the present clock, and gives the time from which the live subscription must begin.
+    pub(super) fn bring_to(&mut self, now: Clocks) -> Instant {
+        let then = std::mem::replace(&mut self.taken, now);
+        if then.boot.is_some() && then.boot == now.boot && then.monotonic <= now.monotonic {
+            return self.origin.max(self.live_until - MARGIN);
+        }
+        let away = Duration::from_nanos(now.wall.saturating_sub(then.wall));
+        let shift = |at: &mut Instant| *at = now.monotonic - away - (then.monotonic - *at);
+        [&mut self.origin, &mut self.live_until].into_iter().for_each(shift);
+        for author in &mut self.authors {
+            shift(&mut author.heard_at);
+            let cursors = author.lives.iter_mut().flat_map(|it| it.cursors.values_mut());
+            cursors.filter_map(|it| it.retired.as_mut()).for_each(|it| shift(&mut it.at));
+        }
+        // A wall clock that has been set back says nothing of the time away.
+        if now.wall < then.wall {
+            (self.origin, self.live_until) = Default::default();
+        }
+        self.origin.max(self.live_until - WALL_CLOCK_MARGIN)
+    }
+
+    /// Its names go into events, and its numbers into sums.
+    fn is_sound(&self) -> bool {
+        let is_sound = |(name, cursor): (&String, &Cursor)| {
+            cursor.stream.iter().chain([name]).all(|it| topic::check_topic(it).is_ok())
+        };
+        let has_sound_lives = |author: &Author| author.lives.iter().all(|it| it.cursors.iter().all(is_sound));
+        self.patterns.iter().all(|it| topic::check_pattern(it).is_ok())
+            && self.authors.iter().all(|it| topic::check_name(&it.name).is_ok() && has_sound_lives(it))
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let json = serde_json::to_string(self).map_err(|_| fmt::Error)?;
+        write!(f, "{json} {:016x}", xxhash_rust::xxh3::xxh3_64(json.as_bytes()))
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = BadBookmark;
+
+    fn from_str(text: &str) -> Result<Self, BadBookmark> {
+        #[derive(Deserialize)]
+        struct Version {
+            lineside_bookmark: u32,
+        }
+        let bad = |why: &str| BadBookmark(format!("this is no bookmark, or it is damaged: {why}"));
+        let (json, sum) = text.trim().rsplit_once(' ').ok_or_else(|| bad("it has no checksum"))?;
+        if u64::from_str_radix(sum, 16) != Ok(xxhash_rust::xxh3::xxh3_64(json.as_bytes())) {
+            return Err(bad("its checksum is wrong"));
+        }
+        if serde_json::from_str::<Version>(json).is_ok_and(|it| it.lineside_bookmark > VERSION) {
+            return Err(BadBookmark("a later release wrote this bookmark; use that release".to_owned()));
+        }
+        serde_json::from_str(json).ok().filter(Self::is_sound).ok_or_else(|| bad("its fields are wrong"))
+    }
+}
+
+mod nanos {
+    use lineside_proto::Instant;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(at: &Instant, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(at.as_nanos())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Instant, D::Error> {
+        u64::deserialize(from).map(Instant::from_nanos)
+    }
+}

@@ -1,0 +1,329 @@
+//! What a track does as time passes: it begins visits, gives up waiting for them, moves its floor, and forgets.
+
+use std::time::Duration;
+
+use lineside_proto::{Event, Instant, Loss};
+
+use super::book::{Life, OVERLAP};
+use super::reading::Reading;
+use super::track::{Track, Visiting};
+use super::visit::{Found, Known, Plan};
+use super::{Context, Errand, Peer};
+use crate::wire::TopicSummary;
+
+/// Every publisher that is running has been heard by then.
+pub(super) const GRACE: Duration = Duration::from_secs(3);
+
+/// For so long, and so many tries, live events wait for a history that cannot be read.
+const PATIENCE: Duration = Duration::from_secs(10);
+const LEAST_FAILURES: u32 = 3;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// A bookmark is exact whatever its floor. One who resumes reads about this much again, and drops it.
+const SURVEY_EVERY: Duration = Duration::from_secs(5);
+/// An answer that the live events have not reached by then is given up.
+const SURVEY_LASTS: Duration = Duration::from_secs(60);
+
+const MAX_LIVES: usize = 16;
+const MAX_CURSORS: usize = 1 << 18;
+
+/// A visit is due, and none succeeds.
+pub(super) struct Stuck {
+    since: Instant,
+    /// Since when a publisher of the name has been heard throughout, and how many visits have failed in that time.
+    heard: Option<(Instant, u32)>,
+    retry_at: Instant,
+    has_told: bool,
+}
+
+/// Live messages bear no position. So a publisher is asked now and then for its position and its topics' numbers, and the
+/// floor moves there once the cursors have reached those.
+pub(super) struct Survey {
+    due_at: Instant,
+    errand: Option<(Box<dyn Errand>, u64, Vec<Peer>)>,
+    answer: Option<(u64, u64, Vec<TopicSummary>)>,
+}
+
+impl Survey {
+    pub fn new(now: Instant) -> Self {
+        Self { due_at: now + SURVEY_EVERY, errand: None, answer: None }
+    }
+}
+
+impl Stuck {
+    fn new(now: Instant) -> Self {
+        Self { since: now, heard: None, retry_at: now, has_told: false }
+    }
+}
+
+impl Track {
+    /// Call it only while no event waits to be handed over.
+    pub fn tend(&mut self, context: &mut Context<'_>) {
+        self.note_doubts(context.out);
+        let now = context.out.now;
+        let own = Vec::from_iter(context.peers.iter().filter(|it| it.is_of(&self.author)));
+        let is_heard = own.iter().any(|it| it.is_heard);
+        let keepers = Vec::from_iter(own.iter().copied().filter(|it| it.can_be_visited()));
+        if is_heard {
+            (self.author.heard_at, self.is_awaited) = (now, false);
+        }
+        // The live subscriber answers for one with no history, once it has heard it.
+        for life in self.author.lives.iter_mut().filter(|it| !it.keeps_history) {
+            life.is_joined |= own.iter().any(|it| it.life() == life.epoch && it.is_heard);
+            // A feed's first members may have had none.
+            if keepers.iter().any(|it| it.life() == life.epoch) {
+                (life.keeps_history, life.is_joined, life.has_skipped) = (true, false, true);
+            }
+        }
+        // A member may have gone back to a run that the feed has left.
+        let last_run = self.author.lives.iter().map(|it| it.epoch).max().filter(|_| self.author.is_feed);
+        keepers.iter().filter(|it| Some(it.life()) >= last_run).for_each(|it| self.expect(it.life()));
+        let is_unread = |it: &&Peer| self.life(it.life()).is_some_and(|life| !life.is_over && !life.is_joined);
+        self.is_due |= self.visit.is_none() && keepers.iter().filter(|it| Some(it.life()) >= last_run).any(is_unread);
+        if self.is_due && self.visit.is_none() {
+            self.try_to_visit(&keepers, is_heard, context);
+        } else if !self.is_busy() {
+            self.tend_survey(&keepers, context);
+        }
+        if now - context.opened_at >= GRACE {
+            self.doubt_the_absent(context);
+        }
+        self.show_staleness(context);
+    }
+
+    /// Whether it has yet to hand over what it is owed, and has not said that it cannot.
+    pub fn is_catching_up(&self) -> bool {
+        (self.is_busy() && !self.stuck.as_ref().is_some_and(|it| it.has_told && it.heard.is_none()))
+            || self.author.lives.iter().any(Life::is_unaccounted)
+    }
+
+    /// The topics in a bookmark are behind until they are shown not to be.
+    pub fn begin_stale(&mut self, since: Instant, out: &mut super::Outbox) {
+        (self.held_up_since, self.stale.is_for_all) = (Some(since), true);
+        for epoch in Vec::from_iter(self.author.lives.iter().map(|it| it.epoch)) {
+            self.teller(epoch, out).mark_stale(since);
+        }
+    }
+
+    pub fn note_failure(&mut self, now: Instant, was_busy: bool) {
+        (self.visit, self.is_due) = (None, true);
+        // A publisher that is only busy will have room in time.
+        self.stuck.take_if(|_| was_busy);
+        let stuck = self.stuck.get_or_insert_with(|| Stuck::new(now));
+        stuck.retry_at = now + RETRY_AFTER;
+        stuck.heard.iter_mut().for_each(|it| it.1 += 1);
+    }
+
+    fn try_to_visit(&mut self, keepers: &[&Peer], is_heard: bool, context: &mut Context<'_>) {
+        let (now, is_reachable) =
+            (context.out.now, keepers.iter().all(|it| it.addresses.is_some()) && !keepers.is_empty());
+        if !is_reachable {
+            self.stuck.get_or_insert_with(|| Stuck::new(now));
+        }
+        let mut is_patient = true;
+        if let Some(stuck) = &mut self.stuck {
+            stuck.heard = is_heard.then(|| stuck.heard.unwrap_or((now, 0)));
+            let (heard_for, failures) = stuck.heard.map_or((Duration::ZERO, 0), |(at, failures)| (now - at, failures));
+            let gives_up = match keepers {
+                [] => heard_for >= GRACE,
+                _ => heard_for >= PATIENCE && (failures >= LEAST_FAILURES || !is_reachable),
+            };
+            is_patient = heard_for < PATIENCE / 2;
+            // The live subscriber has waited for the publisher already, if it has given a notice.
+            let has_notice = || self.held.iter().any(|it| matches!(it.shell, Event::Loss(_)));
+            let wait = if self.is_awaited { GRACE } else { PATIENCE };
+            let is_overdue =
+                gives_up || (!is_heard && (now - stuck.since >= wait || (!self.is_awaited && has_notice())));
+            if is_overdue && !std::mem::replace(&mut stuck.has_told, true) {
+                return self.doubt_all(context);
+            }
+            if gives_up {
+                self.part();
+                return self.give_up(context);
+            }
+            if now < stuck.retry_at || !is_reachable {
+                return;
+            }
+        }
+        let plan = Plan { is_patient, ..self.plan(keepers, context) };
+        self.part();
+        let (peers, covers, reading) = (plan.peers.clone(), self.held.len(), Reading::default());
+        let errand = context.around.start(plan);
+        self.visit = Some(Visiting { errand, peers, covers, met: Default::default(), step: None, epoch: 0, reading });
+        (self.is_due, self.survey) = (false, Survey::new(now));
+    }
+
+    /// Live events of a life with a history no longer follow on.
+    fn part(&mut self) {
+        self.author.lives.iter_mut().filter(|it| it.keeps_history).for_each(|it| it.is_joined = false);
+    }
+
+    /// A publisher that is down may have run again since it was last heard, even if it had closed.
+    fn doubt_all(&mut self, context: &mut Context<'_>) {
+        let lives = || self.author.lives.iter().filter(|it| it.keeps_history);
+        let open = Vec::from_iter(lives().filter(|it| !it.is_over).map(|it| it.epoch));
+        if let Some(last) = lives().next_back().map(|it| it.epoch).filter(|_| open.is_empty()) {
+            self.teller(last, context.out).doubt_unnamed();
+        }
+        open.into_iter().for_each(|epoch| self.doubt(epoch, context.out));
+    }
+
+    /// Live events go on without the history. Each life that is heard gets its notice before the first of them.
+    fn give_up(&mut self, context: &mut Context<'_>) {
+        let is_kept = |it: &&Peer| it.is_of(&self.author) && it.is_heard && it.is_of_concern;
+        for epoch in Vec::from_iter(context.peers.iter().filter(is_kept).map(Peer::life)) {
+            match self.life(epoch) {
+                None => {}
+                Some(life) if life.is_over || !life.keeps_history => {}
+                Some(life) if life.is_in_doubt => {
+                    let life = self.teller(epoch, context.out).life;
+                    (life.is_joined, life.has_skipped) = (true, true);
+                }
+                _ => return self.doubt(epoch, context.out),
+            }
+        }
+        (self.is_due, self.stuck, self.vetted, self.dropped) = (false, None, self.held.len(), None);
+        self.survey = Survey::new(context.out.now);
+    }
+
+    fn plan(&self, keepers: &[&Peer], context: &Context<'_>) -> Plan {
+        let known = |it: &Life| Known {
+            epoch: it.epoch,
+            floor: it.floor,
+            is_over: it.is_over,
+            has_forgotten: it.has_forgotten,
+        };
+        let mut peers = Vec::from_iter(keepers.iter().map(|&it| it.clone()));
+        // Subscribers spread themselves over a feed's members.
+        let turn = context.opened_at.as_nanos() as usize / 1000 % peers.len();
+        peers.rotate_left(turn);
+        Plan {
+            patterns: context.patterns.to_vec(),
+            peers,
+            is_feed: self.author.is_feed,
+            origin: context.origin,
+            latest_birth: self.author.latest_birth,
+            // One that has had only a notice, and no message, is still to be read from its start.
+            known: self.author.lives.iter().filter(|it| it.floor.is_some() || it.is_announced).map(known).collect(),
+            highest_epoch: self.author.lives.iter().map(|it| it.epoch).max().unwrap_or(0),
+            is_patient: true,
+            may_lack_peers: !context.has_heard_all,
+            survey: None,
+        }
+    }
+
+    fn tend_survey(&mut self, keepers: &[&Peer], context: &mut Context<'_>) {
+        let now = context.out.now;
+        if let Some((errand, epoch, peers)) = &mut self.survey.errand {
+            let (epoch, Some(step)) = (*epoch, errand.poll()) else { return };
+            let has_skipped = self.author.lives.iter().any(|it| it.epoch == epoch && it.has_skipped);
+            match step.0 {
+                Found::Survey(Some((position, mut topics, witness))) if !has_skipped => {
+                    topics.retain(|it| context.around.permits(&peers[witness.peer], &it.topic.name));
+                    (self.survey.answer, self.survey.due_at) = (Some((epoch, position, topics)), now + SURVEY_LASTS);
+                }
+                Found::Survey(_) => self.is_due = true,
+                _ => {}
+            }
+            self.survey.errand = None;
+        }
+        if let Some((epoch, position, topics)) = &mut self.survey.answer
+            && let Some(life) = self.author.lives.iter_mut().find(|it| it.epoch == *epoch)
+        {
+            let is_feed = self.author.is_feed;
+            let is_reached = |life: &Life, it: &TopicSummary| {
+                let seq = if is_feed { it.position } else { it.topic.last_seq };
+                life.cursors
+                    .get(&it.topic.name)
+                    .is_some_and(|cursor| !cursor.is_before(is_feed, it.topic.id, seq, it.is_retired))
+            };
+            if topics.iter().all(|it| is_reached(life, it)) {
+                life.floor = life.floor.max(Some(*position));
+                for it in topics.iter().filter(|it| it.is_retired) {
+                    let is_the_same = |id, seq| if is_feed { seq == it.position } else { id == it.topic.id };
+                    let cursor = life.cursors.get_mut(&it.topic.name).filter(|it| is_the_same(it.id, it.seq));
+                    cursor.and_then(|it| it.retired.as_mut()).into_iter().for_each(|it| it.is_below_floor = true);
+                }
+                self.survey = Survey::new(now);
+            }
+        }
+        let is_served =
+            |life: &&Life| life.is_joined && !life.is_over && keepers.iter().any(|it| it.life() == life.epoch);
+        if now >= self.survey.due_at
+            && let Some(life) = self.author.lives.iter().rfind(is_served)
+        {
+            let keepers = Vec::from_iter(keepers.iter().copied().filter(|it| it.life() == life.epoch));
+            let plan = Plan { survey: Some((life.epoch, life.floor.unwrap_or(0))), ..self.plan(&keepers, context) };
+            let peers = plan.peers.clone();
+            self.survey = Survey { errand: Some((context.around.start(plan), life.epoch, peers)), ..Survey::new(now) };
+        }
+    }
+
+    /// Names the lives that have gone since the bookmark, and are in no history that has been read.
+    pub fn doubt_the_absent(&mut self, context: &mut Context<'_>) {
+        for epoch in Vec::from_iter(self.author.lives.iter().filter(|it| it.is_unaccounted()).map(|it| it.epoch)) {
+            let is_heard = context.peers.iter().any(|it| it.is_of(&self.author) && it.life() == epoch && it.is_heard);
+            let keeps_history = self.life(epoch).is_some_and(|it| it.keeps_history);
+            let may_yet_be_read = match &self.visit {
+                Some(visit) => visit.met.is_empty() || visit.met.contains(&epoch),
+                None => keeps_history && self.is_due,
+            };
+            if !is_heard && !may_yet_be_read {
+                self.doubt(epoch, context.out);
+            }
+        }
+    }
+
+    fn show_staleness(&mut self, context: &mut Context<'_>) {
+        let (now, out) = (context.out.now, &mut *context.out);
+        let has_open_life = self.author.lives.iter().any(|it| !it.is_over);
+        let is_unshown = self.stale.is_for_all && !context.has_settled;
+        if !(is_unshown || self.is_busy() || self.is_catching_up() || (self.is_awaited && has_open_life)) {
+            self.held_up_since = None;
+            return self.stale.clear(out);
+        }
+        let since = *self.held_up_since.get_or_insert(now);
+        if !self.is_awaited && !self.stale.is_for_all && now - since < out.behind_after / 2 {
+            return;
+        }
+        if !self.stale.is_for_all {
+            self.begin_stale(since, out);
+        }
+        // As with any publisher that has gone, the doubt about unknown topics ends with its notice.
+        let has_gone = self.stuck.as_ref().map_or(!self.is_catching_up(), |it| it.has_told && it.heard.is_none());
+        if has_gone && now - context.opened_at >= GRACE {
+            self.stale.remove(Loss::UNNAMED, out);
+        } else {
+            self.stale.add(Loss::UNNAMED, now - since, out);
+        }
+    }
+
+    /// Drops what can no longer come again, and whatever is beyond its bounds.
+    pub fn forget(&mut self, peers: &[Peer], live_until: Instant) {
+        for life in &mut self.author.lives {
+            let (is_full, keeps_history) = (life.cursors.len() > MAX_CURSORS, life.keeps_history);
+            // Without a cursor, a retirement that has been handed over would seem to have been in the hole.
+            life.hole_after.take_if(|_| is_full);
+            if life.hole_after.is_some() {
+                continue;
+            }
+            let (mut has_forgotten, newest) = (false, if is_full { Instant::NEVER } else { live_until - OVERLAP });
+            life.cursors.retain(|_, cursor| {
+                let Some(retired) = cursor.retired.filter(|it| it.at < newest) else { return true };
+                let is_needed = keeps_history && !retired.is_below_floor;
+                // A member that keeps a history may yet join a feed that has none.
+                has_forgotten |= !retired.is_below_floor && (is_full || !is_needed);
+                is_needed && !is_full
+            });
+            life.has_forgotten |= has_forgotten;
+        }
+        let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
+        let reading = self.visit.as_ref().map(|it| it.epoch);
+        while self.author.lives.len() > MAX_LIVES {
+            let earlier = &self.author.lives[..self.author.lives.len() - MAX_LIVES];
+            let may_go = |it: &Life| !is_running(it) && Some(it.epoch) != reading && (it.is_over || it.is_in_doubt);
+            let Some(index) = earlier.iter().position(may_go) else { break };
+            self.seen.insert(self.author.lives.remove(index).epoch);
+        }
+    }
+}

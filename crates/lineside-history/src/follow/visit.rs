@@ -1,0 +1,325 @@
+//! One visit to the histories of a name: which lives to read, from where, and from which of its publishers.
+//!
+//! A visit blocks on its connections, so a process runs it on a thread of its own. It only reports [`Step`]s.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use lineside_proto::Instant;
+
+use super::Peer;
+use super::itinerary::{Leg, Start, legs_of_feed, legs_of_plain};
+use crate::format::{Block, Time};
+use crate::wire::{Connection, Greeting, LifeSummary, Reply, Request, TopicSummary};
+
+/// How a visit reaches publishers.
+pub trait Dialler {
+    /// Connects, by any LAN that works.
+    fn dial(&mut self, peer: &Peer) -> io::Result<Box<dyn Connection>>;
+    /// The follower's clock.
+    fn now(&self) -> Instant;
+}
+
+/// What a visit is for.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    pub(super) patterns: Vec<String>,
+    /// The publishers to ask, of which there is at least one.
+    pub(super) peers: Vec<Peer>,
+    pub(super) is_feed: bool,
+    pub(super) origin: Instant,
+    pub(super) latest_birth: Option<Time>,
+    pub(super) known: Vec<Known>,
+    /// Of all the lives in the book, read or not.
+    pub(super) highest_epoch: u64,
+    /// Whether a hole in a feed waits for a member that cannot be reached.
+    pub(super) is_patient: bool,
+    /// Whether a member may have yet to be heard.
+    pub(super) may_lack_peers: bool,
+    /// If present, it only asks what has moved in this epoch since this position.
+    pub(super) survey: Option<(u64, u64)>,
+}
+
+/// A life that the follower has had something of.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Known {
+    pub epoch: u64,
+    pub floor: Option<u64>,
+    pub is_over: bool,
+    pub has_forgotten: bool,
+}
+
+/// What a visit has found.
+#[derive(Debug)]
+pub struct Step(pub(super) Found);
+
+#[derive(Debug)]
+pub(super) enum Found {
+    /// The first step. It has every life in the histories, and every process that wrote in them.
+    Met {
+        epochs: Vec<u64>,
+        /// Whether it has met the name's latest life, so that any known life which it lacks is an earlier one.
+        has_latest: bool,
+    },
+    /// The steps that follow are of this life.
+    Life {
+        epoch: u64,
+        floor: u64,
+        born_at: Time,
+        /// Lives that are in no history may have come before it.
+        follows_unknown: bool,
+    },
+    Block(Block, Witness),
+    /// Nobody has the positions up to this one.
+    Hole(u64),
+    /// The life has no more. If it did not close, its last events may not have reached the disk.
+    End {
+        has_closed: bool,
+    },
+    /// The life goes on. These are its topics as of the position that has been reached, the latest first.
+    Head(Vec<TopicSummary>, Witness),
+    /// The answer to a survey: the present position, and the topics that have moved. It may be that nobody knows those.
+    Survey(Option<(u64, Vec<TopicSummary>, Witness)>),
+    /// The last step of a visit that succeeds.
+    Done,
+    /// The last step of one that does not.
+    Failed {
+        was_busy: bool,
+    },
+}
+
+/// Who has said so, and its clock against ours.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Witness {
+    /// Among the plan's.
+    pub peer: usize,
+    /// Whether the life is the one that it is living.
+    pub is_present: bool,
+    time: Time,
+    /// Its clock showed that time between these two.
+    asked_at: Instant,
+    answered_at: Instant,
+}
+
+impl Step {
+    /// For a visit that has ended without its last step.
+    pub fn failure() -> Self {
+        Self(Found::Failed { was_busy: false })
+    }
+}
+
+impl Witness {
+    /// It errs old.
+    #[inline]
+    pub fn age(&self, now: Instant, time: Time) -> Duration {
+        Duration::from_nanos(self.time.saturating_sub(time)) + (now - self.asked_at)
+    }
+
+    /// What its clock showed at a time of ours. It errs early, unless the clocks have drifted apart by over a second.
+    pub fn time_at(&self, at: Instant) -> Time {
+        let ago = self.answered_at - at;
+        self.time.saturating_sub((ago + (ago / 2000).min(Duration::from_secs(1))).as_nanos() as u64)
+    }
+}
+
+/// A publisher that has answered.
+pub(super) struct Host {
+    pub greeting: Greeting,
+    pub witness: Witness,
+    connection: Box<dyn Connection>,
+}
+
+/// The state of a visit.
+pub struct Visit {
+    plan: Plan,
+    hosts: Vec<Host>,
+    has_missed_a_peer: bool,
+    /// Absent until the publishers have been greeted.
+    legs: Option<VecDeque<Leg>>,
+    reading: Option<Reading>,
+    is_over: bool,
+}
+
+struct Reading {
+    leg: Leg,
+    position: u64,
+    /// The host whose blocks are coming.
+    current: Option<usize>,
+    /// For each of the leg's hosts, the position after which it may have more.
+    resumes_after: Vec<u64>,
+}
+
+struct Failure {
+    was_busy: bool,
+}
+
+impl From<io::Error> for Failure {
+    fn from(_: io::Error) -> Self {
+        Self { was_busy: false }
+    }
+}
+
+const UNEXPECTED: Failure = Failure { was_busy: false };
+
+impl Visit {
+    /// Nothing happens before the first step.
+    pub fn new(plan: Plan) -> Self {
+        let has_missed_a_peer = plan.is_feed && plan.may_lack_peers;
+        Self { plan, hosts: Vec::new(), has_missed_a_peer, legs: None, reading: None, is_over: false }
+    }
+
+    /// The next step, unless the last has been given.
+    pub fn step(&mut self, dialler: &mut dyn Dialler) -> Option<Step> {
+        if self.is_over {
+            return None;
+        }
+        let found = self.find(dialler).unwrap_or_else(|Failure { was_busy }| Found::Failed { was_busy });
+        self.is_over = matches!(found, Found::Survey(_) | Found::Done | Found::Failed { .. });
+        Some(Step(found))
+    }
+
+    fn find(&mut self, dialler: &mut dyn Dialler) -> Result<Found, Failure> {
+        if let Some((epoch, after)) = self.plan.survey {
+            return self.survey(dialler, epoch, after);
+        }
+        if self.legs.is_none() {
+            self.greet_all(dialler)?;
+            let legs = if self.plan.is_feed { legs_of_feed } else { legs_of_plain };
+            self.legs = Some(legs(&self.plan, &self.hosts));
+            let greetings = self.hosts.iter().map(|it| &it.greeting);
+            let epochs = greetings.clone().flat_map(|it| it.lives.iter().map(|it| &it.epoch).chain(&it.processes));
+            let is_latest = |life: &LifeSummary| match self.plan.is_feed {
+                true => self.plan.highest_epoch <= life.epoch,
+                false => !life.is_final,
+            };
+            let has_latest = greetings.clone().filter_map(|it| it.lives.last()).any(is_latest);
+            return Ok(Found::Met { epochs: epochs.copied().collect(), has_latest });
+        }
+        if let Some(reading) = self.reading.take() {
+            return self.read(reading);
+        }
+        let Some(leg) = self.legs.as_mut().and_then(VecDeque::pop_front) else {
+            return Ok(Found::Done);
+        };
+        let floor = match leg.start {
+            Start::After(floor) | Start::SkippingFrom(floor) => floor,
+            Start::AtOrigin => self.locate(&leg)?,
+        };
+        let found = Found::Life { epoch: leg.epoch, floor, born_at: leg.born_at, follows_unknown: leg.follows_unknown };
+        let resumes_after = if matches!(leg.start, Start::SkippingFrom(_)) { u64::MAX } else { 0 };
+        let resumes_after = vec![resumes_after; leg.hosts.len()];
+        self.reading = Some(Reading { leg, position: floor, current: None, resumes_after });
+        Ok(found)
+    }
+
+    fn greet(&self, dialler: &mut dyn Dialler, peer: usize, changed_after: Option<u64>) -> Result<Host, Failure> {
+        let (mut connection, asked_at) = (dialler.dial(&self.plan.peers[peer])?, dialler.now());
+        connection.ask(&Request::Hello { patterns: self.plan.patterns.clone(), changed_after })?;
+        match connection.reply()? {
+            // Its successor may have its port.
+            Reply::Greeting(greeting) if greeting.process == self.plan.peers[peer].epoch && is_sound(&greeting) => {
+                let (time, answered_at) = (greeting.now, dialler.now());
+                let witness = Witness { peer, is_present: true, time, asked_at, answered_at };
+                Ok(Host { greeting, witness, connection })
+            }
+            reply => Err(Failure { was_busy: matches!(reply, Reply::Busy) }),
+        }
+    }
+
+    /// One member of a feed is enough to begin with. Plain publishers of one name may each have lives that the others lack.
+    fn greet_all(&mut self, dialler: &mut dyn Dialler) -> Result<(), Failure> {
+        let mut failure = UNEXPECTED;
+        for peer in 0..self.plan.peers.len() {
+            match self.greet(dialler, peer, None) {
+                Ok(host) => self.hosts.push(host),
+                Err(error) if self.plan.is_feed && !error.was_busy => (self.has_missed_a_peer, failure) = (true, error),
+                Err(error) => return Err(error),
+            }
+        }
+        if self.hosts.is_empty() { Err(failure) } else { Ok(()) }
+    }
+
+    fn survey(&mut self, dialler: &mut dyn Dialler, epoch: u64, after: u64) -> Result<Found, Failure> {
+        let mut outcome = Err(UNEXPECTED);
+        for peer in 0..self.plan.peers.len() {
+            let Ok(Host { greeting, witness, .. }) = self.greet(dialler, peer, Some(after)) else { continue };
+            match greeting.lives.last().filter(|it| it.epoch == epoch && greeting.topics_after <= after) {
+                Some(life) => return Ok(Found::Survey(Some((life.through.position, greeting.topics, witness)))),
+                None => outcome = Ok(Found::Survey(None)),
+            }
+        }
+        outcome
+    }
+
+    /// Each answer errs early, so the latest is the best.
+    fn locate(&mut self, leg: &Leg) -> Result<u64, Failure> {
+        leg.hosts.iter().try_fold(0, |best, &(host, _)| {
+            let Host { connection, witness, .. } = &mut self.hosts[host];
+            connection.ask(&Request::Locate { epoch: leg.epoch, time: witness.time_at(self.plan.origin) })?;
+            let Reply::Position(position) = connection.reply()? else { return Err(UNEXPECTED) };
+            Ok(position.max(best))
+        })
+    }
+
+    fn read(&mut self, mut reading: Reading) -> Result<Found, Failure> {
+        let found = loop {
+            let Reading { leg, position, current, resumes_after } = &mut reading;
+            let Some(turn) = *current else {
+                let may_have = |&turn: &usize| resumes_after[turn] <= *position && *position < leg.hosts[turn].1;
+                let Some(turn) = (0..leg.hosts.len()).find(may_have) else {
+                    let through = leg.hosts.iter().map(|it| it.1).max().unwrap_or(0);
+                    if *position >= through {
+                        return self.last_step(leg);
+                    }
+                    self.check_nobody_is_missed()?;
+                    *position = resumes_after.iter().copied().filter(|&it| it > *position).fold(through, u64::min);
+                    break Found::Hole(*position);
+                };
+                let (host, through) = leg.hosts[turn];
+                self.hosts[host].connection.ask(&Request::Read { epoch: leg.epoch, after: *position, through })?;
+                *current = Some(turn);
+                continue;
+            };
+            let host = &mut self.hosts[leg.hosts[turn].0];
+            match host.connection.reply()? {
+                Reply::Block(block) if (block.after.position..block.through.position).contains(position) => {
+                    *position = block.through.position;
+                    break Found::Block(block, Witness { is_present: host.lives_in(leg.epoch), ..host.witness });
+                }
+                Reply::Stop(next) => {
+                    (*current, resumes_after[turn]) = (None, next.filter(|it| it > position).unwrap_or(u64::MAX))
+                }
+                reply => return Err(Failure { was_busy: matches!(reply, Reply::Busy) }),
+            }
+        };
+        self.reading = Some(reading);
+        Ok(found)
+    }
+
+    fn last_step(&mut self, leg: &Leg) -> Result<Found, Failure> {
+        if let Some(has_closed) = leg.has_closed {
+            return (if has_closed { Ok(()) } else { self.check_nobody_is_missed() })
+                .map(|()| Found::End { has_closed });
+        }
+        let Host { greeting, witness, .. } = &mut self.hosts[leg.hosts[0].0];
+        Ok(Found::Head(
+            if self.plan.is_feed { Vec::new() } else { greeting.topics.drain(..).rev().collect() },
+            *witness,
+        ))
+    }
+
+    fn check_nobody_is_missed(&self) -> Result<(), Failure> {
+        if self.has_missed_a_peer && self.plan.is_patient { Err(UNEXPECTED) } else { Ok(()) }
+    }
+}
+
+impl Host {
+    pub fn lives_in(&self, epoch: u64) -> bool {
+        self.greeting.lives.last().is_some_and(|it| it.epoch == epoch)
+    }
+}
+
+fn is_sound(greeting: &Greeting) -> bool {
+    !greeting.lives.is_empty() && greeting.topics.iter().all(|it| it.topic.is_sound())
+}

@@ -1,0 +1,58 @@
+# Histories and bookmarks
+
+## The problem
+
+A desk that was off for ten minutes could not get the timetable changes that it had missed. With the default window, 590 of 600 never came. A window of 15 minutes brought them all,
+but lost 300 when the publisher crashed, and left every other desk in doubt for those 15 minutes. A rewind also repeats what the desk had already handled.
+
+We wanted a history on the publisher's own disk, a bookmark at the desk, and no broker. [docs/history.md](../docs/history.md) has the result.
+
+## Options that we weighed
+
+Only the choices with figures were built both ways.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where live messages come from | Read the history for ever, as a tail. Or join the multicast | The multicast. A tail has no seam, but costs the publisher a copy for each of 1,000 desks, and puts the disk in the live path |
+| How the history travels | The fetches of the protocol. QUIC. TCP | TCP. Fetches are tied to the window and its crowds. QUIC needs a runtime and certificates, for nothing that a LAN needs |
+| How it is encrypted | TLS with a certificate made from the bus key. Noise with a pre-shared key | Noise, from `snow`. `rustls` has no external pre-shared keys. A bus with no key uses zeros, so there is one path |
+| How a desk finds it | A port in each heartbeat. Trying TCP at every publisher. A flag, and the unicast port's number | The flag. Trying would hold live messages up behind a firewall's timeout, and the firewall's rule keeps its range |
+| Where it is written from | A cursor on the window. A tap in `publish` | The tap. The seam rests on each event being in the history before it is sent, and a disk that hangs must not hold the window |
+| What a bookmark is | A time. A position in each packet. Cursors alone. A floor and cursors | A floor and cursors. A time is not exact. A position would cost every message bytes, and streams come in no common order anyway. Cursors alone cannot name a topic that came and went in a part that has expired |
+| Who answers for publishers with no history | A notice for each at every start. The rewind that the protocol has | The rewind, which already names what it cannot bring. A desk that restarts within the window then loses nothing of those either |
+| Whether a restart may hide a life | Trust a clean close. Give a notice at every restart. A stamp | The folder's inode and change time, stored at the close. A backup that was taken while the publisher was stopped looks like a clean restart in every other way |
+| What is dropped when the disk is full | The newest blocks. The oldest that wait. Old segments | The oldest that wait, so that the seam stays whole. Segments that were confirmed are never deleted for room |
+
+A rewind first applied to publishers with a history too. That was right, but each resuming desk fetched a whole window that it then dropped, and counted as a desk that had lost messages,
+so `pub` exited with 3. The protocol now leaves those publishers out of such a desk's rewind.
+
+## What the checker found
+
+The rules are in `lab/lineside-history-sim/src/judge.rs`. Each fires in a world that is spoilt on purpose, which is a test. A world runs the real protocol for 68 simulated seconds.
+Of the first 100 worlds, 37 failed. Some of that was the judge's own mistakes. These were ours:
+
+- A desk that heard nobody took itself to be level, and saved a time that made its next rewind too short. **That was a silent loss.**
+- A notice for `>` does not cover a topic that the bookmark knows and the new live subscriber does not. Such topics now get notices of their own.
+- The live subscriber said `Current` for events that we were still holding back.
+- A visit to a closed publisher that lingered gave a notice for its successor, which had yet to be heard. A visit to the first member to be heard gave up ranges that the second had.
+- A feed that began with no history, and gained a member with one, was read again from the start.
+- A retirement came twice if its cursor was forgotten between a hole and the end of the visit.
+- A life whose disk failed before its first file left an empty folder, which passed for a new one.
+
+Reading the bindings found one more: they cache names by epoch and topic id, and two feeds can be in the same run. So feeds share one series of ids.
+
+## What resuming desks cost
+
+The benchmark has a publisher at 200,000 messages a second and a healthy desk on four cores, and 100 resuming desks on four others. Each of those has a tenth of 800,000 messages filtered out for it.
+These are real processes, on a machine that was busy with other work, so the tails are rough. Alone, the healthy desk's p99.9 was 4 to 11 ms.
+
+| Readers | The crowd's time | The healthy desk's p99.9 |
+|---|---|---|
+| All at once, at nice 19 (a million messages) | 5.9 s | 91 ms |
+| All at once, at the idle priority | 5.1 to 5.6 s | 44 to 106 ms |
+| One block at a time, at nice 10 | 18.5 s | 42 ms |
+| One block at a time, at the idle priority | 23.4 s | 5.8 ms |
+| Turns of 32 blocks on half the cores, at the idle priority | 6.5 to 7.3 s | 5.9 to 17.8 ms |
+
+We had expected a low priority to be enough. It is not while a hundred threads can run. Our guess is that one loses its core while it holds a lock that the publisher needs, such as the allocator's.
+The first runs showed delays of seconds, which were the benchmark's: it forked the desks from the publisher's process, and put them all on the publisher's live lanes in one host.

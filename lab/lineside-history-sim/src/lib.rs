@@ -1,0 +1,14 @@
+//! Checks histories and bookmarks against their [`Rule`]s.
+//!
+//! A world runs the real protocol and the real history, on a toy network and on disks that drop unsynced writes. The
+//! [`Judge`] knows only what was published and what the desk's application was handed.
+
+mod desk;
+mod disk;
+mod host;
+mod judge;
+mod world;
+
+pub use disk::SimulatedDisk;
+pub use judge::{Breach, Judge, Published, Rule};
+pub use world::{Spoil, Tally, run};

@@ -1,0 +1,43 @@
+//! The rules in seeded worlds, and the proof that each can fire.
+
+use std::sync::Mutex;
+
+use lineside_history_sim::{Rule, Spoil, Tally, run};
+use lineside_seeds::for_each_seed;
+
+/// `SIM_SEEDS=0..10000` runs others.
+#[test]
+fn the_rules_hold_in_every_world() {
+    let seeds = std::env::var("SIM_SEEDS").unwrap_or_else(|_| "0..300".to_owned());
+    let (first, end) = seeds.split_once("..").expect("SIM_SEEDS must be a range");
+    let total = Mutex::new(Tally::default());
+    for_each_seed(first.parse::<u64>().unwrap()..end.parse().unwrap(), |seed| {
+        let tally = run(seed, None).unwrap_or_else(|breach| panic!("{breach:?}"));
+        let total = &mut *total.lock().unwrap();
+        total.owed += tally.owed;
+        total.delivered += tally.delivered;
+        total.notices += tally.notices;
+        total.resumes += tally.resumes;
+    });
+    let total = total.into_inner().unwrap();
+    println!("{total:?}");
+    assert!(total.delivered * 10 > total.owed * 8, "notices have stood for too much: {total:?}");
+}
+
+#[test]
+fn each_rule_fires_in_a_spoilt_world() {
+    let cases = [
+        (Spoil::Garble, Rule::Genuine),
+        (Spoil::StaleBookmark, Rule::Once),
+        (Spoil::Swap, Rule::InOrder),
+        (Spoil::HideLosses, Rule::NoSilentGap),
+        (Spoil::LyingDisks, Rule::OnDisk),
+        (Spoil::HideBehind, Rule::OldIsNotCurrent),
+        (Spoil::HideCurrent, Rule::JoinsLive),
+        (Spoil::Hoard, Rule::Bounded),
+        (Spoil::CryWolf, Rule::NoFalseAlarm),
+    ];
+    for_each_seed(cases, |(spoil, rule)| {
+        assert!((0..200).any(|seed| run(seed, Some(spoil)).is_err_and(|it| it.0 == rule)), "it never fires");
+    });
+}
