@@ -105,18 +105,22 @@ fn a_crowd_whose_first_hellos_are_slow_does_not_greet_every_publisher() {
 #[test]
 fn two_chance_losses_do_not_pass_for_a_shared_one_before_the_crowd_has_reported() {
     let mut bus = Bus::new();
-    let (desks, feeds) = (start_desks(&mut bus, DESKS), start_feeds(&mut bus));
+    (0..DESKS).for_each(|_| _ = bus.start_subscriber("t.1"));
+    let (desks, feeds) = (start_desks(&mut bus, 8), start_feeds(&mut bus));
     bus.run(ms(1000));
-    let (first, resent) = (desks[0], bus.net.record(|it| it.is_repair() && it.is_multicast));
-    for pair in desks.chunks(2).take(40).map(<[Node]>::to_vec) {
+    let mut multicast = 0;
+    for pair in desks.chunks(2).cycle().take(20).map(<[Node]>::to_vec) {
         bus.net.lose(move |it| matches!(it.body(), Body::Data(_)) && pair.contains(&it.to));
         bus.publish(feeds[0], "t.0", 1);
-        bus.run(ms(110));
+        bus.run(ms(1));
         bus.net.heal();
+        let resent = bus.net.record(|it| it.is_repair() && it.is_multicast);
+        bus.publish(feeds[0], "t.0", 1);
+        bus.run(ms(110));
+        multicast += usize::from(!resent.borrow().is_empty());
     }
     desks.iter().for_each(|&desk| bus.assert_got_all(desk, feeds[0], "t.0"));
-    let multicast = resent.borrow().iter().filter(|it| it.to == first).count();
-    assert!(multicast <= 4, "{multicast} of 40 were resent to all");
+    assert!(multicast <= 2, "{multicast} of 20 were resent to all");
 }
 
 #[test]
