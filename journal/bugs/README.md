@@ -336,6 +336,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
 - [Java's collector closes a publisher that is in use](javas-collector-closes-a-publisher-in-use.md)
 - [A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come](jitter-passes-for-a-queue.md)
+- [A full link that only some feeds cross passes for jitter, and catch-up keeps it full](one-feeds-full-link-passes-for-jitter.md)
 - [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
 - [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
 - [A desk whose host booted after a publisher's lives began puts them in random order](just-booted-desk-shuffles-lives.md)

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::controller::Controller;
 use super::jitter::{Jitter, Spread};
+use super::overflow::Overflow;
 use super::queues::LASTING_READINGS;
 use super::send_stalls::SendStalls;
 use crate::Instant;
@@ -71,6 +72,7 @@ pub struct Delay {
     pub stalls: SendStalls,
     /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
     pub is_narrow: bool,
+    overflow: Overflow,
     is_overflowing: bool,
     pub delay: Duration,
     route: Route,
@@ -110,6 +112,7 @@ impl Delay {
             jitter: Jitter::default(),
             stalls: SendStalls::default(),
             is_narrow: false,
+            overflow: Overflow::default(),
             is_overflowing: false,
             delay: Duration::ZERO,
             route: Route { length: i64::MIN, last: i64::MAX, jump: 0, level: None },
@@ -147,6 +150,12 @@ impl Delay {
             return Duration::from_nanos(wait as u64);
         }
         Duration::ZERO
+    }
+
+    /// A packet has come, after so many were missed.
+    #[inline]
+    pub fn count(&mut self, missed: u64) {
+        self.overflow.count(missed);
     }
 
     /// How much longer the route is than it has been at its shortest.
@@ -194,6 +203,11 @@ impl Delay {
             || (self.peak > USUAL_AFTER && controller.loss.recent() > HOPELESS_LOSS);
         self.peak = if self.delay < EMPTY_QUEUE { Duration::ZERO } else { self.peak.max(self.delay) };
         self.has_widened |= self.delay < STANDING_QUEUE && (was_swamped || before > (elapsed * 2).min(USUAL_AFTER));
+        let is_full = self.overflow.review(now, self.delay, controller.loss.usual());
+        if is_full {
+            // What has been put down to the route or to jitter was this queue.
+            (self.route.length, self.usual, self.jitter) = (self.base, Duration::ZERO, Jitter::default());
+        }
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
         let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
         self.usual = self.usual.max(detour).min(self.delay);
@@ -206,10 +220,10 @@ impl Delay {
             self.level = (self.delay, now);
         }
         // Whoever began a queue, one that overflows must be yielded to. On a tight link even slight fetching makes it swing.
-        if controller.loss.is_heavy() {
+        self.is_overflowing = is_full || controller.loss.is_heavy();
+        if self.is_overflowing {
             self.foreign = Duration::ZERO;
         }
-        self.is_overflowing = controller.loss.is_heavy();
         self.measure_jitter(now, controller);
         // Loss that the lanes mend by themselves is no sign that the bus overflows the queue.
         let light_loss = if controller.is_fetching() { HEAVY_LOSS / 2.0 } else { HEAVY_LOSS };
@@ -230,6 +244,7 @@ impl Delay {
         let was_jump = |level_for: Duration| now - self.low_at <= level_for + self.queue() + STEP * 4;
         let level_for = now - self.level.1;
         let is_longer = self.queue() > STANDING_QUEUE
+            && !is_full
             && ((self.flat_steps >= FLAT_STEPS && was_jump(STEP * self.flat_steps.into()))
                 || level_for >= if was_jump(level_for) { USUAL_AFTER } else { LIMIT_LASTS });
         if is_longer {
@@ -285,6 +300,28 @@ mod tests {
             delay.review(now, &controller);
         }
         assert!(delay.queue() > STANDING_QUEUE);
+    }
+
+    /// The queue that is believed after 4 s in which packets take about 190 ms, and every `lossy_every`th step loses a third.
+    fn queue_behind_a_long_delay(lossy_every: u64) -> Duration {
+        let (mut now, controller) = (Instant::default(), Controller::new());
+        let mut delay = Delay::new(now);
+        for step in 0..180 {
+            let late = ms(if step < 20 { 1 } else { 175 + step % 4 * 8 });
+            for packet in 0..20 {
+                delay.hear(now + late, now - Instant::default(), Duration::ZERO);
+                delay.count(if step >= 20 && step % lossy_every == 0 && packet == 0 { 10 } else { 0 });
+            }
+            now += STEP;
+            delay.review(now, &controller);
+        }
+        delay.queue()
+    }
+
+    #[test]
+    fn a_long_delay_that_keeps_losing_bursts_is_a_queue_and_one_with_rare_outages_is_not() {
+        assert!(queue_behind_a_long_delay(2) > ms(150));
+        assert_eq!(queue_behind_a_long_delay(20), Duration::ZERO);
     }
 
     #[test]

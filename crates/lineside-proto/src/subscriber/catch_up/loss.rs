@@ -93,6 +93,10 @@ impl Loss {
         self.recent_loss
     }
 
+    pub fn usual(&self) -> f64 {
+        self.usual_loss
+    }
+
     pub fn is_usual(&self) -> bool {
         self.recent_loss < self.usual_loss + LOSS_MARGIN
     }

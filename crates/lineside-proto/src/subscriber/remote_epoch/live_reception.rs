@@ -338,6 +338,7 @@ impl LiveReception {
             // A shadow whose data does not reach this desk at all says nothing of congestion.
             let is_telling = !spans_silence && (!is_shadow || matches!(body, Body::Data(_)));
             controller.loss.count(if is_telling { missed } else { 0 });
+            catch_up.delay.count(if is_telling { missed } else { 0 });
             self.loss.count(missed > 0);
         }
         if let Body::Parity(parity) = body {
