@@ -17,6 +17,9 @@ use crate::table::show;
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
 
+/// At a high rate, messages go in bursts this far apart. A sleep costs as much as dozens of messages.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
+
 #[derive(clap::Args)]
 #[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close.
 
@@ -168,7 +171,8 @@ impl Feed<'_> {
             self.interval.and_then(|it| it.mul_f64(self.sent as f64).checked_sub(self.started.elapsed()))
             && !self.interrupt.is_requested()
         {
-            self.interrupt.sleep(early.min(meanwhile()));
+            let least = if self.interval < Some(SHORTEST_SLEEP) { SHORTEST_SLEEP } else { Duration::ZERO };
+            self.interrupt.sleep(early.max(least).min(meanwhile()));
         }
         !self.interrupt.is_requested()
     }
