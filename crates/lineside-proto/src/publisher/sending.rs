@@ -111,7 +111,7 @@ impl Publisher {
     #[inline]
     pub(super) fn notice_stop(&mut self, now: Instant) {
         let stopped_at = self.heartbeat_timer.deadline();
-        if now - stopped_at > STOPPED {
+        if now > stopped_at + STOPPED {
             self.arrears.note_stop(now, now - stopped_at);
             self.lanes.playhead.pacer.note_stop(now, now - stopped_at);
         }

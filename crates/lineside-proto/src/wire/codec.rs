@@ -125,6 +125,9 @@ impl Field<'_> for u64 {
 
     #[inline]
     fn write(&self, writer: &mut Writer<'_>) {
+        if *self < 0x80 {
+            return writer.put_bytes(&[*self as u8]);
+        }
         let mut rest = (*self).min(NUMBER_LIMIT - 1);
         while rest >= 0x80 {
             writer.put_bytes(&[rest as u8 | 0x80]);

@@ -56,12 +56,12 @@ pub(crate) fn cycles() -> Option<u64> {
     None
 }
 
-/// Asks the processor to start bringing the first `bytes` of some memory into its cache, for writing.
-#[inline]
+/// Asks the processor to start bringing so many bytes from the start of some memory into its cache, for writing.
+#[inline(always)]
 pub(crate) fn prepare_to_write<T>(memory: &[T], bytes: usize) {
     if cfg!(target_arch = "x86_64") {
-        for offset in (0..bytes.min(size_of_val(memory))).step_by(64) {
-            let _line = memory.as_ptr().wrapping_byte_add(offset);
+        for line in 0..bytes / 64 {
+            let _line = memory.as_ptr().wrapping_byte_add(line * 64);
             // SAFETY: a prefetch is only a hint, which changes nothing and cannot fault.
             #[cfg(target_arch = "x86_64")]
             unsafe {

@@ -62,6 +62,8 @@ pub(super) struct Log {
     reserved: Vec<Vec<u8>>,
     allocated_bytes: usize,
     appended_bytes: usize,
+    /// In the last chunk.
+    room: usize,
     is_tight: bool,
 }
 
@@ -81,12 +83,7 @@ impl Log {
     #[inline]
     pub fn growth_for(&self, len: usize) -> usize {
         let needed = ENTRY_HEADER_BYTES + len;
-        if self.has_room_for(needed) { 0 } else { self.next_chunk_bytes(needed) }
-    }
-
-    #[inline]
-    fn has_room_for(&self, needed: usize) -> bool {
-        self.chunks.back().is_some_and(|last| last.bytes.capacity() - last.bytes.len() >= needed)
+        if needed <= self.room { 0 } else { self.next_chunk_bytes(needed) }
     }
 
     #[cold]
@@ -104,7 +101,7 @@ impl Log {
         let size = self.next_chunk_bytes(needed);
         let spare = self.spares.take(size..=size).or_else(|| self.reserved.pop_if(|it| it.capacity() == size));
         let bytes = spare.unwrap_or_else(|| Vec::with_capacity(size));
-        self.allocated_bytes += bytes.capacity();
+        (self.allocated_bytes, self.room) = (self.allocated_bytes + bytes.capacity(), bytes.capacity());
         self.chunks.push_back(Chunk { bytes, newest_at, offset: self.appended_bytes });
     }
 
@@ -120,9 +117,11 @@ impl Log {
 
     #[inline(always)]
     pub fn append(&mut self, entry: Entry<'_>) -> Address {
-        if !self.has_room_for(ENTRY_HEADER_BYTES + entry.payload.len()) {
-            self.add_chunk(ENTRY_HEADER_BYTES + entry.payload.len(), entry.published_at);
+        let needed = ENTRY_HEADER_BYTES + entry.payload.len();
+        if needed > self.room {
+            self.add_chunk(needed, entry.published_at);
         }
+        self.room -= needed;
         let last = self.chunks.len() - 1;
         let chunk = &mut self.chunks[last];
         let address = Address::new(self.first_chunk + last as u64, chunk.bytes.len());
@@ -131,7 +130,7 @@ impl Log {
             | entry.payload.len() as u128;
         chunk.bytes.extend_from_slice(&header.to_le_bytes());
         chunk.bytes.extend_from_slice(entry.payload);
-        self.appended_bytes = self.appended_bytes.wrapping_add(ENTRY_HEADER_BYTES + entry.payload.len());
+        self.appended_bytes = self.appended_bytes.wrapping_add(needed);
         chunk.newest_at = entry.published_at;
         address
     }
@@ -196,6 +195,9 @@ impl Log {
             if bytes.capacity() > CHUNK_BYTES / 8 {
                 self.spares.put(bytes);
             }
+        }
+        if self.chunks.is_empty() {
+            self.room = 0;
         }
         self.spares.trim(ALWAYS_SPARE_BYTES.max(self.allocated_bytes / SPARE_ONE_IN));
         newest_freed

@@ -15,6 +15,8 @@ type Mark = (u64, u64);
 #[derive(Debug, Default)]
 pub(super) struct Sizes {
     total: u64,
+    /// The same at the last mark.
+    marked: u64,
     /// Ascending. Between two, messages are taken to be of one size.
     marks: VecDeque<Mark>,
 }
@@ -29,8 +31,9 @@ impl Sizes {
     #[inline(always)]
     pub fn add(&mut self, bytes: u64, next: u64) {
         self.total += bytes;
-        if self.total - self.marks.back().map_or(0, |mark| mark.1) >= BYTES_BETWEEN_MARKS {
+        if self.total - self.marked >= BYTES_BETWEEN_MARKS {
             self.marks.push_back((next, self.total));
+            self.marked = self.total;
         }
     }
 
