@@ -209,7 +209,7 @@ impl Merge {
                 Gap { through, may_fill: true, awaits_absentee: false, cause: Cause::TooOld },
                 sink,
             );
-            topic.last_told = through;
+            (topic.last_told, topic.is_untold) = (through, false);
             topic.tracks.iter_mut().for_each(|track| track.progress = None);
             topic.jump_to(through, sink);
         }
@@ -284,7 +284,7 @@ impl Merge {
     /// used. If so, the caller keeps it until the topic's next [`Event::InStep`] or [`Event::OutOfStep`].
     pub fn offer_snapshot(&mut self, id: MemberId, key: TopicKey, since: u64, through: u64) -> bool {
         let Some(member) = self.member(id).filter(|it| self.can_use_snapshot(it, key, since)) else { return false };
-        let (since, through) = (member.position(since), member.position(through.max(since)));
+        let through = member.position(through.max(since));
         self.topics[key].alignment = Some(Alignment::Joining { member: id, since, through });
         true
     }

@@ -11,7 +11,7 @@ pub(super) enum Alignment {
     /// The changes have had a break, and no snapshot from after it has come.
     OutOfStep,
     /// A snapshot was written while its member went from `since` to `through`, and the cursor has yet to get there.
-    Joining { member: MemberId, since: Position, through: Position },
+    Joining { member: MemberId, since: u64, through: Position },
     /// The keys have been rebuilt, and every change since has been delivered.
     InStep,
 }
@@ -45,7 +45,7 @@ pub(super) fn try_align(topic: &mut Topic, members: &[Member], sink: &mut impl S
     match topic.alignment {
         None | Some(Alignment::InStep) => {}
         Some(Alignment::Joining { member, since, through }) if topic.cursor.at >= through => {
-            align(topic, Basis::Snapshot(member), since, sink);
+            align(topic, Basis::Snapshot(member), Position::new(through.run, since), sink);
         }
         Some(Alignment::OutOfStep | Alignment::Joining { .. }) => {
             let from = topic.cursor.unbroken_from;

@@ -66,8 +66,8 @@ pub(super) struct Topic {
     pub owed_from: Position,
     /// The end of the last delivery or notice. The cursor never goes back beyond it.
     pub last_told: Position,
-    /// `last_told` as the topic became wanted. It is absent once a subscription has left its backlog to another.
-    told_when_wanted: Option<Position>,
+    /// Nothing has been told since the topic became wanted, and no subscription has left its backlog to another.
+    pub is_untold: bool,
     /// The last thing told was a message or a change, so the application takes the topic to exist.
     pub is_live: bool,
     /// Once no subscription matches it, it is kept only so that a rewind repeats nothing.
@@ -95,7 +95,7 @@ impl Topic {
             cursor: Cursor::new(at),
             owed_from: at,
             last_told: Position::ORIGIN,
-            told_when_wanted: Some(Position::ORIGIN),
+            is_untold: true,
             is_live: false,
             is_wanted: true,
             max_age: None,
@@ -192,7 +192,7 @@ impl Topic {
             }
         };
         self.cursor.give_up(Subject::Topic(self.key), gap, sink);
-        self.last_told = self.cursor.at;
+        (self.last_told, self.is_untold) = (self.cursor.at, false);
         self.jump_to(self.cursor.at, sink);
         true
     }
@@ -201,7 +201,7 @@ impl Topic {
     pub fn note_ending(&mut self, announced: Position) {
         let max_age = self.max_age_at_cursor();
         self.endings.get_or_insert_default().max_age = (announced, max_age);
-        self.told_when_wanted = None;
+        self.is_untold = false;
     }
 
     /// The most patient counts of the subscriptions that are owed the next position.
@@ -236,9 +236,7 @@ impl Topic {
     /// A subscription that matches the topic begins at `start`.
     pub fn begin_at(&mut self, start: Position, delivery: &mut Delivery, sink: &mut impl Sink) {
         let was_wanted = std::mem::replace(&mut self.is_wanted, true);
-        if !was_wanted {
-            self.told_when_wanted = Some(self.last_told);
-        }
+        self.is_untold |= !was_wanted;
         let mut at = self.cursor.at;
         if start < self.owed_from {
             // The cursor can go back only over positions at which nothing was told.
@@ -275,7 +273,7 @@ impl Topic {
     /// Its subscriptions have all turned out to begin at `start` or later. The cursor goes there unless that would leave
     /// a gap after something that they have been told.
     pub fn begin_later(&mut self, start: Position, delivery: &mut Delivery, sink: &mut impl Sink) {
-        if start > self.cursor.at && self.told_when_wanted == Some(self.last_told) {
+        if start > self.cursor.at && self.is_untold {
             sink.push(Event::NotOwed { subject: Subject::Topic(self.key), through: start });
             let alarm = self.alarm;
             self.is_wanted = false;
@@ -384,6 +382,7 @@ impl Topic {
         sink: &mut impl Sink,
     ) {
         (self.cursor.at, self.last_told, self.is_live) = (position, position, payload.is_some());
+        self.is_untold = false;
         sink.push(Event::Delivered { topic: self.key, position, payload, member, published_at });
         if delivery.digests.note(position, digest(self.name_hash, payload)) {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });
