@@ -220,6 +220,7 @@ static void handle_slowly(void *context, const lineside_event *event) {
 
 static void a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it(void) {
     struct handling it = {.closes_at = 25};
+    lineside_config *config;
     lineside_publisher *publisher;
     size_t count = 1;
     uint32_t id;
@@ -228,7 +229,10 @@ static void a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_clo
     REFUSED(lineside_poll_each(NULL, handle_slowly, &it, 0, &count));
     CHECK(count == 0);
     REFUSED(lineside_poll_each(it.subscriber, NULL, &it, 0, NULL));
-    OK(lineside_publisher_open(NULL, "handled", &publisher));
+    OK(lineside_config_load(NULL, &config));
+    OK(lineside_config_set(config, "close_linger", "100ms"));
+    OK(lineside_publisher_open(config, "handled", &publisher));
+    lineside_config_free(config);
     OK(lineside_declare(publisher, "points.6", &id));
     for (char sent = 1; sent <= 30; sent++) OK(lineside_publish(publisher, id, &sent, 1, NULL));
     while (it.seq < it.closes_at) {
