@@ -50,6 +50,8 @@ const DATAGRAM_CHARGE_BYTES: u64 = 2304;
 pub(crate) struct Load {
     sample_began: Instant,
     datagrams: usize,
+    /// Of the read that is about to be noted.
+    followers: usize,
     read_interval: Duration,
     /// What the publishers' rounds allow for that.
     for_round: Duration,
@@ -68,6 +70,7 @@ impl Load {
         Self {
             sample_began: now,
             datagrams: 0,
+            followers: 0,
             read_interval: Duration::ZERO,
             for_round: Duration::ZERO,
             next_read: now,
@@ -83,6 +86,11 @@ impl Load {
         self.for_round = (round / PART_OF_ROUND).min(LONGEST_FOR_ROUND).min(self.buffer_lasts / 4);
     }
 
+    /// So many datagrams of the next read came in trains behind others. A train wakes a desk only once, so it counts as one.
+    pub(crate) fn note_followers(&mut self, followers: usize) {
+        self.followers = followers;
+    }
+
     pub(crate) fn note_read(&mut self, now: Instant, datagrams: usize, is_hurried: bool) {
         if now - self.sample_began >= SAMPLE {
             let tiers: &[Tier] = if is_hurried { &[BUSY] } else { &[BUSY, STEADY] };
@@ -92,7 +100,7 @@ impl Load {
             self.read_interval = tier.map_or(Duration::ZERO, |tier| tier.read_interval.max(least));
             (self.sample_began, self.datagrams) = (now, 0);
         }
-        self.datagrams += datagrams;
+        self.datagrams += datagrams.saturating_sub(std::mem::take(&mut self.followers)).max(datagrams.min(1));
         self.gathered = if datagrams < BATCH { 0 } else { self.gathered + datagrams };
         if self.gathered >= self.most_gathered {
             self.crowding = self.crowding * 7 / 8;
@@ -154,6 +162,17 @@ mod tests {
     fn naps_only_when_busy_and_not_behind() {
         let naps = [2, 20, BATCH].map(|datagrams| nap_after(datagrams, true));
         assert_eq!(naps, [Duration::ZERO, BUSY.read_interval, Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_desk_that_gets_its_datagrams_in_a_few_trains_does_not_nap() {
+        let at = |read: u64| Instant::from_nanos(read * 100_000);
+        let mut load = Load::new(at(0), 0);
+        for read in 0..=300 {
+            load.note_followers(17);
+            load.note_read(at(read), 20, true);
+        }
+        assert_eq!(load.nap(at(300)), Duration::ZERO);
     }
 
     #[test]

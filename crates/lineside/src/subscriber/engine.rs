@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use lineside_proto::lans::Role;
-use lineside_proto::{self as proto, Instant, Membership, PathNotices, Received, Sockets};
+use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Received, Sockets};
 
 use super::allowance::Allowance;
 use super::spool::Spool;
@@ -228,6 +228,7 @@ impl Engine {
         let mut turn = Turn::new(&mut self.link, &mut self.spool, began_at, looked_at);
         self.protocol.take_turn(&mut turn).doing("receive")?;
         self.first_came_at = turn.first_came_at;
+        self.load.note_followers(turn.followers);
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_round(self.protocol.usual_round());
@@ -284,6 +285,8 @@ struct Turn<'a> {
     now: Instant,
     looked_at: Instant,
     received: usize,
+    /// How many of those came in a train behind another.
+    followers: usize,
     first_came_at: Instant,
     has_changed_groups: bool,
     failure: Option<io::Error>,
@@ -297,6 +300,7 @@ impl<'a> Turn<'a> {
             now,
             looked_at,
             received: 0,
+            followers: 0,
             first_came_at: Instant::NEVER,
             has_changed_groups: false,
             failure: None,
@@ -329,6 +333,7 @@ impl Sockets for Turn<'_> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
         self.received = self.spool.receive(self.link, |read, from, bytes| {
             self.first_came_at = self.first_came_at.min(read.at - read.waited);
+            self.followers += usize::from(read.place == Place::Follower);
             protocol.handle_read_datagram(read, from, bytes);
             protocol.has_room()
         })?;

@@ -152,7 +152,7 @@ impl Chunk {
         Some(Payload { buffer: self.shared.len() as u32, start: start as u32, len: bytes.len() as u32 })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes_of(&self, Payload { buffer, start, len }: Payload) -> &[u8] {
         let buffer = buffer.checked_sub(1).map_or(&self.payloads, |index| &self.shared[index as usize]);
         &buffer[start as usize..][..len as usize]
@@ -268,7 +268,7 @@ impl<'a> Entries<'a> {
 impl<'a> Iterator for Entries<'a> {
     type Item = (Author, &'a QueuedEvent, &'a Chunk);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         self.left = self.left.checked_sub(1)?;
         loop {

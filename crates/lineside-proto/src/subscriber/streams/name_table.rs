@@ -83,7 +83,7 @@ impl Names for NameTable {
         Source { publisher: &self.publisher, epoch: self.epoch }
     }
 
-    #[inline]
+    #[inline(always)]
     fn topic(&self, topic: TopicId) -> (&str, &str, TopicKind) {
         let TopicNames { name, stream_name, kind, .. } = self.entry(topic);
         (name, stream_name.as_deref().unwrap_or(name), *kind)
@@ -101,7 +101,7 @@ impl Names for NameTable {
         self.topics.iter_from(0).filter(|(_, it)| it.stream.0 == stream).map(|(id, _)| id).collect()
     }
 
-    #[inline]
+    #[inline(always)]
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         match &self.clock {
             Some(clock) => clock.age_of(now, stamp),
