@@ -38,7 +38,7 @@ impl<T> TopicMap<T> {
     }
 
     /// A topic's value.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, topic: TopicId) -> Option<&T> {
         self.values[self.place_of(topic).ok()?].as_ref()
     }

@@ -11,9 +11,9 @@ use std::net::SocketAddrV4;
 use lineside_proto::wire::{self, Body, Packet};
 use lineside_proto::{Instant, Place, Read, Spooling};
 
-use crate::clock;
 use crate::link::Link;
 use crate::transport::BATCH;
+use crate::{clock, sys};
 
 /// Any datagram fits in one.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -84,6 +84,8 @@ impl Spool {
                 recycle(self.chunks.pop_front(), &mut self.spare);
                 self.start = 0;
             }
+            // What has waited has left the cache, and a processor cannot guess where records begin.
+            sys::prepare_to_write(&self.chunks[0][self.start + len..], len);
             handle(&Read { place, ..Read::plain(now, now - came_at) }, from, &self.chunks[0][self.start..][..len]);
             self.start += len;
         }

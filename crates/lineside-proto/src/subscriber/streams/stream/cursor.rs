@@ -48,7 +48,7 @@ impl Rewind {
     }
 }
 
-/// What every record needs comes first, to share a cache line.
+/// What every record needs comes first, as far as the start of `progress`, so that it takes few cache lines.
 #[derive(Debug)]
 #[repr(C, align(64))]
 pub struct Stream {
@@ -56,9 +56,6 @@ pub struct Stream {
     pub(super) next: Position,
     /// Everything before this is known to have been published.
     pub(super) known: Position,
-    pub(super) held: ReorderBuffer,
-    pub(super) interest: Interest,
-    pub progress: Progress,
     /// The end of a snapshot. It goes no further.
     pub(super) stop: u64,
     /// The application has been told nothing of this message or any later, so a rewind may bring `next` back here.
@@ -67,10 +64,17 @@ pub struct Stream {
     pub(super) last_shown: (Stamp, u64),
     /// Present while any of its topics is retired and not forgotten.
     pub(super) endings: Option<Box<Endings>>,
+    /// The message at `next`, if that is large and has begun to come.
+    pub(super) assembly: Option<Box<Assembly>>,
+    pub(super) held: ReorderBuffer,
+    /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
+    pub(super) parked_for: Option<u32>,
+    pub(super) interest: Interest,
+    pub(super) skips: Skips,
+    pub bounds: Bounds,
+    pub progress: Progress,
     /// The last message that came and was wanted by no subscription, or 0.
     pub last_unwanted: u64,
-    pub bounds: Bounds,
-    pub(super) skips: Skips,
     pub(super) rewind: Option<Box<Rewind>>,
     /// The first message that was in the window at the latest heartbeat.
     pub(super) oldest: u64,
@@ -85,10 +89,6 @@ pub struct Stream {
     pub id: StreamId,
     /// The record at `next` is held, and waits only for the next turn.
     pub(super) is_deferred: bool,
-    /// The message at `next`, if that is large and has begun to come.
-    pub(super) assembly: Option<Box<Assembly>>,
-    /// The message at `next` is large, and waits for so many bytes. Asking meanwhile would crowd out those that have room.
-    pub(super) parked_for: Option<u32>,
     /// Records before this have been dropped for want of room. No lane will bring them again.
     pub(super) dropped_until: Position,
     /// An uptime of the publisher's before which the stream had no messages.
