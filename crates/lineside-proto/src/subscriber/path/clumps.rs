@@ -19,8 +19,8 @@ const HABIT: u8 = 3;
 const SAME_STALL: Duration = ms(50);
 const HABIT_LASTS: Duration = ms(5000);
 
-/// The rate of datagrams is a mean over about this long.
-const MEMORY: Duration = ms(1000);
+/// The rate of datagrams is the greater of the means over these times, since a load may be new, or come in bursts.
+const MEMORIES: [Duration; 2] = [ms(100), ms(1000)];
 
 /// What must follow a silence to show that it was a stall.
 #[derive(Debug, Clone, Copy)]
@@ -35,7 +35,7 @@ struct Clump {
 pub struct Clumps {
     came_at: Instant,
     in_step: u32,
-    per_second: f64,
+    per_second: [f64; 2],
     awaited: Option<Clump>,
     /// How many stalls there have been in a row, and when the last was.
     stalls: (u8, Instant),
@@ -47,7 +47,8 @@ impl Clumps {
         let silence = came_at - self.came_at;
         (self.came_at, self.in_step) = (self.came_at.max(came_at), self.in_step.saturating_add(1));
         if silence >= SHORTEST_STALL {
-            let datagrams = (self.per_second * silence.as_secs_f64() / 2.0).max(SMALLEST_CLUMP);
+            let datagrams =
+                (self.per_second[0].max(self.per_second[1]) * silence.as_secs_f64() / 2.0).max(SMALLEST_CLUMP);
             self.awaited =
                 Some(Clump { silence, datagrams, by: came_at + silence.div_f64(2.0 * AMPLE), is_late: false });
         }
@@ -75,7 +76,9 @@ impl Clumps {
     /// Ends a step.
     pub fn review(&mut self, elapsed: Duration) {
         let datagrams = f64::from(std::mem::take(&mut self.in_step));
-        self.per_second = (self.per_second * MEMORY.as_secs_f64() + datagrams) / (MEMORY + elapsed).as_secs_f64();
+        for (rate, memory) in self.per_second.iter_mut().zip(MEMORIES) {
+            *rate = (*rate * memory.as_secs_f64() + datagrams) / (memory + elapsed).as_secs_f64();
+        }
     }
 
     pub fn are_habitual(&self, now: Instant) -> bool {
