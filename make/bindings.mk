@@ -2,7 +2,7 @@
 
 BINDINGS := target/bindings
 PYTHON_BIN := $(BINDINGS)/python/bin
-PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks tests/scenes)
+PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks tests/scenes) examples/nats-bridge/bridge.py
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
 C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/*/*.c)
 

@@ -75,8 +75,9 @@ local layouts = {
         "loss_ppm number", "round_trip time", "backlog number", "verdict number",
         "width number", "behind_by ?time", "silent_lanes number", "unheard_hosts number", "has_other_groups flag", "was_forgotten flag",
         "gets_only_short flag", "is_rationed flag", "pause time",
-        sections = { [1] = "desk_name text", [10] = "outcome number", [2] = "wanted_step number", [3] = "naps flag" },
+        sections = { [1] = "desk_name text", [10] = "outcome number", [2] = "wanted_step number", [3] = "naps flag", [11] = "release Release" },
     },
+    Release = { "major number", "minor number", "patch number" },
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = {
         "nonce tag", "stamp tag", "token tag", "needs Needs", "interests bytes", "group *number",
@@ -133,6 +134,9 @@ local layouts = {
     },
     ListenerState = { "address address", "port number", "quiet_for time", "report Report", "needs Needs", "naks_per_second number" },
     Status = { "nonce tag", "figures Figures", "listener *ListenerState" },
+    Place = { "address address", "port number" },
+    RosterRequest = { "token tag", "nonce tag", "after_listener ?Place" },
+    Roster = { "nonce tag", "is_partial flag", "listener *ListenerState" },
 
     -- Request and reply, as in crates/lineside-request/src/wire.rs.
     Service = { "frame frame" },
@@ -157,7 +161,7 @@ local kinds = {
     [24] = { "Knock" }, [25] = { "Greeting", "Heartbeat" }, [26] = { "SizeProbe" }, [27] = { "Filler" },
     [29] = { "Recall" }, [30] = { "Ends" }, [31] = { "Beacon", "Heartbeat" },
     [32] = { "Fetch" }, [33] = { "Replay" }, [40] = { "SnapshotRequest" }, [41] = { "SnapshotOffer" },
-    [48] = { "Inquiry" }, [49] = { "Status" }, [56] = { "Service" },
+    [48] = { "Inquiry" }, [49] = { "Status" }, [50] = { "RosterRequest" }, [51] = { "Roster" }, [56] = { "Service" },
 }
 
 -- The fields that the one-line summary quotes, where a packet has them.

@@ -33,8 +33,19 @@ pub struct RoleOptions {
     is_source_gone: Cell<bool>,
 }
 
+/// What a line of input says of the source, in place of a message.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Sign {
+    Alive,
+    Gone,
+    /// It has nothing up to this number.
+    SkipTo(u64),
+    /// Its run is over.
+    End,
+}
+
 impl RoleOptions {
-    /// For a publisher of one topic. Unless the settings give a scope, that topic is its scope.
+    /// For a publisher of one topic or pattern. Unless the settings give a scope, that is its scope.
     pub fn open(&self, config: &Config, name: &str, topic: &str) -> Result<Publisher> {
         let scope = if config.scope.is_empty() { vec![topic.to_owned()] } else { config.scope.clone() };
         // A default name is never used again, so nothing would read its history or delete it.
@@ -66,26 +77,38 @@ impl RoleOptions {
     /// A line's number, if this is a member, and the rest of it. There is none if it only told of the source.
     pub fn read<'a>(&self, publisher: &Publisher, line: &Line<'a>) -> Result<Option<(Option<u64>, &'a [u8])>> {
         let bytes = line.bytes;
-        self.is_source_gone.set(self.is_member() && bytes == b"-");
         if !self.is_member() {
             return Ok(Some((None, bytes)));
         }
         let mut parts = bytes.splitn(2, |&byte| byte == b' ' || byte == b'\t');
         let (first, rest) = (parts.next().unwrap_or_default(), parts.next());
-        match (first, rest) {
-            _ if lineside_seal::is_blank(bytes) => {}
-            (b"-", None) => publisher.source_gone()?,
-            (b"end", None) => publisher.finish()?,
+        let sign = match (first, rest) {
+            _ if lineside_seal::is_blank(bytes) => Sign::Alive,
+            (b"-", None) => Sign::Gone,
+            (b"end", None) => Sign::End,
             (b"skip", Some(number)) => {
                 ensure!(line.has_newline, "it has no newline, so its number may be cut short");
-                publisher.skip_to(parse(number).context("`skip` must be followed by a number")?)?;
+                Sign::SkipTo(parse(number).context("`skip` must be followed by a number")?)
             }
             _ => {
                 let number = parse(first).context("a member's line must begin with its number and a space")?;
+                self.obey(publisher, Sign::Alive)?;
                 return Ok(Some((Some(number), rest.unwrap_or_default())));
             }
+        };
+        self.obey(publisher, sign).map(|()| None)
+    }
+
+    /// `Alive` is only passed on by [`say_alive`](Self::say_alive), once all the input has been published.
+    pub fn obey(&self, publisher: &Publisher, sign: Sign) -> Result<()> {
+        self.is_source_gone.set(sign == Sign::Gone);
+        match sign {
+            Sign::Alive => {}
+            Sign::Gone => publisher.source_gone()?,
+            Sign::SkipTo(number) => publisher.skip_to(number)?,
+            Sign::End => publisher.finish()?,
         }
-        Ok(None)
+        Ok(())
     }
 }
 

@@ -72,6 +72,10 @@ pub fn desk_label(name: Option<impl fmt::Display>, address: SocketAddrV4) -> Str
     name.map_or_else(|| address.to_string(), |name| format!("{name} ({address})"))
 }
 
+pub fn json_lines(items: &[impl serde::Serialize]) -> serde_json::Result<String> {
+    items.iter().map(|item| Ok(serde_json::to_string(item)? + "\n")).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use lineside_proto::observer::{Observer, Sighting};
-use lineside_proto::wire::{Body, Hello, Inquiry, List, Packet, Report, Tag};
+use lineside_proto::wire::{Body, Hello, Inquiry, List, Packet, Report, RosterRequest, Tag};
 use lineside_proto::{Destination, Instant, Publisher, Settings};
 
 const FEED: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1);
@@ -114,6 +114,33 @@ fn one_desk_behind_and_one_long_silent_are_found_among_a_thousand() {
     let Sighting { worst_listeners, figures, .. } = bus.sighting();
     assert_eq!((worst_listeners[0].address, figures.unwrap().listeners), (desk(777), 999));
     assert!(worst_listeners[..4].iter().any(|it| it.address == desk(333) && it.quiet_for.as_secs() >= 17));
+}
+
+#[test]
+fn a_roster_lists_each_of_a_thousand_desks_once_though_pages_are_lost_and_repeated() {
+    let mut bus = Bus::new(1);
+    bus.run(200);
+    (0..1000).for_each(|number| bus.report(number, Report::default()));
+    bus.observer.read_rosters();
+    for turn in 0..3000 {
+        if turn % 7 == 0 && turn < 100 {
+            while bus.observer.poll_transmit(bus.now, &mut [0; 1472]).is_some() {}
+        }
+        bus.run(1);
+        let pages = bus.overheard.iter().filter(|it| matches!(Packet::parse(it).unwrap().body, Body::Roster(_)));
+        pages.take(2).for_each(|page| bus.observer.handle_datagram(bus.now, FEED, page));
+    }
+    let roster = bus.sighting().roster.as_ref().unwrap();
+    assert!(roster.is_read && !roster.is_partial);
+    assert!(roster.listeners.iter().map(|it| it.address).eq((0..1000).map(desk)));
+}
+
+#[test]
+fn a_roster_goes_only_to_an_address_that_has_shown_its_token() {
+    let mut bus = Bus::new(1);
+    let token = bus.hello(desk(1), Tag(0), Report::default());
+    let request = || Body::RosterRequest(RosterRequest { token, nonce: Tag(9), after: None });
+    assert_eq!([desk(2), desk(1)].map(|from| bus.ask(from, request()).len()), [0, 1]);
 }
 
 #[test]

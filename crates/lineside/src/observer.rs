@@ -7,7 +7,7 @@ use std::time::Duration;
 pub use lineside_proto::OtherFormat;
 use lineside_proto::lans::Role;
 pub use lineside_proto::lans::{PathState, Report, Tally};
-pub use lineside_proto::observer::{Sighting, Strangers, Topic};
+pub use lineside_proto::observer::{Roster, Sighting, Strangers, Topic};
 pub use lineside_proto::wire::{Figures, ListenerState};
 use lineside_proto::{self as proto, Group};
 
@@ -78,6 +78,11 @@ impl Observer {
             self.link.tend(now);
         }
         Ok(())
+    }
+
+    /// Has [`watch`](Self::watch) read the [`roster`](Sighting::roster) of each publisher that has been heard so far.
+    pub fn read_rosters(&mut self) {
+        self.protocol.read_rosters();
     }
 
     /// Every publisher heard in the last minute.

@@ -1,11 +1,8 @@
 // Draws whatever the desk holds. The page knows nothing of the railway, not even where the track runs.
 
-const REFRESH_MS = 50;
-// A desk that does not answer within this is shown as stale, like anything else that cannot be shown to be live.
-const PATIENCE_MS = 500;
+import { follow } from "./lineside.js";
 
 const byId = (id) => document.getElementById(id);
-const order = (path) => fetch(path, { method: "POST", headers: { "Lineside-Screen": "order" } });
 const titled = (name) => name[0].toUpperCase() + name.slice(1);
 const side = (value) => (value.is_up ? 1 : -1);
 
@@ -85,14 +82,15 @@ function offer(button, text, path, look = "") {
   button.onclick = () => order(path);
 }
 
-function draw({ desk, boxes, members, is_cut, is_lan_cut }, trouble) {
-  drawEntries(desk.entries);
-  const stale = boxes.filter((box) => !drawArea(box, desk.entries)).map((box) => titled(box.name));
+function draw({ boxes, members, is_cut, is_lan_cut }, view, entries) {
+  let trouble = view.isConnected ? undefined : "The desk does not answer";
+  drawEntries(entries);
+  const stale = boxes.filter((box) => !drawArea(box, entries)).map((box) => titled(box.name));
   if (stale.length > 0) trouble ??= `Not live: ${stale.join(", ")}`;
-  if (!desk.is_complete) trouble ??= "Not complete";
+  if (!view.isComplete) trouble ??= "Not complete";
   byId("verdict").className = trouble ? "" : "live";
   say(byId("verdict"), trouble ?? "Complete and live");
-  say(byId("joined"), desk.joined_in_ms === null ? "" : `This desk had the whole railway ${desk.joined_in_ms} ms after it started`);
+  say(byId("joined"), restart.tookMs === undefined ? "" : `This desk had the whole railway ${restart.tookMs} ms after it started`);
   offer(byId("new-desk"), "Restart the desk", "new-desk");
   is_cut ? offer(byId("cable"), "Plug it back in", "mend", "cure") : offer(byId("cable"), "Pull the desk's cable", "cut");
   for (const { name, is_running } of members) {
@@ -105,14 +103,23 @@ function draw({ desk, boxes, members, is_cut, is_lan_cut }, trouble) {
   });
 }
 
+// How the faults stand, as of the last order. The desk is told nothing of them, and they only label the buttons.
+let stage;
+// When the desk was last restarted, and how long it then took to have the whole railway.
+let restart;
+
+async function order(path) {
+  if (path === "new-desk") restart = { at: performance.now(), hasBegun: false };
+  stage = await (await fetch(path, { method: "POST" })).json();
+  restart.hasBegun = true;
+}
+
 // Opening the page starts a desk that knows nothing, as at the start of a shift.
 await order("new-desk");
-for (let report; ; await new Promise((resolve) => setTimeout(resolve, REFRESH_MS))) {
-  try {
-    report = await (await fetch("report", { signal: AbortSignal.timeout(PATIENCE_MS) })).json();
-    draw(report);
-  } catch {
-    report?.desk.entries.forEach((entry) => (entry.is_live = false));
-    if (report) draw(report, "The desk does not answer");
-  }
-}
+follow((view) => {
+  if (restart.hasBegun && view.isComplete) restart.tookMs ??= Math.round(performance.now() - restart.at);
+  const entries = [...view.entries()].map(({ publisher, topic, key, value, is_live }) => {
+    return { box: publisher, kind: topic.split(".").at(-1), key, value: JSON.parse(value), is_live };
+  });
+  draw(stage, view, entries);
+});

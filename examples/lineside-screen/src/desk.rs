@@ -1,50 +1,39 @@
-//! The desk. A live map is all that it needs.
+//! The desk. It is the one of `lineside web`, on a thread of its own so that a button can restart it.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result};
-use lineside::{LiveMap, WatchId};
-use serde_json::{Value, json};
+use anyhow::Result;
+use lineside_web::{Hub, Selection};
 
 use crate::layout::{BOXES, config};
 
-const RAILWAY: &str = "railway.>";
-
-/// After this, a picture with a hole in it is better than none.
-const PATIENCE: Duration = Duration::from_millis(400);
-
+/// It stops when it is dropped.
 pub struct Desk {
-    map: LiveMap,
-    watch: WatchId,
-    /// How long it took to be given the whole railway, unless that was longer than its patience.
-    joined_in: Option<Duration>,
+    is_stopping: Arc<AtomicBool>,
+    thread: Option<JoinHandle<lineside::Result<()>>>,
 }
 
 impl Desk {
-    pub fn open() -> Result<Self> {
-        let started = Instant::now();
-        let map = LiveMap::open(&config())?;
-        let watch = map.watch_expecting(RAILWAY, &BOXES)?;
-        let joined_in = map.wait_until_complete(watch, PATIENCE).then(|| started.elapsed());
-        Ok(Self { map, watch, joined_in })
+    pub fn open(hub: &Hub) -> Result<Self> {
+        let railway = Selection { patterns: &["railway.>"], expected: &BOXES, write_event: None };
+        let mut desk = lineside_web::Desk::open(&config(), &railway, hub)?;
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let is_told_to_stop = Arc::clone(&is_stopping);
+        let thread = thread::spawn(move || {
+            while !is_told_to_stop.load(Relaxed) {
+                desk.send_frame()?;
+            }
+            Ok(())
+        });
+        Ok(Self { is_stopping, thread: Some(thread) })
     }
+}
 
-    pub fn picture(&self) -> Result<Value> {
-        let status = self.map.status(self.watch).context("the watch has gone")?;
-        let mut entries = Vec::new();
-        for record in self.map.entries(RAILWAY) {
-            entries.push(json!({
-                "box": record.publisher,
-                "kind": record.topic.rsplit('.').next(),
-                "key": record.key,
-                "value": serde_json::from_slice::<Value>(&record.value)?,
-                "is_live": record.is_live,
-            }));
-        }
-        Ok(json!({
-            "entries": entries,
-            "is_complete": status.is_complete,
-            "joined_in_ms": self.joined_in.map(|it| it.as_millis()),
-        }))
+impl Drop for Desk {
+    fn drop(&mut self) {
+        self.is_stopping.store(true, Relaxed);
+        _ = self.thread.take().map(JoinHandle::join);
     }
 }

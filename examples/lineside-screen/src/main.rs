@@ -1,6 +1,6 @@
 //! `make screen`: three signal boxes and a desk on a private network, and the desk's track diagram in a browser.
 //!
-//! `signal_box` and `desk` are all that uses the bus. The rest is the railway, and the means to break things.
+//! `signal_box` publishes, and `desk` shows the state as `lineside web` does. The rest is the railway, and the means to break things.
 
 #![forbid(unsafe_code)]
 

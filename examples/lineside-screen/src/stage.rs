@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use lineside_testnet::{Direction, Link, Network, Process};
+use lineside_web::Hub;
 use serde_json::{Value, json};
 
 use crate::desk::Desk;
@@ -22,7 +23,8 @@ pub struct Stage {
     opened: SystemTime,
     /// By host.
     members: [Option<Process>; DESK_HOST],
-    desk: Desk,
+    pub hub: Hub,
+    desk: Option<Desk>,
     is_cut: bool,
     is_lan_cut: [bool; 2],
 }
@@ -35,8 +37,9 @@ impl Stage {
         for (host, process) in members.iter_mut().enumerate() {
             *process = Some(start_member(&network, host, opened)?);
         }
-        let desk = network.host(DESK_HOST).run(Desk::open)?;
-        Ok(Self { lans: [network, second], opened, members, desk, is_cut: false, is_lan_cut: [false; 2] })
+        let hub = Hub::default();
+        let desk = Some(network.host(DESK_HOST).run(|| Desk::open(&hub))?);
+        Ok(Self { lans: [network, second], opened, members, hub, desk, is_cut: false, is_lan_cut: [false; 2] })
     }
 
     /// Does what one of the page's buttons says.
@@ -62,7 +65,10 @@ impl Stage {
                 } = verb == "cut";
                 self.rewire()?;
             }
-            ("new-desk", "") => self.desk = self.lans[0].host(DESK_HOST).run(Desk::open)?,
+            ("new-desk", "") => {
+                self.desk.take();
+                self.desk = Some(self.lans[0].host(DESK_HOST).run(|| Desk::open(&self.hub))?);
+            }
             _ => bail!("there is no such order"),
         }
         Ok(())
@@ -78,16 +84,15 @@ impl Stage {
     }
 
     /// The desk is told nothing of the faults. They are here only to label the buttons.
-    pub fn report(&self) -> Result<Value> {
+    pub fn report(&self) -> Value {
         let standing =
             |name| json!({ "name": name, "is_running": hosts_of(name).any(|it| self.members[it].is_some()) });
-        Ok(json!({
-            "desk": self.desk.picture()?,
+        json!({
             "boxes": BOXES.map(standing),
             "members": MEMBERS.map(standing),
             "is_cut": self.is_cut,
             "is_lan_cut": self.is_lan_cut,
-        }))
+        })
     }
 }
 

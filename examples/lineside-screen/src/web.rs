@@ -1,52 +1,50 @@
-//! Serves the page, on this machine's loopback address only.
+//! Serves the page and its buttons beside the desk's events, on this machine's loopback address only.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, TcpListener};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
-use tiny_http::{Header, Method, Request, Response, Server};
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use lineside_web::{Origins, file};
+use tokio::sync::oneshot;
 
 use crate::stage::Stage;
 
+/// What a button says, and the way back for the stage's report.
+type Order = (String, oneshot::Sender<Result<String>>);
+
 pub fn serve(stage: &mut Stage, port: u16, timeout: Duration) -> Result<()> {
-    let server = Server::http((Ipv4Addr::LOCALHOST, port))
-        .map_err(|error| anyhow!("cannot listen on port {port}: {error}; give another with --port"))?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+        .with_context(|| format!("cannot listen on port {port}; give another with --port"))?;
+    let (address, (sender, orders)) = (listener.local_addr()?, mpsc::channel::<Order>());
+    let pages = Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
+        .route("/screen.css", file("text/css; charset=utf-8", include_str!("../page/screen.css")))
+        .route("/screen.js", file("text/javascript; charset=utf-8", include_str!("../page/screen.js")))
+        .route("/{*order}", post(pass_on))
+        .with_state(sender);
+    lineside_web::serve(listener, &stage.hub, Origins::default(), pages)?;
     println!(
-        "Open http://{}/ in a browser. This stops on Ctrl-C, or in {}.",
-        server.server_addr(),
+        "Open http://{address}/ in a browser. This stops on Ctrl-C, or in {}.",
         humantime::format_duration(timeout)
     );
     let started = Instant::now();
-    while let Some(left) = timeout.checked_sub(started.elapsed()) {
-        let Some(request) = server.recv_timeout(left)? else { continue };
-        let (code, (kind, body)) = match answer(stage, &request) {
-            Ok(content) => (200, content),
-            Err(error) => (400, ("text/plain", format!("{error:#}"))),
-        };
-        let kind = Header::from_bytes("Content-Type", format!("{kind}; charset=utf-8")).expect("it is ASCII");
-        // The page starts a new desk as it loads, and would do so in another site's hidden frame too.
-        let no_frames = Header::from_bytes("Content-Security-Policy", "frame-ancestors 'none'").expect("it is ASCII");
-        let response = Response::from_string(body).with_status_code(code).with_header(kind).with_header(no_frames);
-        let _browser_has_gone = request.respond(response);
+    while let Ok((order, reply)) = orders.recv_timeout(timeout.saturating_sub(started.elapsed())) {
+        let _browser_has_gone = reply.send(stage.obey(&order).map(|()| stage.report().to_string()));
     }
     Ok(())
 }
 
-/// A media type and a body.
-fn answer(stage: &mut Stage, request: &Request) -> Result<(&'static str, String)> {
-    // Another site can point its own name at this address, and the browser then takes our pages for that site's.
-    let host = request.headers().iter().find(|header| header.field.equiv("Host")).map(|header| header.value.as_str());
-    ensure!(matches!(host.and_then(|it| it.split(':').next()), Some("127.0.0.1" | "localhost")), "ask for 127.0.0.1");
-    // Another site's page cannot add a header without leave, and so cannot press the buttons.
-    let is_ours = request.headers().iter().any(|header| header.field.equiv("Lineside-Screen"));
-    Ok(match (request.method(), request.url()) {
-        (Method::Get, "/") => ("text/html", include_str!("../page/index.html").into()),
-        (Method::Get, "/screen.css") => ("text/css", include_str!("../page/screen.css").into()),
-        (Method::Get, "/screen.js") => ("text/javascript", include_str!("../page/screen.js").into()),
-        (Method::Get, "/report") => ("application/json", stage.report()?.to_string()),
-        (Method::Post, order) if is_ours => {
-            stage.obey(order.trim_start_matches('/')).map(|()| ("text/plain", String::new()))?
-        }
-        _ => bail!("there is no such page"),
-    })
+/// The main thread obeys, so that the desk's events flow meanwhile.
+async fn pass_on(State(orders): State<mpsc::Sender<Order>>, Path(order): Path<String>) -> (StatusCode, String) {
+    let (reply, report) = oneshot::channel();
+    let _stage_has_ended = orders.send((order, reply));
+    match report.await.context("the stage has ended").flatten() {
+        Ok(report) => (StatusCode::OK, report),
+        Err(error) => (StatusCode::BAD_REQUEST, format!("{error:#}")),
+    }
 }

@@ -6,11 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use lineside::Config;
 use lineside_proto::topic;
-use serde::Serialize;
 
-use crate::bus_options::ensure_peers_answered;
 use crate::survey::{Surveyor, tables};
-use crate::table::show;
+use crate::table::{json_lines, show};
 
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 1 if there is nothing to list, or the list is known to be incomplete.
@@ -53,16 +51,6 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         ensure!(!surveyor.is_full(), "the bus has more topics than can be listed, so some are left out");
         ensure!(unlisted.is_empty(), "some topics of {} are left out; try `lineside doctor`", unlisted.join(", "));
     }
-    let missing = surveyor.missing_hosts().join(", ");
-    ensure!(
-        missing.is_empty(),
-        "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
-    );
-    ensure!(!surveyor.hears_another_key(), "publishers under another key are left out; try `lineside doctor`");
-    ensure_peers_answered(&surveyor.left_out_peers())?;
+    surveyor.ensure_all_are_heard()?;
     Ok(ExitCode::SUCCESS)
-}
-
-fn json_lines(items: &[impl Serialize]) -> serde_json::Result<String> {
-    items.iter().map(|item| Ok(serde_json::to_string(item)? + "\n")).collect()
 }

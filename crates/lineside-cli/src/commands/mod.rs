@@ -1,5 +1,6 @@
 //! One file for each subcommand.
 
+mod desks;
 mod doctor;
 mod get;
 mod keygen;
@@ -16,6 +17,7 @@ mod stat;
 mod subscribe;
 mod top;
 mod watch;
+mod web;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -41,10 +43,14 @@ pub enum Command {
     Request(request::Arguments),
     /// Answer the requests for some topics, by running a command for each
     Serve(serve::Arguments),
+    /// Show some topics' state and messages in a browser
+    Web(web::Arguments),
     /// List the publishers on the bus, or their topics
     Ls(list::Arguments),
     /// Watch the bus: which desks are in trouble, and how hard each publisher works
     Top(top::Arguments),
+    /// List every desk, with its version and lag, and name those that are missing
+    Desks(desks::Arguments),
     /// Check this host and its network, and say how to cure what is wrong
     Doctor(doctor::Arguments),
     /// Show the counters of the publishers and subscribers on this host, even if they hang
@@ -72,8 +78,10 @@ impl Command {
             Self::Watch(arguments) => watch::run(&bus.config()?, arguments),
             Self::Request(arguments) => request::run(&bus.config()?, arguments),
             Self::Serve(arguments) => serve::run(&bus.config()?, arguments),
+            Self::Web(arguments) => web::run(&bus.config()?, arguments),
             Self::Ls(arguments) => list::run(&bus.config()?, arguments),
             Self::Top(arguments) => top::run(&bus.config()?, arguments),
+            Self::Desks(arguments) => desks::run(&bus.config()?, arguments),
             Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),
             Self::Stat(arguments) => stat::run(arguments),
             Self::Record(arguments) => record::run(&bus.config()?, arguments),

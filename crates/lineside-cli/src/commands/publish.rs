@@ -1,17 +1,20 @@
 //! `lineside pub`
 
+use std::collections::HashMap;
 use std::io::{BufReader, Read};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
+use lineside_proto::topic;
 
 use crate::closing::{close_after, close_expecting};
 use crate::input::Input;
 use crate::interrupt::Interrupt;
-use crate::lines::Lines;
-use crate::role_options::RoleOptions;
+use crate::json_input::{self, Item};
+use crate::lines::{Line, Lines};
+use crate::role_options::{RoleOptions, Sign};
 use crate::table::show;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
@@ -21,14 +24,15 @@ const NUMBER: &str = "{\x1b[0mn}";
 const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
 
 #[derive(clap::Args)]
-#[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close.
+#[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close, or if its input has a notice of loss.
 
 Examples:
   lineside pub signal.north.017 clear
   lineside pub train.1A23 'position {NUMBER}' --count 1000 --rate 100
-  tail -F track.log | lineside pub track.log --name track-feed"))]
+  tail -F track.log | lineside pub track.log --name track-feed
+  lineside sub 'trip.>' --json --bus old | lineside pub 'trip.>' --input jsonl --name trips"))]
 pub struct Arguments {
-    /// A dotted topic, such as signal.north.017
+    /// A dotted topic, such as signal.north.017. With --input jsonl, a pattern that each line's topic must match
     topic: String,
     #[arg(help = format!("The message, in which {NUMBER} stands for its number [default: each line of standard input]"))]
     message: Option<String>,
@@ -46,6 +50,9 @@ pub struct Arguments {
     /// Send all of standard input as one message, byte for byte
     #[arg(long, conflicts_with_all = ["message", "count"])]
     whole: bool,
+    /// How to read the lines of standard input
+    #[arg(long, value_name = "FORMAT", default_value = "lines", conflicts_with_all = ["message", "whole"])]
+    input: InputFormat,
     /// Also give 3 unless at least this many desks confirm that they got every message
     #[arg(long, value_name = "N", default_value_t = 0)]
     min_desks: u32,
@@ -54,14 +61,27 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum InputFormat {
+    /// Each line is a message
+    Lines,
+    /// Each line is a JSON object with `topic`, and `payload` or `payload_base64`, as `sub --json` writes. A member's also has `number`
+    Jsonl,
+}
+
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     // A default name never has a successor, which is what ends a dead publisher's notices for topics unheard of.
     let declare = if arguments.name.is_none() { Publisher::declare_last } else { Publisher::declare };
     let name = arguments.name.map_or_else(default_name, Ok)?;
     let interrupt = Interrupt::watch()?;
     let publisher = arguments.role.open(config, &name, &arguments.topic)?;
+    let only_topic =
+        (arguments.input == InputFormat::Lines).then(|| declare(&publisher, &arguments.topic)).transpose()?;
     let mut feed = Feed {
-        topic: declare(&publisher, &arguments.topic)?,
+        pattern: &arguments.topic,
+        only_topic,
+        named_topics: HashMap::new(),
+        has_input_lost: false,
         publisher: &publisher,
         role: &arguments.role,
         interrupt: &interrupt,
@@ -72,7 +92,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     let outcome = match arguments.message {
         Some(template) => feed.repeat(&template, arguments.count.unwrap_or(1)),
         None if arguments.whole => feed.copy_whole_input(),
-        None => feed.copy_lines(arguments.count.unwrap_or(u64::MAX)),
+        None => feed.copy_lines(arguments.input, arguments.count.unwrap_or(u64::MAX)),
     };
     if let Err(error) = outcome {
         return close_after(Err(error), || publisher.close_in_background().wait());
@@ -83,7 +103,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         "topic": arguments.topic,
         "messages": feed.sent,
     });
-    let code = close_expecting(arguments.min_desks, Ok(ExitCode::SUCCESS), || {
+    let code = if feed.has_input_lost { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS };
+    let code = close_expecting(arguments.min_desks, Ok(code), || {
         let receipt = publisher.close_in_background().wait()?;
         summary["desks"] =
             serde_json::json!({ "confirmed": receipt.confirmed, "lost": receipt.lost, "unheard": receipt.unheard });
@@ -95,11 +116,15 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     Ok(code)
 }
 
-/// Messages on one topic, at a steady pace.
+/// Messages, at a steady pace.
 struct Feed<'a> {
     publisher: &'a Publisher,
     role: &'a RoleOptions,
-    topic: TopicId,
+    pattern: &'a str,
+    /// Absent if each line may name its topic.
+    only_topic: Option<TopicId>,
+    named_topics: HashMap<String, TopicId>,
+    has_input_lost: bool,
     interrupt: &'a Interrupt,
     interval: Option<Duration>,
     started: Instant,
@@ -109,7 +134,8 @@ struct Feed<'a> {
 impl Feed<'_> {
     fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
         while self.sent < count && self.await_turn(|| self.role.say_alive(self.publisher)) {
-            self.send(None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
+            let topic = self.topic_for(None)?;
+            self.send(topic, None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
             self.role.say_alive(self.publisher);
         }
         Ok(())
@@ -120,20 +146,20 @@ impl Feed<'_> {
             (Input::standard(self.interrupt, &|| ())?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
         input.read_to_end(&mut message).context("cannot read standard input")?;
         if !self.interrupt.is_requested() {
-            self.send_input(None, &message)?;
+            self.send_input(None, None, &message)?;
             self.role.say_alive(self.publisher);
         }
         Ok(())
     }
 
-    fn copy_lines(&mut self, count: u64) -> Result<()> {
+    fn copy_lines(&mut self, format: InputFormat, count: u64) -> Result<()> {
         let Self { role, publisher, .. } = *self;
         let say_alive = || _ = role.say_alive(publisher);
         // Every line that is read is sent, even after Ctrl-C. So it reads a tenth of a second's lines ahead at most.
         let ahead = self.interval.map_or(usize::MAX, |it| (0.1 / it.as_secs_f64()) as usize);
         let mut lines = Lines::new(
             BufReader::with_capacity(1 << 16, Input::standard(self.interrupt, &say_alive)?.reading_ahead(ahead)),
-            MAX_MESSAGE_BYTES,
+            if format == InputFormat::Jsonl { json_input::LONGEST_LINE } else { MAX_MESSAGE_BYTES },
         );
         while self.sent < count {
             let asked_at = Instant::now();
@@ -143,26 +169,78 @@ impl Feed<'_> {
                 let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
                 self.started += late.min(asked_at.elapsed());
             }
+            if format == InputFormat::Jsonl {
+                self.copy_json(&line).with_context(|| format!("line {}", line.number))?;
+                continue;
+            }
             let read = self.role.read(self.publisher, &line).with_context(|| format!("line {}", line.number))?;
             ensure!(
                 line.has_newline || !(self.role.is_member() || self.interrupt.is_requested()),
                 "line {} has no newline, so it may be cut short, and was not sent",
                 line.number
             );
-            read.into_iter().try_for_each(|(given, message)| self.send_input(given, message))?;
+            read.into_iter().try_for_each(|(given, message)| self.send_input(None, given, message))?;
         }
         Ok(())
     }
 
-    fn send_input(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
+    fn copy_json(&mut self, line: &Line<'_>) -> Result<()> {
+        ensure!(
+            line.bytes.len() <= json_input::LONGEST_LINE,
+            "it is too long for a message of {MAX_MESSAGE_BYTES} bytes"
+        );
+        match json_input::parse(line.bytes)? {
+            Item::Message { topic, number, payload } => {
+                let number = self.members_number(number)?;
+                self.role.obey(self.publisher, Sign::Alive)?;
+                self.send_input(topic.as_deref(), number, &payload)?;
+            }
+            Item::Retirement { topic, number } => {
+                let id = self.topic_for(Some(&topic))?;
+                match self.members_number(number)? {
+                    Some(number) => self.publisher.numbered(number).retire(id)?,
+                    None => self.publisher.retire(id)?,
+                }
+                self.named_topics.remove(&*topic);
+            }
+            Item::Sign(sign) => self.role.obey(self.publisher, sign)?,
+            Item::Loss => {
+                self.has_input_lost = true;
+                crate::say(format_args!("# line {} is a notice: messages were LOST before they got here", line.number));
+            }
+            Item::Notice => {}
+        }
+        Ok(())
+    }
+
+    fn members_number(&self, number: Option<u64>) -> Result<Option<u64>> {
+        self.role.is_member().then(|| number.context("a member's line must have a `number`")).transpose()
+    }
+
+    /// One that a line names is declared then.
+    fn topic_for(&mut self, name: Option<&str>) -> Result<TopicId> {
+        let name = name.unwrap_or(self.pattern);
+        if let Some(topic) = self.only_topic.or_else(|| self.named_topics.get(name).copied()) {
+            return Ok(topic);
+        }
+        ensure!(!topic::has_wildcard(name), "it needs a `topic` with no wildcard");
+        topic::check_name(name)?;
+        ensure!(topic::matches(self.pattern, name), "its topic {name} does not match {}", self.pattern);
+        let topic = self.publisher.declare(name)?;
+        self.named_topics.insert(name.to_owned(), topic);
+        Ok(topic)
+    }
+
+    fn send_input(&mut self, topic: Option<&str>, given: Option<u64>, message: &[u8]) -> Result<()> {
         let number = self.sent + 1;
         ensure!(
             message.len() <= MAX_MESSAGE_BYTES,
             "message {number} is longer than the limit of {MAX_MESSAGE_BYTES} bytes"
         );
+        let topic = self.topic_for(topic)?;
         // A member that holds a line back is not level with its source.
         self.await_turn(|| if self.role.is_member() { Duration::MAX } else { self.role.say_alive(self.publisher) });
-        self.send(given, message)
+        self.send(topic, given, message)
     }
 
     /// Waits until the next message is due, and says whether no Ctrl-C came first. `meanwhile` says when to call it again.
@@ -178,12 +256,12 @@ impl Feed<'_> {
     }
 
     /// A member's messages are numbered on from --after, or from 1, unless numbers are `given`.
-    fn send(&mut self, given: Option<u64>, message: &[u8]) -> Result<()> {
+    fn send(&mut self, topic: TopicId, given: Option<u64>, message: &[u8]) -> Result<()> {
         let outcome = if self.role.is_member() {
             let next = self.role.after.unwrap_or(0).saturating_add(self.sent + 1);
-            self.publisher.numbered(given.unwrap_or(next)).publish(self.topic, message)
+            self.publisher.numbered(given.unwrap_or(next)).publish(topic, message)
         } else {
-            self.publisher.publish(self.topic, message).map(drop)
+            self.publisher.publish(topic, message).map(drop)
         };
         outcome.with_context(|| format!("message {}", self.sent + 1))?;
         self.sent += 1;

@@ -166,7 +166,8 @@ fn as_metrics(readings: &[Reading]) -> Metrics {
     for reading in readings {
         let (role, name, address) = (role(reading), name(reading), reading.address.to_string());
         let uid = reading.uid.to_string();
-        let labels = [("bus", reading.bus.as_str()), ("name", &name), ("address", &address), ("uid", &uid)];
+        let mut labels = vec![("bus", reading.bus.as_str()), ("name", &name), ("address", &address), ("uid", &uid)];
+        labels.extend(reading.desk_name.as_deref().map(|name| ("desk_name", name)));
         let help = "Time since the process last wrote its counters.";
         metrics.add(&format!("{role}_idle_seconds"), help, true, &labels, reading.age.as_secs_f64());
         for it in &reading.values {

@@ -16,6 +16,8 @@ pub struct Desk {
     pub address: SocketAddrV4,
     /// Its setting of `desk_name`.
     pub name: Option<String>,
+    /// Of its library.
+    pub version: Option<String>,
     pub state: DeskState,
     /// The worst lag that its application has been told of, or how long it has lacked state.
     pub behind_s: Option<f64>,
@@ -77,6 +79,7 @@ impl Desk {
         Self {
             address,
             name: states().find_map(|it| it.report.name).map(|name| name.to_string()),
+            version: states().find_map(|it| it.report.release).map(|release| release.to_string()),
             state,
             behind_s: behind_by.map(|lag| lag.as_secs_f64()),
             backlog_messages: backlog,

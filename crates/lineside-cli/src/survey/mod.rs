@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lineside::TopicKind;
 use lineside::observer::{Figures, Observer, OtherFormat, Sighting};
 use lineside::transport::LanCounters;
@@ -16,7 +16,8 @@ use lineside::{Addresses, Config};
 use lineside_proto::wire::VERSION;
 use serde::Serialize;
 
-use self::desk::Desk;
+pub use self::desk::{Desk, DeskState};
+use crate::bus_options::ensure_peers_answered;
 use crate::doctor::lans::Lan;
 use crate::doctor::{Finding, Verdict, neighbours, paths};
 
@@ -26,7 +27,10 @@ const ACQUAINTANCE: Duration = Duration::from_millis(300);
 /// A publisher no longer counts a desk that has not reported for this long, though it still names it.
 const COUNTED_FOR: Duration = Duration::from_millis(3500);
 
-/// A list of topics that has not grown for so long will not be whole.
+/// With that, time enough to find a publisher at any port of the `peers`.
+const FOUND_WITHIN: Duration = Duration::from_millis(700);
+
+/// A list of topics or desks that has not grown for so long will not be whole.
 const LISTING_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Looks at the bus again and again.
@@ -79,6 +83,41 @@ impl Surveyor {
         let is_missing = |host: &_| self.observer.publishers().all(|it| it.address.ip() != host);
         let hosts = self.observer.unheard_hosts().filter(is_missing).chain(self.observer.unreached_peers());
         BTreeSet::from_iter(hosts.chain(self.observer.filtered_hosts())).iter().map(ToString::to_string).collect()
+    }
+
+    /// Fails if some publishers are known to be left out.
+    pub fn ensure_all_are_heard(&self) -> Result<()> {
+        let missing = self.missing_hosts().join(", ");
+        ensure!(
+            missing.is_empty(),
+            "publishers at {missing} are not heard here, so they are left out; try `lineside doctor`"
+        );
+        ensure!(!self.hears_another_key(), "publishers under another key are left out; try `lineside doctor`");
+        ensure_peers_answered(&self.left_out_peers())
+    }
+
+    /// Watches on until every live publisher has listed all its desks. Returns those that have not, or cannot.
+    pub fn learn_desks(&mut self) -> Result<Vec<String>> {
+        self.watch(FOUND_WITHIN)?;
+        self.resolve_doubts()?;
+        self.observer.read_rosters();
+        let (mut most, mut grown_at) = (0, Instant::now());
+        loop {
+            self.watch(ACQUAINTANCE)?;
+            let live = self.observer.publishers().filter(|it| is_live(it));
+            let rosters = Vec::from_iter(live.filter_map(|it| Some((&it.name, it.roster.as_ref()?))));
+            let count = rosters.iter().map(|it| it.1.listeners.len()).sum();
+            if count > most {
+                (most, grown_at) = (count, Instant::now());
+            }
+            if rosters.iter().all(|it| it.1.is_read) || grown_at.elapsed() >= LISTING_PATIENCE {
+                return Ok(rosters
+                    .iter()
+                    .filter(|it| !it.1.is_read || it.1.is_partial)
+                    .map(|it| it.0.clone())
+                    .collect());
+            }
+        }
     }
 
     /// Watches on until it can list all the topics that live publishers have now. Returns those for whom it gave up.
@@ -139,7 +178,7 @@ impl Surveyor {
 
 #[derive(Default, Serialize)]
 pub struct Survey {
-    /// Only those that some publisher counts among its worst, and worst first.
+    /// Worst first. Until `learn_desks` it has only those that some publisher counts among its worst.
     pub desks: Vec<Desk>,
     pub publishers: Vec<Publisher>,
     /// Each of two `interfaces`.
@@ -218,7 +257,7 @@ impl Survey {
                 survey.leaves_desks_out |= leaves_desks_out(now);
                 let in_window = now.streams.values().fold(0, |sum: u64, it| sum.saturating_add(it.repairable));
                 let is_busy = in_window >= MESSAGES_TO_SHOW_LOSS;
-                for listener in &now.worst_listeners {
+                for listener in now.roster.as_ref().map_or(&now.worst_listeners, |it| &it.listeners) {
                     accounts.entry(listener.address).or_default().push((listener, now.typical_loss_ppm, is_busy));
                 }
             }

@@ -1,11 +1,12 @@
 //! A survey, in columns.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use lineside_proto::wire::VERSION;
 
-use super::desk::DeskState;
+use super::desk::{Desk, DeskState};
 use super::{Publisher, Rates, Survey, Topic};
 use crate::doctor::paths::NO_MULTICAST;
 use crate::table::{Table, desk_label, short, span};
@@ -60,11 +61,33 @@ fn price(survey: &Survey) -> Option<String> {
     (count > 0).then(|| format!("\nCheapest price at {count} of {} publishers, for {whom}", survey.publishers.len()))
 }
 
+pub fn all_desks(desks: &[Desk], missing: &BTreeSet<String>) -> Table {
+    let heading = &["DESK", "ADDRESS", "VERSION", "STATE", "BEHIND BY", "BACKLOG", "LOSS", "LAST HEARD"];
+    let rows = desks.iter().map(|desk| {
+        vec![
+            or_dash(desk.name.clone()),
+            desk.address.to_string(),
+            or_dash(desk.version.clone()),
+            desk_state(desk),
+            or_dash(desk.behind_s.map(seconds)),
+            short(desk.backlog_messages as f64),
+            percent(desk.loss),
+            seconds(desk.last_heard_s),
+        ]
+    });
+    let missing = missing.iter().map(|name| [name, "-", "-", "MISSING", "-", "-", "-", "-"].map(str::to_owned).into());
+    Table { heading, name_columns: 4, rows: rows.chain(missing).collect() }
+}
+
+fn desk_state(desk: &Desk) -> String {
+    state(&format!("{:?}", desk.state).to_lowercase())
+}
+
 pub fn desks(survey: &Survey) -> Table {
     let rows = survey.desks.iter().map(|desk| {
         vec![
             desk_label(desk.name.as_ref(), desk.address),
-            state(&format!("{:?}", desk.state).to_lowercase()),
+            desk_state(desk),
             or_dash(desk.behind_s.map(seconds)),
             short(desk.backlog_messages as f64),
             percent(desk.loss),

@@ -1,6 +1,7 @@
 //! The operator's commands, on private networks where things are really broken.
 
 mod blackouts;
+mod desks;
 mod dissector;
 mod doctor;
 mod files;
@@ -9,6 +10,7 @@ mod freshness;
 mod full_links;
 mod history;
 mod host_limits;
+mod json_input;
 mod left_out;
 mod logs;
 mod members;
@@ -31,3 +33,4 @@ mod stops;
 mod top;
 mod two_lans;
 mod unfound_peers;
+mod web;

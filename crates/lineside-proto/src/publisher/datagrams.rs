@@ -216,7 +216,13 @@ impl Publisher {
                 let status = listeners.map(|listeners| Reply::Status { nonce: inquiry.nonce, figures, listeners });
                 status.is_some_and(|status| self.replies.push(now, from, status))
             }
+            Body::RosterRequest(request) if request.token == token => {
+                let is_partial = self.audience.is_full() || self.opening.may_have_unreported_desks(now);
+                let listeners = self.audience.states_after(now, request.after);
+                self.replies.push(now, from, Reply::Roster { nonce: request.nonce, is_partial, listeners })
+            }
             Body::Lookup(_)
+            | Body::RosterRequest(_)
             | Body::Recall(_)
             | Body::Locate(_)
             | Body::Nak(_)

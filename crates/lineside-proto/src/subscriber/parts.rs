@@ -131,6 +131,7 @@ impl Subscriber {
             departed: Departed::default(),
             desk: Desk {
                 name: settings.desk_name.as_deref().and_then(DeskName::new),
+                release: settings.release,
                 started_at: now,
                 freeze: None,
                 hears_again_at: None,

@@ -28,6 +28,49 @@ layout! {
 }
 
 layout! {
+    /// Asks for a page of all a publisher's listeners.
+    pub struct RosterRequest {
+        /// From the publisher's welcome.
+        pub token: Tag,
+        /// Echoed.
+        pub nonce: Tag,
+        /// The last address of the page before.
+        pub after: Option<SocketAddrV4>,
+    }
+}
+
+layout! {
+    /// Answers that.
+    pub struct Roster<'a> {
+        /// The request's.
+        pub nonce: Tag,
+        /// Whether the publisher may have listeners that it does not know, or has no room for.
+        pub is_partial: bool,
+        /// The next listeners in order of address, as many as fit. There are none after the last.
+        pub listeners: List<'a, ListenerState>,
+    }
+}
+
+layout! {
+    /// A version of Lineside.
+    #[derive(Copy)]
+    pub struct Release {
+        /// Its first number.
+        pub major: u16,
+        /// Its second.
+        pub minor: u16,
+        /// Its third.
+        pub patch: u16,
+    }
+}
+
+impl std::fmt::Display for Release {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}.{}.{}", self.major, self.minor, self.patch)
+    }
+}
+
+layout! {
     /// A publisher's counters since its epoch began, and the state of its window.
     #[derive(Copy, Default)]
     pub struct Figures {

@@ -10,7 +10,7 @@ use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Rec
 use super::allowance::Allowance;
 use super::spool::Spool;
 use crate::config::DEFAULT_HELD_BYTES;
-use crate::counter_page::CounterPage;
+use crate::counter_page::{CounterPage, Owner};
 use crate::error::Doing;
 use crate::link::{Link, TEND_INTERVAL};
 use crate::load::Load;
@@ -48,6 +48,7 @@ pub(crate) struct Engine {
     hears_other_format: bool,
     path_notices: PathNotices,
     bus: String,
+    desk_name: Option<String>,
     page: CounterPage,
     load: Load,
     resolver: Option<Resolver>,
@@ -80,7 +81,7 @@ impl Engine {
         }
         link.transport.settle();
         let counters = protocol.counters().entries().chain(link.counters().entries());
-        let page = CounterPage::new(&config.bus, None, link.identity(), counters);
+        let page = CounterPage::new(&config.bus, Owner::Desk(config.desk_name.as_deref()), link.identity(), counters);
         let now = clock::now();
         let load = Load::new(now, link.counters().receive_buffer_bytes);
         Ok(Self {
@@ -97,6 +98,7 @@ impl Engine {
             hears_other_format: false,
             path_notices: PathNotices::new([0, 1].map(|lan| config.interfaces.get(lan).map_or("", String::as_str))),
             bus: config.bus.clone(),
+            desk_name: config.desk_name.clone(),
             page,
             load,
             resolver,
@@ -243,7 +245,8 @@ impl Engine {
         if self.link.tend(now) {
             self.protocol.note_own_move(now);
             let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
-            self.page = CounterPage::new(&self.bus, None, self.link.identity(), counters);
+            self.page =
+                CounterPage::new(&self.bus, Owner::Desk(self.desk_name.as_deref()), self.link.identity(), counters);
         }
         Ok(now)
     }

@@ -106,6 +106,11 @@ impl Opening {
         self.will_name() && now - self.named_at >= NAMES_APART.max(self.named_at - self.born_at)
     }
 
+    /// Whether desks may follow it that have yet to send their first report.
+    pub fn may_have_unreported_desks(&self, now: Instant) -> bool {
+        self.has_waived_hellos && now - self.born_at < OPENING + UNREPORTED_FOR
+    }
+
     fn will_name(&self) -> bool {
         self.has_crowd && self.nameless_desks >= NAMELESS_DESKS
     }

@@ -69,6 +69,7 @@ impl RateLimiter {
             Body::SnapshotRequest(it) if it.token == token => ANSWER + reading(it.needs.as_bytes(), 50),
             Body::Nak(nak) if nak.token == token => ANSWER + reading(nak.missing.as_bytes(), 20),
             Body::Fetch(fetch) if fetch.token == token => ANSWER * 4 + reading(fetch.wants.as_bytes(), 40),
+            Body::RosterRequest(request) if request.token == token => ANSWER * 16,
             // Priced for its scarcity: all observers share a small budget.
             Body::Inquiry(inquiry) if inquiry.token == token => ms(2),
             _ => return true,

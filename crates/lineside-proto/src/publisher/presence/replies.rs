@@ -55,6 +55,11 @@ pub enum Reply {
         figures: Box<Figures>,
         listeners: Vec<ListenerState>,
     },
+    Roster {
+        nonce: Tag,
+        is_partial: bool,
+        listeners: Vec<ListenerState>,
+    },
     Snapshots(Vec<Snapshot>),
 }
 
@@ -228,6 +233,12 @@ impl Replies {
             Reply::Status { nonce, figures, listeners } => {
                 let status = Status { nonce, figures: *figures, listeners: List::default() };
                 let mut writer = Body::Status(status).start(epoch, buffer);
+                _ = listeners.iter().all(|listener| writer.try_put(listener));
+                writer.finish()
+            }
+            Reply::Roster { nonce, is_partial, listeners } => {
+                let roster = wire::Roster { nonce, is_partial, listeners: List::default() };
+                let mut writer = Body::Roster(roster).start(epoch, buffer);
                 _ = listeners.iter().all(|listener| writer.try_put(listener));
                 writer.finish()
             }

@@ -97,6 +97,8 @@ impl RemoteEpoch {
             | Body::Locate(_)
             | Body::Fetch(_)
             | Body::Inquiry(_)
+            | Body::RosterRequest(_)
+            | Body::Roster(_)
             | Body::Knock(_)
             | Body::SizeProbe(_)
             | Body::Service(_)

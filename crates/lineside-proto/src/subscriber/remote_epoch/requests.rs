@@ -247,6 +247,7 @@ impl RemoteEpoch {
             is_rationed: self.contact.way_back.is_full(),
             pause: self.contact.plan_pause(self.is_calm(desk), self.must_keep_reporting(desk)),
             name: desk.name,
+            release: desk.release,
             outcome: self.outcome(desk),
         };
         self.receipt.note_told(now, report.outcome);

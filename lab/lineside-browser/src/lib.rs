@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use lineside_testnet::{Namespace, PATIENCE, Process, mortal};
 use serde_json::{Value, json};
 
+/// It closes its browser when it is dropped.
 pub struct Page {
     browser: Process,
     replies: BufReader<ChildStdout>,
@@ -17,6 +18,7 @@ pub struct Page {
 }
 
 impl Page {
+    /// Starts a browser on this host.
     pub fn blank(host: &Namespace) -> Self {
         // Its sandbox does not run as root, which the tests are.
         let script = "exec chromium-headless-shell --no-sandbox --disable-gpu --disable-dev-shm-usage --hide-scrollbars \
@@ -34,6 +36,7 @@ impl Page {
         page
     }
 
+    /// Begins to load an address.
     pub fn open(&mut self, url: &str) {
         self.call("Page.navigate", json!({ "url": url }));
     }
@@ -66,6 +69,7 @@ impl Page {
         self.until(&script, |pressed| pressed == true);
     }
 
+    /// Saves what is shown, as a PNG file.
     pub fn photograph(&mut self, file: &Path) {
         let picture = self.call("Page.captureScreenshot", json!({}));
         std::fs::write(file, BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap()).unwrap();

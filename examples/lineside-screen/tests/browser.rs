@@ -2,17 +2,14 @@
 //!
 //! It leaves its pictures in `target/tmp`. The README's is `screen-killed.png`.
 
-mod chromium;
-
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::process::Stdio;
 
+use lineside_browser::Page;
 use lineside_testnet::{Namespace, mortal};
 use serde_json::{Value, json};
-
-use crate::chromium::Page;
 
 /// All that the test looks at, from one moment. An area's look is judged by the colours that are really painted.
 const SEEN: &str = r#"(() => {
@@ -123,14 +120,18 @@ fn a_site_that_points_its_own_name_at_this_host_cannot_press_the_buttons() {
     let mut program = host.spawn(mortal(env!("CARGO_BIN_EXE_lineside-screen")).stdout(Stdio::piped())).unwrap();
     let greeting = BufReader::new(program.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     let address = greeting.split('/').nth(2).unwrap();
-    for (name, code) in [("evil.example:7447", " 400 "), (address, " 200 ")] {
+    for (name, origin, code) in [
+        ("evil.example:7447", "evil.example:7447", " 403 "),
+        (address, "evil.example", " 403 "),
+        (address, address, " 200 "),
+    ] {
         let mut line = host.run(|| TcpStream::connect(address)).unwrap();
-        write!(line, "POST /cut HTTP/1.1\r\nHost: {name}\r\nLineside-Screen: 1\r\n\r\n").unwrap();
+        write!(line, "POST /cut HTTP/1.1\r\nHost: {name}\r\nOrigin: http://{origin}\r\n\r\n").unwrap();
         let status = BufReader::new(line).lines().next().unwrap().unwrap();
         assert!(status.contains(code), "{name}: {status}");
     }
     let mut line = host.run(|| TcpStream::connect(address)).unwrap();
     write!(line, "GET / HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
     let mut headers = BufReader::new(line).lines().map(Result::unwrap).take_while(|it| !it.is_empty());
-    assert!(headers.any(|it| it == "Content-Security-Policy: frame-ancestors 'none'"), "another site can frame it");
+    assert!(headers.any(|it| it == "content-security-policy: frame-ancestors 'none'"), "another site can frame it");
 }

@@ -1,0 +1,85 @@
+//! The HTTP server.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::header::{
+    ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, ORIGIN, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::sse::{Event, Sse};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use axum::serve::ListenerExt;
+use futures_util::stream::{self, StreamExt};
+use tokio::sync::Semaphore;
+use tower_http::services::ServeDir;
+
+use crate::{Hub, Origins};
+
+/// Each may hold a copy of the whole picture.
+const MOST_BROWSERS: usize = 64;
+
+/// Starts a thread that serves `/events`, `/lineside.js` and these pages for as long as the process lives.
+pub fn serve(listener: TcpListener, hub: &Hub, origins: Origins, pages: Router) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    listener.set_nonblocking(true)?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
+    let routes = pages
+        .route("/events", get(send_events).with_state((hub.clone(), Arc::new(Semaphore::new(MOST_BROWSERS)))))
+        .route("/lineside.js", file("text/javascript; charset=utf-8", include_str!("../page/lineside.js")))
+        .layer(from_fn_with_state(origins, guard));
+    let thread = std::thread::Builder::new().name("lineside-web".to_owned());
+    thread.spawn(move || runtime.block_on(axum::serve(listener, routes).into_future())).map(drop)
+}
+
+/// A table of the keys, and the latest messages.
+pub fn plain_page() -> Router {
+    Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("../page/index.html")))
+        .route("/page.js", file("text/javascript; charset=utf-8", include_str!("../page/page.js")))
+}
+
+/// The files of a folder, with its `index.html` at `/`.
+pub fn folder(path: &Path) -> Router {
+    Router::new().fallback_service(ServeDir::new(path))
+}
+
+/// A page that is built into the program.
+pub fn file<S: Clone + Send + Sync + 'static>(media_type: &'static str, text: &'static str) -> MethodRouter<S> {
+    get(([(CONTENT_TYPE, media_type)], text))
+}
+
+async fn guard(State(origins): State<Origins>, request: Request, next: Next) -> Response {
+    if let Err(why) = origins.admit(request.headers()) {
+        return (StatusCode::FORBIDDEN, why).into_response();
+    }
+    let origin = request.headers().get(ORIGIN).cloned();
+    let mut response = next.run(request).await;
+    let headers = response.headers_mut();
+    headers.extend(origin.map(|it| (ACCESS_CONTROL_ALLOW_ORIGIN, it)));
+    headers.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("frame-ancestors 'none'"));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+async fn send_events(State((hub, places)): State<(Hub, Arc<Semaphore>)>) -> Response {
+    let Ok(place) = places.try_acquire_owned() else {
+        return (StatusCode::SERVICE_UNAVAILABLE, format!("{MOST_BROWSERS} pages are connected already"))
+            .into_response();
+    };
+    let (first, later) = hub.join();
+    // It ends if the browser has missed a frame.
+    let later =
+        stream::unfold((later, place), async |(mut later, place)| Some((later.recv().await.ok()?, (later, place))));
+    let frames = stream::iter([first]).chain(later);
+    Sse::new(frames.map(|json| Ok::<_, Infallible>(Event::default().data(json)))).into_response()
+}
