@@ -154,7 +154,7 @@ fn the_dissector_reads_the_rarer_packets() {
         (packet(2, &[&lane, &[0, 0], &[1, 6, 9, 1, b'x']]), "Resend group=5 number=30 records=1"),
         (packet(3, &[&lane]), "Probe group=5 number=30"),
         (packet(4, &[&lane, &[12, 7, 0xde, 0xad]]), "Parity group=5 number=30 span=12"),
-        (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1, 0, 1], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
+        (packet(5, &[&[8; 8], &[5, 100], &[0, 0, 1, 0, 1], &[0], &[27, 29]]), "Nak group=5 missing=27 (+1)"),
         (packet(0x83, &[&[6, 30, 2, 100, 0]]), "Probe group=6 number=30"),
         (packet(24, &[&[8; 8], &[0; 9]]), "Knock"),
         (packet(26, &[&[8; 8]]), "SizeProbe"),
