@@ -40,7 +40,9 @@ class Options:
     overlap: int = 0  # With 1, the members of a feed may fail together.
     brief: int = 0  # So many sources, from 1 on, fail every second or so. The small desks want all their topics.
     crowd: int = 0  # With 1, desks fail together.
-    refusals: int = 0  # With 1, desks have a `publishers_file` that refuses one member at a time. It excludes `overlap`.
+    refusals: int = (
+        0  # With 1, desks have a `publishers_file` that refuses one member at a time. It excludes `overlap`.
+    )
     more: int = 0  # With 1, hosts move or are half cut off, members skip, watches are renewed and keys rotate.
 
 
