@@ -17,8 +17,10 @@ pub(crate) fn spawn_without_signals<T: Send + 'static>(
     thread
 }
 
-/// From now on the calling thread gives way at once to any other that wakes, and has a small share of a core that is busy.
+/// From now on the calling thread takes no core from another as it wakes, and has a quarter of one that is busy.
 pub(crate) fn yield_to_other_threads() {
     // SAFETY: zeros are a valid `sched_param`, which is only read. The first 0 stands for this thread alone.
-    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) };
+    _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+    // SAFETY: it takes no pointers.
+    _ = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 5) };
 }
