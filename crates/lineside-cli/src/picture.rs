@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::state_output::{StateLine, Stream, Value};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Picture {
     /// By topic and publisher. Keys outlive an epoch: a restart is recorded as the differences.
     streams: BTreeMap<(String, String), Held>,
@@ -12,7 +12,7 @@ pub struct Picture {
     synced: BTreeMap<String, Vec<String>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Held {
     values: BTreeMap<String, Value>,
     /// The epoch and the change that the values are of, unless they are on their way to a whole state.

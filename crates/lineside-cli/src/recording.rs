@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -19,14 +19,16 @@ use lineside::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::archive;
 use crate::event_output::Json;
+use crate::excerpt::TopicFilter;
 use crate::lines::Lines;
 use crate::message_json;
 use crate::state_output::{self, StateLine};
 
 pub const FORMAT: &str = "lineside-recording-1";
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
     pub format: String,
     pub bus: String,
@@ -74,6 +76,23 @@ impl<'a> Recorded<'a> {
 pub struct Cue {
     pub at: Duration,
     pub line: u64,
+    /// Present if the line is the [notice](Hole::notice) of one.
+    pub hole: Option<Hole>,
+}
+
+/// A time of which an archive has nothing: its recorder was not running, or that part is damaged or has been deleted.
+#[derive(Clone, Copy)]
+pub struct Hole {
+    pub from: SystemTime,
+    pub until: SystemTime,
+}
+
+impl Hole {
+    /// What stands for it among the lines.
+    pub fn notice() -> Recorded<'static> {
+        let source = Source { publisher: "archive", epoch: Epoch(0) };
+        Recorded::Event(Event::Loss(Loss::new(source, Loss::UNNAMED, Seq(1), None, Cause::Expired)))
+    }
 }
 
 pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::Result<()> {
@@ -109,15 +128,24 @@ pub enum End {
     Behind(Duration),
     /// The recorder's host was off the network while it heard no publisher.
     CutOff(Duration),
+    /// A replay onto a bus goes no further than this.
+    Hole(Duration, Hole),
     CutShort,
 }
 
 impl End {
     pub fn at(&self) -> Option<Duration> {
         match *self {
-            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) => Some(at),
+            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) | Self::Hole(at, _) => Some(at),
             Self::CutShort => None,
         }
+    }
+
+    pub fn moved_to(mut self, time: Duration) -> Self {
+        if let Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) = &mut self {
+            *at = time;
+        }
+        self
     }
 }
 
@@ -126,7 +154,21 @@ pub struct Recording {
     pub header: Header,
     /// The members of feeds among the lines that have been read, each with its first epoch.
     pub members: BTreeMap<String, Epoch>,
-    lines: Lines<BufReader<Box<dyn Read>>>,
+    pub filter: TopicFilter,
+    input: Input,
+}
+
+enum Input {
+    Lines(Lines<BufReader<Box<dyn Read>>>),
+    Archive(archive::Reader),
+}
+
+/// What a line has turned out to be.
+pub enum Parsed<T> {
+    /// An event or an update, and what its visitor said.
+    Visited(T),
+    Member(String, Epoch),
+    End(End),
 }
 
 impl Recording {
@@ -144,52 +186,78 @@ impl Recording {
         while let Some(line) = lines.next()? {
             if !lineside_seal::is_blank(line.bytes) {
                 let header = serde_json::from_slice::<Header>(line.bytes).ok();
-                return Ok(header.filter(|it| it.format == FORMAT).map(|header| Self {
-                    header,
-                    members: BTreeMap::new(),
-                    lines,
-                }));
+                return Ok(header
+                    .filter(|it| it.format == FORMAT)
+                    .map(|header| Self::new(header, Input::Lines(lines))));
             }
         }
         Ok(None)
     }
 
+    pub fn of_archive(reader: archive::Reader) -> Self {
+        Self::new(reader.header().clone(), Input::Archive(reader))
+    }
+
+    fn new(header: Header, input: Input) -> Self {
+        Self { header, members: BTreeMap::new(), filter: TopicFilter::default(), input }
+    }
+
     /// Hands over each event and update, for as long as `visit` returns true.
     pub fn each(&mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
-        let mut payload = Vec::new();
-        while let Some(text) = self.lines.next()? {
-            let damaged = || format!("line {} of the recording is damaged", text.number);
-            let line = match serde_json::from_slice::<Line<'_>>(text.bytes) {
+        let Self { members, filter, input, .. } = self;
+        let mut visit =
+            |cue, recorded: Recorded<'_>| if filter.keeps(recorded) { visit(cue, recorded) } else { Ok(true) };
+        let (lines, mut payload) = match input {
+            Input::Lines(lines) => (lines, Vec::new()),
+            Input::Archive(reader) => return reader.each(members, visit),
+        };
+        while let Some(text) = lines.next()? {
+            let cue = |at| Cue { at, line: text.number, hole: None };
+            let parsed = match parse(text.bytes, &mut payload, |at, recorded| (at, visit(cue(at), recorded))) {
                 Err(_) if lineside_seal::is_blank(text.bytes) => continue,
                 // A part of a last line is what a recorder leaves when it is killed.
-                Err(_) if !text.has_newline => break,
-                parsed => parsed.with_context(damaged)?,
+                Err(_) if !text.has_newline && serde_json::from_slice::<Line<'_>>(text.bytes).is_err() => break,
+                parsed => parsed.with_context(|| format!("line {} of the recording is damaged", text.number))?,
             };
-            let cue = Cue { at: Duration::from_micros(line.at_us), line: text.number };
-            if line.event == "end" {
-                let end = match (line.cut_off, line.behind) {
-                    (true, _) => End::CutOff(cue.at),
-                    (_, true) => End::Behind(cue.at),
-                    _ => End::Whole(cue.at),
-                };
-                // What happened between two recordings is in neither, so they cannot be played as one.
-                while let Some(more) = self.lines.next()? {
-                    ensure!(
-                        lineside_seal::is_blank(more.bytes),
-                        "line {} follows the end of the recording; play each recording by itself",
-                        more.number
-                    );
+            match parsed {
+                Parsed::Visited((at, goes_on)) => {
+                    if !goes_on? {
+                        return Ok(End::Whole(at));
+                    }
                 }
-                return Ok(end);
-            }
-            if line.event == "member" {
-                self.members.entry(line.publisher.to_string()).or_insert(line.epoch().with_context(damaged)?);
-            } else if !line.visit(text.bytes, &mut payload, |recorded| visit(cue, recorded)).with_context(damaged)?? {
-                return Ok(End::Whole(cue.at));
+                Parsed::Member(name, epoch) => _ = members.entry(name).or_insert(epoch),
+                Parsed::End(end) => {
+                    // What happened between two recordings is in neither, so they cannot be played as one.
+                    while let Some(more) = lines.next()? {
+                        ensure!(
+                            lineside_seal::is_blank(more.bytes),
+                            "line {} follows the end of the recording; play each recording by itself",
+                            more.number
+                        );
+                    }
+                    return Ok(end);
+                }
             }
         }
         Ok(End::CutShort)
     }
+}
+
+/// `payload` is room for a message's bytes.
+pub fn parse<T>(
+    text: &[u8],
+    payload: &mut Vec<u8>,
+    visit: impl FnOnce(Duration, Recorded<'_>) -> T,
+) -> Result<Parsed<T>> {
+    let line = serde_json::from_slice::<Line<'_>>(text)?;
+    let at = Duration::from_micros(line.at_us);
+    Ok(match line.event {
+        "end" if line.cut_off => Parsed::End(End::CutOff(at)),
+        "end" if line.behind => Parsed::End(End::Behind(at)),
+        "end" => Parsed::End(End::Whole(at)),
+        "member" => Parsed::Member(line.publisher.to_string(), line.epoch()?),
+        _ => Parsed::Visited(line.visit(text, payload, |recorded| visit(at, recorded))?),
+    })
 }
 
 #[derive(Deserialize)]

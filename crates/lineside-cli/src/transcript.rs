@@ -1,8 +1,6 @@
 //! Which of the events of a recorder's subscriber, and the updates of its watcher, become lines.
 
 use std::collections::HashSet;
-use std::io;
-use std::time::Duration;
 
 use anyhow::Result;
 use lineside::Cause::PublisherGone;
@@ -10,7 +8,7 @@ use lineside::{Epoch, Event, Loss, Seq, Source, TopicKind};
 use lineside_proto::member::feed_of;
 
 use crate::passed_over::PassedOver;
-use crate::recording::{self, Recorded};
+use crate::recording::Recorded;
 use crate::state_output::{Cause, StateLine, Stream};
 
 #[derive(Default)]
@@ -48,13 +46,14 @@ impl Transcript {
         true
     }
 
-    /// The lines that say which of the epochs just named are members of feeds. No event says so, and a replay must know.
-    pub fn take_members(&mut self, at: Duration, is_member: impl Fn(Epoch) -> bool) -> io::Result<Vec<u8>> {
-        let mut lines = Vec::new();
-        for (publisher, epoch) in self.newcomers.drain(..).filter(|it| is_member(it.1)) {
-            recording::write_member(&mut lines, at, Source { publisher: &publisher, epoch })?;
-        }
-        Ok(lines)
+    /// Writes the lines that say which of the epochs just named are members of feeds. No event says so, and a replay must know.
+    pub fn take_members(
+        &mut self,
+        is_member: impl Fn(Epoch) -> bool,
+        mut write: impl FnMut(Source<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut members = self.newcomers.drain(..).filter(|it| is_member(it.1));
+        members.try_for_each(|(publisher, epoch)| write(Source { publisher: &publisher, epoch }))
     }
 
     /// A watcher's updates are the same for a close and a crash, but it counts the latter. Call this before noting them.

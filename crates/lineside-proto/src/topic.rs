@@ -62,7 +62,7 @@ pub fn matches(pattern: &str, topic: &str) -> bool {
 }
 
 /// Whether some topic matches both of two checked patterns.
-pub(crate) fn overlap(one: &str, other: &str) -> bool {
+pub fn overlap(one: &str, other: &str) -> bool {
     let (mut one, mut other) = (one.split('.'), other.split('.'));
     loop {
         match (one.next(), other.next()) {

@@ -6,23 +6,26 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lineside::{Config, Event};
 
 use crate::closing::close_after;
 use crate::event_output::Format;
+use crate::excerpt::{Excerpt, Wanted, show};
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
-use crate::recording::{Cue, End, Recorded, Recording};
+use crate::recording::{Cue, End, Hole, Recorded, Recording};
 use crate::restaging::{Bus, Restaging};
 use crate::shared_topics::{Disputes, Keepers};
 use crate::stopping::STOPPED_BEHIND;
+use crate::wall_time::When;
 
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
 includes a notice of a loss or of another wire format, or the end of a recording that stopped while behind or was cut short. \
-With --from it begins with the state as it was then.
+With --from it begins with the state as it was then. \
+It also gives 3 for each hole in an archive, and for a time by the clock that was not recorded.
 
 With --onto it publishes instead, for real desks to show. Each recorded epoch becomes a new epoch of the same publisher, \
 whose streams count from 1. Desks are told of its losses, its stale spells and its crash as of real ones. Each recorded \
@@ -30,19 +33,23 @@ notice also becomes a message, in JSON, on the topic replay.notice.
 
 Examples:
   lineside replay incident.jsonl --from 4min --until 5min
+  lineside replay archive/ 'signal.>' --from 14:02 --until 14:05 --speed max
   lineside replay incident.jsonl --speed max --json | jq 'select(.event != \"message\")'
   lineside replay incident.jsonl --onto training --speed 0.5
   lineside replay incident.jsonl --onto training --from 5min --until 5min --hold"
 )]
 pub struct Arguments {
-    /// A file from `lineside record`
+    /// A file or a folder from `lineside record`
     file: PathBuf,
-    /// Start this far into the recording
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    from: Option<Duration>,
-    /// Stop this far into the recording
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    until: Option<Duration>,
+    /// Play only these topics [default: all]
+    #[arg(value_name = "PATTERN")]
+    patterns: Vec<String>,
+    /// Start this far into the recording, or at a time such as 14:02 or '2027-01-08 14:02'
+    #[arg(long, value_name = "TIME", value_parser = When::parse)]
+    from: Option<When>,
+    /// Stop this far into the recording, or at such a time
+    #[arg(long, value_name = "TIME", value_parser = When::parse)]
+    until: Option<When>,
     /// How many times faster than life, or `max`
     #[arg(long, value_name = "FACTOR", default_value = "1", value_parser = speed)]
     speed: f64,
@@ -59,17 +66,15 @@ pub struct Arguments {
 
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
-    let metadata = arguments.file.metadata().with_context(|| format!("cannot open {}", arguments.file.display()))?;
-    ensure!(
-        metadata.is_file() || (arguments.from.is_none() && arguments.onto.is_none()),
-        "{} is not a regular file, and --from and --onto read a recording more than once; save it to a file first",
-        arguments.file.display()
-    );
-    // It is read several times for `--onto`, and must be the same each time.
-    let length_bytes = if arguments.onto.is_some() { metadata.len() } else { u64::MAX };
-    let open = || Recording::open(&arguments.file, length_bytes);
+    let Arguments { from, until, ref patterns, .. } = arguments;
+    let excerpt =
+        Excerpt::find(&arguments.file, &Wanted { from, until, patterns, is_restaged: arguments.onto.is_some() })?;
+    let open = || excerpt.open();
     let mut recording = open()?;
-    let (from, until) = (arguments.from.unwrap_or_default(), arguments.until.unwrap_or(Duration::MAX));
+    let (from, until) = (excerpt.from.unwrap_or_default(), excerpt.until);
+    if let Some(time) = excerpt.wall_time(from) {
+        crate::say(format_args!("# playing from {}", show(time)));
+    }
     let mut output = match arguments.onto {
         Some(bus) => {
             ensure!(
@@ -82,8 +87,9 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),
     };
-    let standing = arguments.from.map(|at| standing_notices(open()?, at)).transpose()?.unwrap_or_default();
-    let (mut started, mut saw_loss, mut length) = (None, false, Duration::ZERO);
+    let standing = excerpt.from.map(|at| standing_notices(open()?, at)).transpose()?.unwrap_or_default();
+    let (mut started, mut saw_loss, mut length) = (None, excerpt.begins_late.is_some(), Duration::ZERO);
+    excerpt.begins_late.into_iter().try_for_each(|(from, until)| output.show_hole(Hole { from, until }))?;
     // Begins the replay if it has not begun, and says whether this time of the recording came.
     let mut await_time = |at: Duration, past: &mut Picture, output: &mut Output<'_>| -> Result<bool> {
         if started.is_none() {
@@ -113,7 +119,11 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             return Ok(false);
         }
         saw_loss |= recorded.is_loss();
-        output.play(cue, recorded).map(|()| true)
+        match cue.hole {
+            Some(hole) => output.show_hole(hole)?,
+            None => output.play(cue, recorded)?,
+        }
+        Ok(true)
     });
     length = outcome.as_ref().ok().and_then(End::at).unwrap_or(length);
     if outcome.is_ok() && length < from {
@@ -121,6 +131,16 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             "# the recording ENDS at {length:.1?}, before --from, so any state is that of its end"
         ));
     }
+    // An archive or a wall clock makes a time beyond the end a claim that something is known of it.
+    let asked_until = if until == Duration::MAX { from } else { until };
+    let last_hole = match outcome {
+        Ok(End::Hole(_, hole)) => Some(hole),
+        Ok(_) if length < asked_until && !interrupt.is_requested() => {
+            excerpt.wall_time(length).zip(excerpt.wall_time(asked_until)).map(|(from, until)| Hole { from, until })
+        }
+        _ => None,
+    };
+    saw_loss |= last_hole.is_some();
     let flaw = match outcome {
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
         Ok(End::CutOff(_)) => {
@@ -132,6 +152,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     // State stands, and is live, for as long as nothing happens.
     let end = if matches!(output, Output::Onto(_)) { length.min(until) } else { from };
     let outcome = outcome.and_then(|_| await_time(end, &mut past, &mut output)).and_then(|_| output.run_out());
+    let outcome = outcome.and_then(|()| last_hole.map_or(Ok(()), |hole| output.show_hole(hole)));
     if let Some(flaw) = flaw {
         crate::say(format_args!("# the recording {flaw}"));
     }
@@ -183,6 +204,18 @@ impl Output<'_> {
             Self::Printed(printer) => Ok(printer.print(recorded)?),
             Self::Onto(restaging) => restaging.play(cue, recorded),
         }
+    }
+
+    fn show_hole(&mut self, Hole { from, until }: Hole) -> Result<()> {
+        let (from, until) = (show(from), show(until));
+        if let Self::Printed(printer) = self {
+            if printer.as_json {
+                writeln!(printer.out, r#"{{"event":"hole","from":"{from}","until":"{until}"}}"#)?;
+            }
+            printer.out.flush()?;
+        }
+        crate::say(format_args!("# HOLE: the recording has nothing from {from} until {until}"));
+        Ok(())
     }
 
     fn use_pause(&mut self, time: Duration) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The operator's commands, on private networks where things are really broken.
 
+mod archives;
 mod blackouts;
 mod desks;
 mod dissector;

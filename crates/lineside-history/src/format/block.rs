@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Time, append};
 
+/// A block is cut once it has this much.
+pub const BLOCK_BYTES: usize = 60 << 10;
+
 /// A position, and the time of its event. At the start of a life it is the time of the birth.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -52,6 +55,27 @@ pub enum Record<'a> {
         slot: u32,
         step: Place,
     },
+    /// Only an archive has this and the kinds below. The topics that follow are of this life.
+    Publisher {
+        name: &'a str,
+        epoch: u64,
+    },
+    /// A message as a recorder was handed it.
+    Delivery {
+        slot: u32,
+        step: Place,
+        seq: u64,
+        age_us: u64,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Any other line of a recording. Those that open a segment say how things stood.
+    Line {
+        step: Place,
+        is_opening: bool,
+        #[serde(with = "serde_bytes")]
+        json: &'a [u8],
+    },
 }
 
 /// One event of a block.
@@ -97,6 +121,7 @@ impl Walk {
                     self.offset = end;
                     continue;
                 }
+                _ => break,
             };
             let place = self.place.after(step);
             if slot >= self.topics.len() || place.position > block.through.position {
@@ -145,14 +170,26 @@ impl BlockBuilder {
     /// Adds a message with its number, or else a retirement.
     #[inline]
     pub fn add(&mut self, place: Place, slot: u32, message: Option<(u64, &[u8])>) {
-        self.reach(place);
-        let (from, to) = (std::mem::replace(&mut self.last, self.block.through), self.block.through);
-        let step = Place { position: to.position - from.position, time: to.time - from.time };
-        let record = match message {
+        self.add_record(place, |step| match message {
             Some((seq, payload)) => Record::Message { slot, step, seq, payload },
             None => Record::Retirement { slot, step },
-        };
-        append(&record, &mut self.block.records);
+        });
+    }
+
+    /// Adds an event of any kind, which is made from its step.
+    #[inline]
+    pub fn add_record<'a>(&mut self, place: Place, record: impl FnOnce(Place) -> Record<'a>) {
+        self.reach(place);
+        let (from, to) = (std::mem::replace(&mut self.last, self.block.through), self.block.through);
+        append(
+            &record(Place { position: to.position - from.position, time: to.time - from.time }),
+            &mut self.block.records,
+        );
+    }
+
+    /// For an archive: says whose the next topics are.
+    pub fn name_publisher(&mut self, name: &str, epoch: u64) {
+        append(&Record::Publisher { name, epoch }, &mut self.block.records);
     }
 
     /// Covers the positions up to this place, which have no more events.
@@ -169,30 +206,33 @@ impl BlockBuilder {
 }
 
 impl Block {
+    /// Its records. The last is `None` if one cannot be read.
+    #[inline]
+    pub fn records(&self) -> impl Iterator<Item = Option<Record<'_>>> {
+        let mut rest = &self.records[..];
+        std::iter::from_fn(move || {
+            let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).ok())?;
+            rest = taken.as_ref().map_or(&[], |it| it.1);
+            Some(taken.map(|it| it.0))
+        })
+    }
+
     /// The same range, with only the events of some topics. It is `None` if it cannot be read.
     pub fn filter(self, mut is_wanted: impl FnMut(&str) -> bool) -> Option<Self> {
-        let mut rest = &self.records[..];
-        let mut records = std::iter::from_fn(|| {
-            let (record, later) = postcard::take_from_bytes::<Record<'_>>(rest).ok()?;
-            rest = later;
-            Some(record)
-        });
         // Most readers want all of it, and are spared a copy.
-        if records.all(|it| !matches!(it, Record::Topic(topic) if !is_wanted(topic.name))) {
+        if self.records().all(|it| !matches!(it, Some(Record::Topic(topic)) if !is_wanted(topic.name))) {
             return Some(self);
         }
-        let (mut rest, mut place, mut kept, mut slots) =
-            (&self.records[..], self.after, BlockBuilder::new(self.after), Vec::new());
-        while !rest.is_empty() {
-            let record;
-            (record, rest) = postcard::take_from_bytes(rest).ok()?;
-            let (slot, step, message) = match record {
+        let (mut place, mut kept, mut slots) = (self.after, BlockBuilder::new(self.after), Vec::new());
+        for record in self.records() {
+            let (slot, step, message) = match record? {
                 Record::Message { slot, step, seq, payload } => (slot, step, Some((seq, payload))),
                 Record::Retirement { slot, step } => (slot, step, None),
                 Record::Topic(topic) => {
                     slots.push(is_wanted(topic.name).then(|| kept.name(topic)));
                     continue;
                 }
+                _ => return None,
             };
             place = place.after(step);
             slots.get(slot as usize)?.iter().for_each(|&slot| kept.add(place, slot, message));
@@ -203,8 +243,9 @@ impl Block {
 }
 
 impl Place {
+    /// The place of an event that has this step.
     #[inline]
-    fn after(self, step: Self) -> Self {
+    pub fn after(self, step: Self) -> Self {
         Self { position: self.position.saturating_add(step.position), time: self.time.saturating_add(step.time) }
     }
 }

@@ -6,7 +6,7 @@ mod frames;
 mod segment;
 mod writer;
 
-pub use self::block::{Block, BlockBuilder, Entry, Place, Record, Topic, Walk};
+pub use self::block::{BLOCK_BYTES, Block, BlockBuilder, Entry, Place, Record, Topic, Walk};
 pub use self::frames::FrameReader;
 pub use self::segment::{Ending, Follows, Footer, Header, Landmark, Segment, Unreadable};
 pub use self::writer::SegmentWriter;

@@ -6,11 +6,8 @@ use lineside_proto::{Accepted, MAX_TOPICS, TopicKind};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Block, BlockBuilder, Place, Time, Topic, append};
+use crate::format::{BLOCK_BYTES, Block, BlockBuilder, Place, Time, Topic, append};
 use crate::wire::TopicSummary;
-
-/// A block is cut once it has this much.
-const BLOCK_BYTES: usize = 60 << 10;
 
 /// Subscribers ask what has moved far more often than this.
 const RETIRED_KEPT_FOR: Time = 120_000_000_000;

@@ -251,7 +251,8 @@ impl Recorder {
                 }
             }
             self.subscriber.consume_events(count);
-            self.file.extend(self.transcript.take_members(at, |epoch| self.subscriber.is_member(epoch)).unwrap());
+            let write = |member: lineside::Source<'_>| Ok(recording::write_member(&mut self.file, at, member)?);
+            self.transcript.take_members(|epoch| self.subscriber.is_member(epoch), write).unwrap();
         }
         if let Some(node) = nodes.get_mut(&WATCHER).filter(|it| it.paused_until <= time) {
             let (subscriber, watches) = &mut self.watcher;

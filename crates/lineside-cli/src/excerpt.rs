@@ -1,0 +1,168 @@
+//! The part of a recording or an archive that `replay` is asked for: between two times, and of some topics.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use lineside::{Event, Loss};
+use lineside_proto::topic;
+
+use crate::archive::{self, Archive};
+use crate::recording::{Recorded, Recording};
+use crate::wall_time::When;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const MAX_STREAMS: usize = 1 << 18;
+
+/// What the operator has asked for.
+pub struct Wanted<'a> {
+    pub from: Option<When>,
+    pub until: Option<When>,
+    pub patterns: &'a [String],
+    /// Whether it is read several times, and must be the same each time.
+    pub is_restaged: bool,
+}
+
+pub struct Excerpt {
+    source: Source,
+    patterns: Vec<String>,
+    /// A pipe can be opened only once.
+    first: std::cell::Cell<Option<Recording>>,
+    /// By the cues' clock.
+    pub from: Option<Duration>,
+    pub until: Duration,
+    /// The wall clock at the cues' zero, if a time by that clock was given or this is an archive.
+    origin: Option<SystemTime>,
+    /// The time asked for, and the beginning, if that is later.
+    pub begins_late: Option<(SystemTime, SystemTime)>,
+}
+
+enum Source {
+    /// With the number of bytes to read.
+    File(PathBuf, u64),
+    Archive(archive::Reader),
+}
+
+/// Leaves out the lines of other topics.
+#[derive(Default)]
+pub struct TopicFilter {
+    patterns: Vec<String>,
+    /// For each stream that has had a message, whether it has a topic of another name.
+    streams: HashMap<String, bool>,
+}
+
+impl Excerpt {
+    pub fn find(path: &Path, wanted: &Wanted<'_>) -> Result<Self> {
+        wanted.patterns.iter().try_for_each(|it| topic::check_pattern(it))?;
+        let metadata = path.metadata().with_context(|| format!("cannot open {}", path.display()))?;
+        let (source, first, origin, beginning, [from, until]) = if metadata.is_dir() {
+            let archive = Archive::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+            let (beginning, times) = (archive.beginning(), wanted.times(archive.beginning(), archive.end())?);
+            let reader = archive.read(times[0], times[1], wanted.is_restaged)?;
+            (
+                Source::Archive(reader.clone()),
+                Recording::of_archive(reader.clone()),
+                Some(reader.origin()),
+                beginning,
+                times,
+            )
+        } else {
+            ensure!(
+                metadata.is_file() || (wanted.from.is_none() && !wanted.is_restaged),
+                "{} is not a regular file, and --from and --onto read a recording more than once; save it to a file first",
+                path.display()
+            );
+            let length_bytes = if wanted.is_restaged { metadata.len() } else { u64::MAX };
+            let first = Recording::open(path, length_bytes)?;
+            let is_by_wall = [wanted.from, wanted.until].iter().flatten().any(|it| !matches!(it, When::Length(_)));
+            let started = is_by_wall.then(|| humantime::parse_rfc3339(&first.header.started)).transpose();
+            let origin = started.context("the recording does not say when it started")?;
+            let beginning = origin.unwrap_or(SystemTime::UNIX_EPOCH);
+            let times = wanted.times(beginning, beginning + DAY / 2)?;
+            (Source::File(path.to_owned(), length_bytes), first, origin, beginning, times)
+        };
+        let recorded = &first.header.patterns;
+        for pattern in wanted.patterns {
+            ensure!(
+                recorded.iter().any(|it| topic::overlap(it, pattern)),
+                "no topic of `{pattern}` was recorded, but only {recorded:?}"
+            );
+        }
+        let cue = |time: SystemTime| time.duration_since(origin.unwrap_or(beginning)).unwrap_or_default();
+        ensure!(until.is_none_or(|it| it >= beginning), "it begins at {}, after --until", show(beginning));
+        ensure!(origin.is_none() || until.is_none_or(|it| Some(it) >= from), "--until is before --from");
+        Ok(Self {
+            source,
+            patterns: wanted.patterns.to_vec(),
+            first: Some(first).into(),
+            from: from.map(cue),
+            until: until.map_or(Duration::MAX, cue),
+            origin,
+            begins_late: from.filter(|&it| it < beginning).zip(Some(beginning)),
+        })
+    }
+
+    pub fn open(&self) -> Result<Recording> {
+        let mut recording = match (self.first.take(), &self.source) {
+            (Some(first), _) => first,
+            (_, Source::File(path, length_bytes)) => Recording::open(path, *length_bytes)?,
+            (_, Source::Archive(reader)) => Recording::of_archive(reader.clone()),
+        };
+        recording.filter = TopicFilter { patterns: self.patterns.clone(), ..TopicFilter::default() };
+        Ok(recording)
+    }
+
+    /// The wall clock at a cue, if the operator goes by that.
+    pub fn wall_time(&self, at: Duration) -> Option<SystemTime> {
+        self.origin?.checked_add(at)
+    }
+}
+
+impl Wanted<'_> {
+    /// A length counts from the beginning. A time of day is the last such before `latest`, or for the end, the first after the start.
+    fn times(&self, beginning: SystemTime, latest: SystemTime) -> Result<[Option<SystemTime>; 2]> {
+        let resolve = |when, latest| match when {
+            When::Length(length) => Ok(beginning + length.min(DAY * 365 * 200)),
+            other => other.before(latest),
+        };
+        let from = self.from.map(|it| resolve(it, latest)).transpose()?;
+        let until = self.until.map(|it| resolve(it, from.map_or(latest, |from| from + DAY - Duration::from_secs(1))));
+        Ok([from, until.transpose()?])
+    }
+}
+
+impl TopicFilter {
+    #[inline]
+    pub fn keeps(&mut self, recorded: Recorded<'_>) -> bool {
+        let wants = |name: &str| name == Loss::UNNAMED || self.patterns.iter().any(|it| topic::matches(it, name));
+        match recorded {
+            _ if self.patterns.is_empty() => true,
+            Recorded::State(line) => line.stream().is_none_or(|it| wants(&it.topic)),
+            Recorded::Event(Event::Message(it)) => {
+                let (is_wanted, has_room) = (wants(it.topic), self.streams.len() < MAX_STREAMS);
+                match self.streams.get_mut(it.stream) {
+                    Some(may_have) => *may_have |= it.stream != it.topic,
+                    None if has_room => _ = self.streams.insert(it.stream.to_owned(), it.stream != it.topic),
+                    None => {}
+                }
+                is_wanted
+            }
+            // A stream that has several topics, or has shown none, may have had a wanted one.
+            Recorded::Event(Event::Loss(it)) => {
+                it.topic.map_or_else(|| wants(it.stream) || self.streams.get(it.stream) != Some(&false), wants)
+            }
+            Recorded::Event(Event::Behind(it)) => wants(it.topic),
+            Recorded::Event(Event::Current(it)) => wants(it.topic),
+            Recorded::Event(Event::Retired(it)) => wants(it.topic),
+            Recorded::Event(Event::Disagreement(it)) => wants(it.topic),
+            Recorded::Event(_) => true,
+        }
+    }
+}
+
+/// In this host's zone, with the offset.
+pub fn show(time: SystemTime) -> String {
+    let zoned = jiff::Zoned::try_from(time);
+    zoned.map_or_else(|_| format!("{time:?}"), |it| it.strftime("%Y-%m-%dT%H:%M:%S%.3f%:z").to_string())
+}

@@ -1,0 +1,82 @@
+//! Where `record` puts its lines: a file, or an archive.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use lineside::Source;
+
+use crate::archive;
+use crate::recording::{self, Header, Recorded};
+use crate::write_behind::WriteBehind;
+
+pub enum Tape {
+    /// It takes each line as it is made, until it has reached its cap.
+    File {
+        file: WriteBehind,
+        room_bytes: u64,
+    },
+    Archive(Box<archive::Recorder>),
+}
+
+impl Tape {
+    pub fn in_file(mut file: File, header: &Header, cap_bytes: u64) -> io::Result<Self> {
+        let line = serde_json::to_string(header)? + "\n";
+        file.write_all(line.as_bytes())?;
+        Ok(Self::File { file: WriteBehind::new(file)?, room_bytes: cap_bytes.saturating_sub(line.len() as u64) })
+    }
+
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::File { room_bytes: 0, .. })
+    }
+
+    /// Says whether there was room.
+    #[inline]
+    pub fn write(&mut self, at: Duration, recorded: Recorded<'_>) -> Result<bool> {
+        match self {
+            Self::File { room_bytes: 0, .. } => Ok(false),
+            Self::File { file, room_bytes } => {
+                append(file, room_bytes, |out| recording::write(out, at, recorded)).map(|()| true)
+            }
+            Self::Archive(archive) => archive.write(at, recorded).map(|()| true),
+        }
+    }
+
+    /// Earlier lines cannot be played without this one, so it may pass the cap.
+    pub fn write_member(&mut self, at: Duration, member: Source<'_>) -> Result<()> {
+        match self {
+            Self::File { file, room_bytes } => append(file, room_bytes, |out| recording::write_member(out, at, member)),
+            Self::Archive(archive) => archive.write_member(at, member),
+        }
+    }
+
+    /// Has everything so far written, without waiting for that.
+    pub fn hand_over(&mut self, at: Duration) -> Result<()> {
+        match self {
+            Self::File { file, .. } => Ok(file.hand_over()?),
+            Self::Archive(archive) => archive.hand_over(at),
+        }
+    }
+
+    /// Adds the last line, and waits until all is on disk.
+    pub fn finish(&mut self, at: Duration, is_behind: bool, was_cut_off: bool) -> Result<()> {
+        let write_end = |out: &mut Vec<u8>| recording::write_end(out, at, is_behind, was_cut_off);
+        match self {
+            Self::File { file, .. } => Ok(write_end(&mut file.buffer).and_then(|()| file.finish()?.sync_all())?),
+            Self::Archive(archive) => archive.finish(at, write_end),
+        }
+    }
+}
+
+#[inline]
+fn append(
+    file: &mut WriteBehind,
+    room_bytes: &mut u64,
+    write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
+) -> Result<()> {
+    let start = file.buffer.len();
+    write(&mut file.buffer)?;
+    *room_bytes = room_bytes.saturating_sub((file.buffer.len() - start) as u64);
+    Ok(file.hand_over_if_full()?)
+}
