@@ -158,7 +158,10 @@ impl World {
             spoil,
             is_traced: std::env::var_os("SIM_TRACE").is_some(),
             now: BEGINNING,
-            settings: Settings { window: Duration::from_secs(dice.random_range(2..5)), ..Settings::default() },
+            settings: Settings {
+                window: Duration::from_secs([2, 3, 4, 20][dice.random_range(0..4)]),
+                ..Settings::default()
+            },
             hosts,
             logs: vec![Vec::new()],
             trains: 0,
@@ -231,7 +234,13 @@ impl World {
                     host.disk.lose_power(dice);
                 }
             }
-            8 => host.paused_until = late,
+            8 if dice.random() => host.paused_until = late,
+            // The desk restarts, and cannot hear this host for a long time.
+            8 => {
+                (host.paused_until, self.desk_starts_at) =
+                    ((now + Duration::from_secs(16)).min(BEGINNING + FAULTS_FOR), soon);
+                self.desk = None;
+            }
             9 => self.desk_paused_until = late,
             10 => self.desk_cut_until = late,
             11 => host.disk_hangs_until = soon,

@@ -185,6 +185,27 @@ fn a_feeds_history_comes_from_whichever_member_has_it() {
 }
 
 #[test]
+fn a_hole_in_a_feed_waits_for_a_member_that_is_restarting() {
+    let yard = Yard::new("");
+    let member =
+        |host, after| yard.publisher(host, &format!("--member m{host} --run 1 --alive-within 10s --after {after}"));
+    let give = |member: &mut Process, host, numbers: RangeInclusive<u32>| {
+        feed(member, String::from_iter(numbers.clone().map(|it| format!("{it} <{it}>\n"))));
+        yard.await_on_disk(host, *numbers.end());
+    };
+    let mut first = member(0, 0);
+    give(&mut first, 0, 1..=100);
+    yard.expect_whole(1..=10);
+    first.crash().unwrap();
+    let mut second = member(1, 100);
+    give(&mut second, 1, 101..=110);
+    let desk = yard.desk("--count 100 --timeout 60s");
+    std::thread::sleep(Duration::from_secs(2));
+    let _restarted = member(0, 110);
+    assert_eq!(Vec::from_iter(parse_lines(&finish(desk).1).iter().filter_map(number)), Vec::from_iter(11..=110));
+}
+
+#[test]
 fn it_works_under_a_key_and_takes_nothing_that_the_list_refuses() {
     let mut yard = Yard::new("");
     assert_eq!(run(yard.network.host(0), &format!("keygen {}", yard.path("key"))).0, 0);

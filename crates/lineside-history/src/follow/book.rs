@@ -45,6 +45,9 @@ pub struct Bookmark {
     /// The live subscription had handed over, or named, all that was published before this.
     #[serde(with = "nanos")]
     pub(super) live_until: Instant,
+    /// The epochs with no history that it was hearing then. That says nothing of any other.
+    #[serde(default)]
+    pub(super) heard: Vec<u64>,
     /// Feeds' topics are numbered here, since members number them differently. Two feeds may have one run, so they share these.
     pub(super) next_id: u32,
     pub(super) authors: Vec<Author>,
@@ -65,6 +68,9 @@ pub(super) struct Author {
     pub heard_at: Instant,
     /// By its own clock, the latest birth among the lives whose history has been read.
     pub latest_birth: Option<Time>,
+    /// The names of a feed's members that have been known to keep a history, the latest last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub members: Vec<String>,
     /// In the order in which they were met.
     pub lives: Vec<Life>,
 }
@@ -138,6 +144,7 @@ impl Bookmark {
             taken: now,
             origin,
             live_until: origin,
+            heard: Vec::new(),
             next_id: 0,
             authors: Vec::new(),
         }

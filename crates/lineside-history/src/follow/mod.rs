@@ -18,8 +18,8 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use lineside_proto::{Acquaintance, Event, Instant, Loss, Source, member, topic};
-use rustc_hash::FxHashMap;
+use lineside_proto::{Acquaintance, Cause, Epoch, Event, Instant, Loss, Seq, Source, member, topic};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::book::{Author, OVERLAP};
 pub use self::book::{BadBookmark, Bookmark, Clocks};
@@ -51,6 +51,7 @@ pub struct Peer {
     pub keeps_history: bool,
     pub addresses: Option<[SocketAddrV4; 2]>,
     pub hosts: Option<[Ipv4Addr; 2]>,
+    pub born_by: Instant,
     pub is_heard: bool,
     pub is_of_concern: bool,
 }
@@ -103,15 +104,18 @@ pub struct Follower {
     has_settled: bool,
     /// Since when some publisher has been heard throughout.
     hearing_since: Option<Instant>,
+    rewound_to: Instant,
+    /// Of the epochs with no history that began before that: those that the bookmark had heard, or that have had a notice.
+    accounted_for: FxHashSet<u64>,
     forgot_at: Instant,
     most_held_bytes: usize,
 }
 
 impl From<Acquaintance<'_>> for Peer {
     fn from(it: Acquaintance<'_>) -> Self {
-        let Acquaintance { source, run, keeps_history, addresses, hosts, is_heard, is_of_concern } = it;
+        let Acquaintance { source, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern } = it;
         let (name, epoch) = (source.publisher.to_owned(), source.epoch.0);
-        Self { name, epoch, run, keeps_history, addresses, hosts, is_heard, is_of_concern }
+        Self { name, epoch, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern }
     }
 }
 
@@ -130,6 +134,10 @@ impl Peer {
         self.run.is_some() == author.is_feed && self.author() == author.name
     }
 
+    fn may_owe_live(&self) -> bool {
+        !self.keeps_history && self.is_heard && self.is_of_concern
+    }
+
     fn can_be_visited(&self) -> bool {
         self.keeps_history && self.is_heard && self.is_of_concern
     }
@@ -146,6 +154,7 @@ impl Follower {
         let (by_name, peers, inbox, strays, live_stale, current) = Default::default();
         let (opened_at, forgot_at, turn) = (now, now, 0);
         let mut follower = Self {
+            accounted_for: book.heard.iter().copied().collect(),
             book,
             tracks,
             by_name,
@@ -159,6 +168,7 @@ impl Follower {
             opened_at,
             has_settled: false,
             hearing_since: None,
+            rewound_to: rewind_to,
             forgot_at,
             most_held_bytes,
         };
@@ -182,6 +192,14 @@ impl Follower {
 
     /// Takes the epochs that the live subscriber knows of now.
     pub fn set_peers(&mut self, peers: Vec<Peer>) {
+        // The rewind does not reach what one with no history published while an earlier run of this desk could not hear it.
+        let is_resumed = self.rewound_to > self.book.origin;
+        for peer in peers.iter().filter(|it| is_resumed && it.may_owe_live() && it.born_by < self.rewound_to) {
+            if self.accounted_for.insert(peer.epoch) {
+                let source = Source { publisher: peer.author(), epoch: Epoch(peer.life()) };
+                self.out.push(Event::Loss(Loss::new(source, Loss::UNNAMED, Seq(1), None, Cause::Expired)));
+            }
+        }
         self.peers = peers;
     }
 
@@ -198,8 +216,9 @@ impl Follower {
         self.hearing_since = self.peers.iter().any(|it| it.is_heard).then(|| self.hearing_since.unwrap_or(now));
         let level_at = self.hearing_since.filter(|_| self.is_hungry()).map(|_| now - lag);
         self.has_settled |= is_past_grace || level_at >= Some(self.opened_at);
-        if is_level && self.has_heard_all() {
-            self.book.live_until = self.book.live_until.max(level_at.unwrap_or_default());
+        if let Some(at) = level_at.filter(|&at| is_level && self.has_heard_all() && at > self.book.live_until) {
+            self.book.live_until = at;
+            self.book.heard = self.peers.iter().filter(|it| it.may_owe_live()).map(|it| it.epoch).collect();
         }
         let (tracks, mut context) = self.lend(around);
         tracks.iter_mut().for_each(|it| it.tend(&mut context));
@@ -214,7 +233,7 @@ impl Follower {
             }
         }
         if now - self.forgot_at >= FORGET_EVERY {
-            self.forget(now, is_past_grace);
+            self.forget(now, self.book.live_until.min(now - lag), is_past_grace);
         }
     }
 
@@ -327,13 +346,14 @@ impl Follower {
     }
 
     /// A name that keeps a history is kept while there is room, since that history would otherwise be read again.
-    fn forget(&mut self, now: Instant, is_past_grace: bool) {
-        let (live_until, count) = (self.book.live_until, self.tracks.len());
+    fn forget(&mut self, now: Instant, level_at: Instant, is_past_grace: bool) {
+        let (rewound_to, count) = (self.rewound_to, self.tracks.len());
         self.forgot_at = now;
-        self.tracks.iter_mut().for_each(|it| it.forget(&self.peers, live_until));
+        self.tracks.iter_mut().for_each(|it| it.forget(&self.peers, level_at, rewound_to));
         let has_history = |it: &Track| it.author.is_feed || it.author.lives.iter().any(|it| it.keeps_history);
         let has_gone = |it: &Track| {
             let kept_for = if it.author.lives.iter().all(|it| it.is_over) { OVERLAP } else { SILENT_KEPT_FOR };
+            let live_until = if it.is_awaited { rewound_to } else { level_at };
             let is_listed = self.peers.iter().any(|peer| peer.is_of(&it.author) && peer.is_heard);
             is_past_grace
                 && !has_history(it)

@@ -99,7 +99,9 @@ impl Reader<'_> {
 
     pub fn hole(&mut self, through: u64) -> bool {
         if self.reading.must_warn() {
-            self.teller.doubt(self.teller.is_feed.then_some(through), Cause::Expired);
+            let (last, cause) =
+                if self.teller.is_feed { (Some(through), Cause::NoMember) } else { (None, Cause::Expired) };
+            self.teller.doubt(last, cause);
             return false;
         }
         let life = &mut *self.teller.life;

@@ -7,14 +7,14 @@ use lineside_proto::{Event, Instant, Loss};
 use super::book::{Life, OVERLAP};
 use super::reading::Reading;
 use super::track::{Track, Visiting};
-use super::visit::{Found, Known, Plan};
+use super::visit::{Failure, Found, Known, Plan};
 use super::{Context, Errand, Peer};
 use crate::wire::TopicSummary;
 
 /// Every publisher that is running has been heard by then.
 pub(super) const GRACE: Duration = Duration::from_secs(3);
 
-/// For so long, and so many tries, live events wait for a history that cannot be read.
+/// For so long, and so many tries, live events wait for a history that cannot be read. A hole waits as long for a member.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_FAILURES: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -25,6 +25,7 @@ const SURVEY_EVERY: Duration = Duration::from_secs(5);
 const SURVEY_LASTS: Duration = Duration::from_secs(60);
 
 const MAX_LIVES: usize = 16;
+const MAX_MEMBERS: usize = 16;
 const MAX_CURSORS: usize = 1 << 18;
 
 /// A visit is due, and none succeeds.
@@ -67,6 +68,13 @@ impl Track {
         if is_heard {
             (self.author.heard_at, self.is_awaited) = (now, false);
         }
+        for member in own.iter().filter(|it| it.run.is_some() && it.keeps_history && it.is_of_concern) {
+            let members = &mut self.author.members;
+            if !members.contains(&member.name) {
+                members.drain(..members.len().saturating_sub(MAX_MEMBERS - 1));
+                members.push(member.name.clone());
+            }
+        }
         // The live subscriber answers for one with no history, once it has heard it.
         for life in self.author.lives.iter_mut().filter(|it| !it.keeps_history) {
             life.is_joined |= own.iter().any(|it| it.life() == life.epoch && it.is_heard);
@@ -105,10 +113,13 @@ impl Track {
         }
     }
 
-    pub fn note_failure(&mut self, now: Instant, was_busy: bool) {
+    pub fn note_failure(&mut self, now: Instant, why: Failure) {
         (self.visit, self.is_due) = (None, true);
-        // A publisher that is only busy will have room in time.
-        self.stuck.take_if(|_| was_busy);
+        // A publisher that is only busy will have room in time, and the wait for a member has an end of its own.
+        self.stuck.take_if(|_| why != Failure::Broken);
+        if why == Failure::LacksMember {
+            self.lacks_member_since.get_or_insert(now);
+        }
         let stuck = self.stuck.get_or_insert_with(|| Stuck::new(now));
         stuck.retry_at = now + RETRY_AFTER;
         stuck.heard.iter_mut().for_each(|it| it.1 += 1);
@@ -120,7 +131,6 @@ impl Track {
         if !is_reachable {
             self.stuck.get_or_insert_with(|| Stuck::new(now));
         }
-        let mut is_patient = true;
         if let Some(stuck) = &mut self.stuck {
             stuck.heard = is_heard.then(|| stuck.heard.unwrap_or((now, 0)));
             let (heard_for, failures) = stuck.heard.map_or((Duration::ZERO, 0), |(at, failures)| (now - at, failures));
@@ -128,7 +138,6 @@ impl Track {
                 [] => heard_for >= GRACE,
                 _ => heard_for >= PATIENCE && (failures >= LEAST_FAILURES || !is_reachable),
             };
-            is_patient = heard_for < PATIENCE / 2;
             // The live subscriber has waited for the publisher already, if it has given a notice.
             let has_notice = || self.held.iter().any(|it| matches!(it.shell, Event::Loss(_)));
             let wait = if self.is_awaited { GRACE } else { PATIENCE };
@@ -145,7 +154,7 @@ impl Track {
                 return;
             }
         }
-        let plan = Plan { is_patient, ..self.plan(keepers, context) };
+        let plan = self.plan(keepers, context);
         self.part();
         let (peers, covers, reading) = (plan.peers.clone(), self.held.len(), Reading::default());
         let errand = context.around.start(plan);
@@ -193,6 +202,7 @@ impl Track {
             is_over: it.is_over,
             has_forgotten: it.has_forgotten,
         };
+        let is_missing = |name: &String| !context.peers.iter().any(|it| it.is_heard && it.name == *name);
         let mut peers = Vec::from_iter(keepers.iter().map(|&it| it.clone()));
         // Subscribers spread themselves over a feed's members.
         let turn = context.opened_at.as_nanos() as usize / 1000 % peers.len();
@@ -206,8 +216,8 @@ impl Track {
             // One that has had only a notice, and no message, is still to be read from its start.
             known: self.author.lives.iter().filter(|it| it.floor.is_some() || it.is_announced).map(known).collect(),
             highest_epoch: self.author.lives.iter().map(|it| it.epoch).max().unwrap_or(0),
-            is_patient: true,
-            may_lack_peers: !context.has_heard_all,
+            is_patient: self.lacks_member_since.is_none_or(|at| context.out.now - at < PATIENCE),
+            may_lack_peers: !context.has_heard_all || self.author.members.iter().any(is_missing),
             survey: None,
         }
     }
@@ -299,8 +309,13 @@ impl Track {
     }
 
     /// Drops what can no longer come again, and whatever is beyond its bounds.
-    pub fn forget(&mut self, peers: &[Peer], live_until: Instant) {
+    ///
+    /// The live subscriber has had everything up to `level_at` of those that it hears. Any other may yet be heard, and then gives
+    /// what it has from `rewound_to` on.
+    pub fn forget(&mut self, peers: &[Peer], level_at: Instant, rewound_to: Instant) {
+        let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
         for life in &mut self.author.lives {
+            let live_until = if is_running(life) { level_at } else { rewound_to };
             let (is_full, keeps_history) = (life.cursors.len() > MAX_CURSORS, life.keeps_history);
             // Without a cursor, a retirement that has been handed over would seem to have been in the hole.
             life.hole_after.take_if(|_| is_full);
@@ -317,7 +332,6 @@ impl Track {
             });
             life.has_forgotten |= has_forgotten;
         }
-        let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
         let reading = self.visit.as_ref().map(|it| it.epoch);
         while self.author.lives.len() > MAX_LIVES {
             let earlier = &self.author.lives[..self.author.lives.len() - MAX_LIVES];

@@ -33,6 +33,8 @@ pub(super) struct Track {
     /// Since when live events have been held back.
     pub held_up_since: Option<Instant>,
     pub stuck: Option<Stuck>,
+    /// Since when a hole has waited for a member.
+    pub lacks_member_since: Option<Instant>,
     pub survey: Survey,
     /// The lives that were in its histories at the last visit. Those that the book lacks are owed nothing.
     pub seen: FxHashSet<u64>,
@@ -70,6 +72,7 @@ impl Track {
             visit: None,
             held_up_since: None,
             stuck: None,
+            lacks_member_since: None,
             survey: Survey::new(now),
             seen: FxHashSet::default(),
             is_awaited,
@@ -264,11 +267,12 @@ impl Track {
                 author.lives.retain(|it| {
                     it.floor.is_some() || it.is_announced || !it.keeps_history || !self.seen.contains(&it.epoch)
                 });
-                (self.visit, self.stuck, self.survey) = (None, None, Survey::new(context.out.now));
+                (self.visit, self.stuck, self.lacks_member_since) = (None, None, None);
+                self.survey = Survey::new(context.out.now);
                 return true;
             }
-            Found::Failed { was_busy } => {
-                self.note_failure(context.out.now, was_busy);
+            Found::Failed(why) => {
+                self.note_failure(context.out.now, why);
                 return true;
             }
             Found::Life { epoch, follows_unknown: true, .. } if visit.reading.must_warn() => {
@@ -317,7 +321,7 @@ impl Track {
                     }
                 }
             }
-            Found::Met { .. } | Found::Survey(_) | Found::Done | Found::Failed { .. } => true,
+            Found::Met { .. } | Found::Survey(_) | Found::Done | Found::Failed(_) => true,
         };
         if is_dealt_with {
             visit.step = None;

@@ -35,7 +35,7 @@ pub struct Plan {
     pub(super) highest_epoch: u64,
     /// Whether a hole in a feed waits for a member that cannot be reached.
     pub(super) is_patient: bool,
-    /// Whether a member may have yet to be heard.
+    /// Whether a member is missing, or may have yet to be heard.
     pub(super) may_lack_peers: bool,
     /// If present, it only asks what has moved in this epoch since this position.
     pub(super) survey: Option<(u64, u64)>,
@@ -84,9 +84,7 @@ pub(super) enum Found {
     /// The last step of a visit that succeeds.
     Done,
     /// The last step of one that does not.
-    Failed {
-        was_busy: bool,
-    },
+    Failed(Failure),
 }
 
 /// Who has said so, and its clock against ours.
@@ -105,7 +103,7 @@ pub(super) struct Witness {
 impl Step {
     /// For a visit that has ended without its last step.
     pub fn failure() -> Self {
-        Self(Found::Failed { was_busy: false })
+        Self(Found::Failed(Failure::Broken))
     }
 }
 
@@ -150,17 +148,28 @@ struct Reading {
     resumes_after: Vec<u64>,
 }
 
-struct Failure {
-    was_busy: bool,
+/// Why a visit has failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// A publisher could not be reached, or made no sense.
+    Broken,
+    /// It has no room for another reader.
+    Busy,
+    /// There is a hole, which a member that is missing may have.
+    LacksMember,
+}
+
+impl Failure {
+    fn of(reply: &Reply) -> Self {
+        if matches!(reply, Reply::Busy) { Self::Busy } else { Self::Broken }
+    }
 }
 
 impl From<io::Error> for Failure {
     fn from(_: io::Error) -> Self {
-        Self { was_busy: false }
+        Self::Broken
     }
 }
-
-const UNEXPECTED: Failure = Failure { was_busy: false };
 
 impl Visit {
     /// Nothing happens before the first step.
@@ -174,8 +183,8 @@ impl Visit {
         if self.is_over {
             return None;
         }
-        let found = self.find(dialler).unwrap_or_else(|Failure { was_busy }| Found::Failed { was_busy });
-        self.is_over = matches!(found, Found::Survey(_) | Found::Done | Found::Failed { .. });
+        let found = self.find(dialler).unwrap_or_else(Found::Failed);
+        self.is_over = matches!(found, Found::Survey(_) | Found::Done | Found::Failed(_));
         Some(Step(found))
     }
 
@@ -223,17 +232,19 @@ impl Visit {
                 let witness = Witness { peer, is_present: true, time, asked_at, answered_at };
                 Ok(Host { greeting, witness, connection })
             }
-            reply => Err(Failure { was_busy: matches!(reply, Reply::Busy) }),
+            reply => Err(Failure::of(&reply)),
         }
     }
 
     /// One member of a feed is enough to begin with. Plain publishers of one name may each have lives that the others lack.
     fn greet_all(&mut self, dialler: &mut dyn Dialler) -> Result<(), Failure> {
-        let mut failure = UNEXPECTED;
+        let mut failure = Failure::Broken;
         for peer in 0..self.plan.peers.len() {
             match self.greet(dialler, peer, None) {
                 Ok(host) => self.hosts.push(host),
-                Err(error) if self.plan.is_feed && !error.was_busy => (self.has_missed_a_peer, failure) = (true, error),
+                Err(error) if self.plan.is_feed && error != Failure::Busy => {
+                    (self.has_missed_a_peer, failure) = (true, error)
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -241,7 +252,7 @@ impl Visit {
     }
 
     fn survey(&mut self, dialler: &mut dyn Dialler, epoch: u64, after: u64) -> Result<Found, Failure> {
-        let mut outcome = Err(UNEXPECTED);
+        let mut outcome = Err(Failure::Broken);
         for peer in 0..self.plan.peers.len() {
             let Ok(Host { greeting, witness, .. }) = self.greet(dialler, peer, Some(after)) else { continue };
             match greeting.lives.last().filter(|it| it.epoch == epoch && greeting.topics_after <= after) {
@@ -257,7 +268,7 @@ impl Visit {
         leg.hosts.iter().try_fold(0, |best, &(host, _)| {
             let Host { connection, witness, .. } = &mut self.hosts[host];
             connection.ask(&Request::Locate { epoch: leg.epoch, time: witness.time_at(self.plan.origin) })?;
-            let Reply::Position(position) = connection.reply()? else { return Err(UNEXPECTED) };
+            let Reply::Position(position) = connection.reply()? else { return Err(Failure::Broken) };
             Ok(position.max(best))
         })
     }
@@ -290,7 +301,7 @@ impl Visit {
                 Reply::Stop(next) => {
                     (*current, resumes_after[turn]) = (None, next.filter(|it| it > position).unwrap_or(u64::MAX))
                 }
-                reply => return Err(Failure { was_busy: matches!(reply, Reply::Busy) }),
+                reply => return Err(Failure::of(&reply)),
             }
         };
         self.reading = Some(reading);
@@ -310,7 +321,7 @@ impl Visit {
     }
 
     fn check_nobody_is_missed(&self) -> Result<(), Failure> {
-        if self.has_missed_a_peer && self.plan.is_patient { Err(UNEXPECTED) } else { Ok(()) }
+        if self.has_missed_a_peer && self.plan.is_patient { Err(Failure::LacksMember) } else { Ok(()) }
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Acquaintance<'a> {
     pub addresses: Option<[SocketAddrV4; 2]>,
     /// The addresses by which the list of publishers judges it.
     pub hosts: Option<[Ipv4Addr; 2]>,
+    /// A time by which it had certainly begun.
+    pub born_by: crate::Instant,
     /// Whether it ought to answer now: it has neither fallen silent nor left.
     pub is_heard: bool,
     /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
@@ -40,6 +42,7 @@ impl Subscriber {
             keeps_history: it.discovery.keeps_history,
             addresses: it.contact.answered_from.map(|address| it.contact.heard_from(address)),
             hosts: StateSource(it, &self.desk.inbox).hosts(),
+            born_by: it.contact.born_by(),
             is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
             is_of_concern: !it.is_of_no_concern(),
         })
