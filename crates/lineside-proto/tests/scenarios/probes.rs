@@ -92,6 +92,36 @@ fn a_lane_is_probed_for_one_listener_that_hears_no_other() {
 }
 
 #[test]
+fn a_desk_whose_datagrams_wait_long_counts_as_napping() {
+    let (mut bus, feed, desk) = quiet_bus(12);
+    for _ in 0..150 {
+        bus.pause(desk);
+        bus.run(ms(90));
+        bus.resume(desk);
+        bus.run(ms(1));
+    }
+    bus.pause(desk);
+    assert_eq!(probes_for_ten_messages(&mut bus, feed), 0);
+}
+
+#[test]
+fn a_repeated_nak_of_a_napping_desk_draws_no_probe_and_is_still_answered() {
+    let (mut bus, feed, desk) = quiet_bus(12);
+    bus.subscriber(desk).0.note_naps(true);
+    bus.run(ms(10_000));
+    let before = bus.publisher(feed).0.counters().probes_sent;
+    bus.net.lose_next(1, Purpose::Data);
+    bus.net.lose_next(1, Purpose::Repair);
+    for _ in 0..2 {
+        bus.publish(feed, "t.0", 1);
+        bus.run(ms(1));
+    }
+    bus.run(ms(200));
+    bus.assert_got_all(desk, feed, "t.0");
+    assert_eq!(bus.publisher(feed).0.counters().probes_sent, before);
+}
+
+#[test]
 fn a_quiet_lane_sends_no_probe_to_napping_desks_and_a_heartbeat_shows_its_loss() {
     let (mut bus, feed, desk) = quiet_bus(12);
     bus.subscriber(desk).0.note_naps(true);

@@ -178,6 +178,31 @@ fn damaged_digests_and_forwarded_heartbeats_cause_no_panic() {
     assert!((1000..19_000).contains(&malformed), "{malformed} were malformed");
 }
 
+/// Each new desk asks for the list of streams.
+#[test]
+fn desks_that_are_short_of_cpu_are_sent_only_three_lists_a_second_however_many_ask() {
+    let [of_others, of_napping] = [false, true].map(|naps| {
+        let (mut bus, feeds, desk) = crowded_bus();
+        bus.subscriber(desk).0.note_naps(naps);
+        bus.run(ms(10_000));
+        let feed = feeds[0];
+        let is_list = |body: Body<'_>| matches!(body, Body::Heartbeat(beat) if beat.digest.is_none());
+        let lists = bus.net.record(move |it| (it.from, it.to) == (feed, desk) && is_list(it.body()));
+        let newcomers = Vec::from_iter((0..20).map(|_| {
+            let newcomer = bus.start_subscriber("t.0.0");
+            bus.subscriber(newcomer).0.note_naps(naps);
+            bus.run(ms(150));
+            newcomer
+        }));
+        let count = lists.borrow().len();
+        bus.publish(feed, "t.0.0", 1);
+        bus.run(ms(400));
+        newcomers.into_iter().for_each(|it| bus.assert_got_all(it, feed, "t.0.0"));
+        count
+    });
+    assert!(of_napping <= 10 && of_others > 30, "{of_napping} and {of_others} lists in 3 s");
+}
+
 #[test]
 fn a_publisher_that_crashes_and_restarts_is_followed_within_300_ms() {
     let (mut bus, feeds, desk) = crowded_bus();
