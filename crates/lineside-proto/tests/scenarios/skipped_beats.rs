@@ -178,7 +178,7 @@ fn damaged_digests_and_forwarded_heartbeats_cause_no_panic() {
     assert!((1000..19_000).contains(&malformed), "{malformed} were malformed");
 }
 
-/// Each new desk asks for the list of streams.
+/// Each new desk asks for the list of streams. All want the same of the publisher, so its map has no cause to move.
 #[test]
 fn desks_that_are_short_of_cpu_are_sent_only_three_lists_a_second_however_many_ask() {
     let [of_others, of_napping] = [false, true].map(|naps| {
@@ -189,7 +189,7 @@ fn desks_that_are_short_of_cpu_are_sent_only_three_lists_a_second_however_many_a
         let is_list = |body: Body<'_>| matches!(body, Body::Heartbeat(beat) if beat.digest.is_none());
         let lists = bus.net.record(move |it| (it.from, it.to) == (feed, desk) && is_list(it.body()));
         let newcomers = Vec::from_iter((0..20).map(|_| {
-            let newcomer = bus.start_subscriber("t.0.0");
+            let newcomer = bus.start_subscriber("t.0.>");
             bus.subscriber(newcomer).0.note_naps(naps);
             bus.run(ms(150));
             newcomer
