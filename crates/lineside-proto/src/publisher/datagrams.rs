@@ -187,7 +187,7 @@ impl Publisher {
                 }
                 // Unicast is the ruin of a shared link, but the cure for a desk's own port.
                 let is_clear = nak.is_clear || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
-                let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from));
+                let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from, token));
                 self.lanes.handle_nak((now, waited), from, &nak, asker, &mut self.counters);
                 true
             }
