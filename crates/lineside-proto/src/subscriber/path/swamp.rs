@@ -19,9 +19,6 @@ const SHED_FOR: Duration = Duration::from_millis(400);
 /// While a queue stands, a desk that is off its lanes asks for this part of what it handles.
 const DRAINING_SHARE: f64 = 0.9;
 
-/// A desk that still waits for its core would only be swamped again on its lanes. It goes back if fetching brings less than this part.
-const LEAST_SHARE_WITH_WAITS: f64 = 0.125;
-
 #[derive(Debug, Default, Clone, Copy)]
 struct Tally {
     time: Duration,
@@ -30,8 +27,6 @@ struct Tally {
     dropped: f64,
     /// A queue stood in its own sockets.
     had_queue: bool,
-    /// Datagrams waited there, if only for the desk's turn on a core that it shares.
-    had_waits: bool,
 }
 
 impl Tally {
@@ -46,7 +41,6 @@ impl Tally {
             read_bytes: self.read_bytes + next.read_bytes,
             dropped: self.dropped + next.dropped,
             had_queue: self.had_queue || next.had_queue,
-            had_waits: self.had_waits || next.had_waits,
         }
     }
 
@@ -124,12 +118,7 @@ impl Swamp {
 
     /// Ends a step.
     pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
-        let step = Tally {
-            time,
-            had_queue: own_queue.wait > STANDING_QUEUE * 2,
-            had_waits: own_queue.longest_wait > STANDING_QUEUE * 2,
-            ..std::mem::take(&mut self.step)
-        };
+        let step = Tally { time, had_queue: own_queue.wait > STANDING_QUEUE * 2, ..std::mem::take(&mut self.step) };
         let own_queue = own_queue.if_long();
         if step.dropped > 0.0 {
             self.lasts_until = now + LIMIT_LASTS;
@@ -183,38 +172,12 @@ impl Swamp {
     fn review_off_lanes(&mut self, now: Instant, step: Tally, on_lanes: f64) -> Option<Room> {
         self.fetched += (step.bytes_per_second() - self.fetched) * STEP.div_duration_f64(USUAL_AFTER);
         let spell = std::mem::take(&mut self.spell).followed_by(step);
-        let least = on_lanes * if spell.had_waits { LEAST_SHARE_WITH_WAITS } else { CUT };
         if spell.time < USUAL_AFTER * 2 {
             self.spell = spell;
-        } else if spell.bytes_per_second() < least && !spell.is_heavy() && !spell.had_queue {
+        } else if spell.bytes_per_second() < on_lanes * CUT && !spell.is_heavy() && !spell.had_queue {
             (self.read_on_lanes, self.stays_until) = (None, now + LIMIT_LASTS);
         }
         let share = if step.had_queue { DRAINING_SHARE } else { 1.0 };
         (step.had_queue || step.is_heavy()).then(|| Room::AtMost(step.bytes_per_second() * share))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::time::ms;
-
-    /// It leaves its lanes for a growing queue, and then fetches for a second at half the rate at which it read them.
-    fn stays_off_lanes(wait: Duration) -> bool {
-        let (mut swamp, mut unread) = (Swamp::default(), super::super::Unread::default());
-        for step in 1..=90 {
-            let is_on_lanes = step <= 50;
-            swamp.note_datagram(if is_on_lanes { 2000 } else { 1000 });
-            unread.note_datagram(if is_on_lanes { STEP * step } else { wait });
-            (!is_on_lanes).then(|| unread.note_drained());
-            swamp.review(Instant::default() + STEP * step, STEP, unread.review(), true);
-            assert!(step != 50 || swamp.keeps_off_lanes());
-        }
-        swamp.keeps_off_lanes()
-    }
-
-    #[test]
-    fn slow_fetching_sends_a_desk_back_to_its_lanes_unless_it_still_waits_for_its_core() {
-        assert_eq!([ms(1), ms(30)].map(stays_off_lanes), [false, true]);
     }
 }

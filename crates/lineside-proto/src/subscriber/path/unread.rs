@@ -16,8 +16,6 @@ pub struct OwnQueue {
     pub wait: Duration,
     /// The same for the step before.
     earlier_wait: Duration,
-    /// The longest wait in the step, whether or not they were emptied.
-    pub longest_wait: Duration,
 }
 
 impl OwnQueue {
@@ -80,7 +78,7 @@ impl Unread {
         let [_, wait] = self.longest_waits.unwrap_or_default();
         self.longest_waits = self.longest_waits.map(|_| [wait, Duration::ZERO]);
         let wait = if std::mem::take(&mut self.was_drained_in_step) { Duration::ZERO } else { wait };
-        self.queue = OwnQueue { wait, earlier_wait: self.queue.wait, longest_wait: self.last_wait() };
+        self.queue = OwnQueue { wait, earlier_wait: self.queue.wait };
         self.queue
     }
 }
