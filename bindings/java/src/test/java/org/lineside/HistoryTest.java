@@ -15,7 +15,7 @@ class HistoryTest extends OnPrivateBus {
             Event event = desk.next(LONG).orElseThrow();
             assertFalse(event instanceof Event.Loss, event::toString);
             if (event instanceof Message message) {
-                return message.payload().length;
+                return message.payload().remaining();
             }
         }
     }
