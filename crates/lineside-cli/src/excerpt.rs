@@ -1,6 +1,6 @@
 //! The part of a recording or an archive that `replay` is asked for: between two times, and of some topics.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +13,7 @@ use crate::recording::{Recorded, Recording};
 use crate::wall_time::When;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+const LOOK_AHEAD: Duration = Duration::from_secs(1);
 const MAX_STREAMS: usize = 1 << 18;
 
 /// What the operator has asked for.
@@ -42,6 +43,16 @@ enum Source {
     /// With the number of bytes to read.
     File(PathBuf, u64),
     Archive(archive::Reader),
+}
+
+/// Whether the recorder was behind at the end of an excerpt. Messages of that time, or their notice, may then lie after it.
+pub struct Lateness {
+    until: Duration,
+    behind: HashSet<String>,
+    is_deaf: bool,
+    /// The time of the first line after the end.
+    first_after: Option<Duration>,
+    was_behind: bool,
 }
 
 /// Leaves out the lines of other topics.
@@ -129,6 +140,37 @@ impl Wanted<'_> {
         let from = self.from.map(|it| resolve(it, latest)).transpose()?;
         let until = self.until.map(|it| resolve(it, from.map_or(latest, |from| from + DAY - Duration::from_secs(1))));
         Ok([from, until.transpose()?])
+    }
+}
+
+impl Lateness {
+    pub fn new(until: Duration) -> Self {
+        Self { until, behind: HashSet::new(), is_deaf: false, first_after: None, was_behind: false }
+    }
+
+    /// Takes each line, and says whether any more could matter.
+    #[inline]
+    pub fn note(&mut self, at: Duration, recorded: Recorded<'_>) -> bool {
+        match recorded {
+            // A recorder that was stopped can say so only afterwards.
+            Recorded::Event(Event::Behind(it)) if at > self.until => {
+                self.was_behind |= at.saturating_sub(it.lag) < self.until
+            }
+            _ if at > self.until => {}
+            Recorded::Event(Event::Behind(it)) => _ = self.behind.insert(it.topic.to_owned()),
+            Recorded::Event(Event::Current(it)) => _ = self.behind.remove(it.topic),
+            Recorded::Event(event @ (Event::Deaf(_) | Event::Hearing)) => self.is_deaf = event != Event::Hearing,
+            _ => {}
+        }
+        at <= self.until || at < *self.first_after.get_or_insert(at) + LOOK_AHEAD
+    }
+
+    pub fn has_passed_the_end(&self) -> bool {
+        self.first_after.is_some()
+    }
+
+    pub fn was_behind(&self) -> bool {
+        self.was_behind || self.is_deaf || !self.behind.is_empty()
     }
 }
 

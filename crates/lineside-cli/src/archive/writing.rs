@@ -22,6 +22,8 @@ use crate::recording::{self, Recorded};
 
 /// A replay reads a segment from its start, so this bounds the search for a time.
 const SEGMENT_BYTES: u64 = 32 << 20;
+/// About what a block takes besides its records.
+const FRAME_BYTES: usize = 48;
 /// With so many blocks waiting for the disk, the recorder waits too.
 const MOST_WAITING: usize = 256;
 /// The wall clock is followed if it jumps ahead by more than this. The archive's own never runs backwards.
@@ -146,7 +148,8 @@ impl Recorder {
         self.builder.reach(self.next_place(now));
         self.cut()?;
         self.clock.0 += wall.checked_sub(own).filter(|&it| it > slack).unwrap_or(0);
-        if u128::from(now - self.segment_began_at.min(now)) >= length { self.begin_segment() } else { Ok(()) }
+        let is_due = u128::from(now.saturating_sub(self.segment_began_at)) >= length || self.is_segment_full();
+        if is_due { self.begin_segment() } else { Ok(()) }
     }
 
     /// Adds the last line, and waits until all is on disk.
@@ -204,19 +207,19 @@ impl Recorder {
             return Ok(());
         }
         self.cut()?;
-        // A large state must not be most of what is written.
+        if self.is_segment_full() { self.begin_segment() } else { Ok(()) }
+    }
+
+    /// A large state must not be most of what is written.
+    fn is_segment_full(&self) -> bool {
         let (bytes, opening_bytes) = self.segment_bytes;
-        if bytes >= SEGMENT_BYTES.min(self.keeping.bytes / 16).max(2 * opening_bytes) {
-            self.begin_segment()
-        } else {
-            Ok(())
-        }
+        bytes >= SEGMENT_BYTES.min(self.keeping.bytes / 16).max(2 * opening_bytes)
     }
 
     fn cut(&mut self) -> Result<()> {
         let block = self.builder.cut();
         self.slots.clear();
-        self.segment_bytes.0 += block.records.len() as u64;
+        self.segment_bytes.0 += (block.records.len() + FRAME_BYTES) as u64;
         if block.through.position > block.after.position { self.send(Job::Write(block)) } else { Ok(()) }
     }
 

@@ -11,7 +11,7 @@ use lineside::{Config, Event};
 
 use crate::closing::close_after;
 use crate::event_output::Format;
-use crate::excerpt::{Excerpt, Wanted, show};
+use crate::excerpt::{Excerpt, Lateness, Wanted, show};
 use crate::interrupt::Interrupt;
 use crate::picture::Picture;
 use crate::recording::{Cue, End, Hole, Recorded, Recording};
@@ -104,10 +104,13 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Ok(!interrupt.is_requested())
     };
     let mut past = Picture::default();
+    // A length of a file is only a place in it, and says nothing of when things were published.
+    let mut lateness = excerpt.wall_time(until).map(|_| Lateness::new(until));
     let outcome = recording.each(|cue, recorded| {
         length = cue.at;
+        let looks_ahead = lateness.as_mut().is_some_and(|it| it.note(cue.at, recorded));
         if cue.at > until {
-            return Ok(false);
+            return Ok(looks_ahead);
         }
         if cue.at < from {
             if let Recorded::State(line) = recorded {
@@ -146,7 +149,12 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Ok(End::CutOff(_)) => {
             Some("was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing")
         }
-        Ok(End::CutShort) => Some("was CUT SHORT, so the last messages may be missing"),
+        Ok(End::CutShort) if !lateness.as_ref().is_some_and(Lateness::has_passed_the_end) => {
+            Some("was CUT SHORT, so the last messages may be missing")
+        }
+        Ok(_) if last_hole.is_none() && lateness.as_ref().is_some_and(Lateness::was_behind) => {
+            Some("was BEHIND at --until, or heard no publisher, so messages of that time may be missing or lie later")
+        }
         _ => None,
     };
     // State stands, and is live, for as long as nothing happens.

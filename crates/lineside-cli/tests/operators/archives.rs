@@ -163,6 +163,33 @@ fn every_hole_is_shown_and_gives_3() {
 }
 
 #[test]
+fn a_time_at_which_the_recorder_was_stopped_gives_3() {
+    let office = Office::new();
+    let (mut recorder, mut log) = (office.recorder("--keep 1h"), office.start("pub log --name log"));
+    office.record(&mut log, "<1>");
+    recorder.pause().unwrap();
+    let from = mark();
+    feed(&mut log, "<2>\n");
+    std::thread::sleep(Duration::from_millis(500));
+    let until = mark();
+    std::thread::sleep(Duration::from_secs(1));
+    recorder.resume().unwrap();
+    office.record(&mut log, "<3>");
+    stop(recorder);
+    assert_eq!(office.replay(&format!("--from {from} --until {until}")), holed([]));
+    assert_eq!(office.replay(&format!("--from {from}")), whole(["<2>", "<3>"]));
+}
+
+#[test]
+fn a_slow_feed_fills_segments_too() {
+    let office = Office::new();
+    let _recorder = office.recorder("--max-size 1MiB");
+    let _publisher = office.start(&format!("pub log {} --rate 100 --count 5000", "x".repeat(1000)));
+    office.await_rotation();
+    assert!(office.segments()[0].metadata().unwrap().len() < 1 << 20);
+}
+
+#[test]
 fn after_a_hole_no_state_is_shown_until_it_is_whole_again() {
     let office = Office::new();
     let (recorder, mut keys) =
