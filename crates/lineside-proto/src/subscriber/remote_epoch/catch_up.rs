@@ -51,12 +51,11 @@ impl RemoteEpoch {
         self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
         let only_stalls = desk.width.only_stalls(now);
         self.live.backoff.answers = only_stalls.then(|| self.live.backoff.answers.unwrap_or_default());
-        self.recovery.catch_up.has_room = only_stalls
-            && !desk.controller.is_surely_full(now)
-            && !desk.controller.runs_in_fits()
-            && !desk.swamp.has_overflowed_lately(now)
-            && !desk.swamp.keeps_off_lanes()
-            && !self.recovery.catch_up.delay.has_lasting_queue(now);
+        let may_be_full = desk.controller.is_surely_full(now)
+            || desk.controller.runs_in_fits()
+            || desk.swamp.has_overflowed_lately(now)
+            || desk.swamp.keeps_off_lanes();
+        self.recovery.catch_up.note_stalls(now, only_stalls, may_be_full);
         self.recovery.catch_up.depth = self.live.calm.depth();
         self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.recovery.catch_up.review_delay(now, &desk.controller, signs) {
