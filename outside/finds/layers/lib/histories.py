@@ -82,8 +82,8 @@ def judge(desk: str, began: float) -> list[str]:
             broken["unannounced"] += [what] * (not told["NewEpoch", None, name, epoch])
             broken["after-end"] += [what] * (told["Closed", None, name, epoch] + told["Retired", topic, name, epoch])
             last[key], got[name, epoch][n] = n, (at, said_at, what)
-            unwarned += [(name, epoch, n, asked_at, what)] * (topic not in behind)
-    # A message had been published by the time that the next was written. Members differ about that.
+            unwarned += [(name, epoch, n, asked_at, what)] * (topic not in behind and name != "feed")
+    # A message had been published by the time that the next was written. A feed's have no time, since members must agree.
     for (name, epoch), life in got.items():
         young = (it[2] for n, it in life.items() if n + 1 in life and it[1] > life[n + 1][0] + 0.002)
         broken["age-young"] += young if name != "feed" else []

@@ -50,7 +50,9 @@ def publish(name: str, rate: str, origin: str, stop: str, member: str | None = N
         while n < (min(now(), float(stop)) - began) * int(rate):
             topic, _, is_end = topic_of(name, n := n + 1)
             number = dict(number=n) if member else {}
-            it.retire(topic, **number) if is_end else it.publish(topic, b"%d %f " % (n, now()) + padding(n), **number)
+            it.retire(topic, **number) if is_end else it.publish(
+                topic, b"%d %f " % (n, 0 if member else now()) + padding(n), **number
+            )
         note(False)
         if member:
             it.alive()
