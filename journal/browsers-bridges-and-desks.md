@@ -38,3 +38,8 @@ A status has room for about forty desks, and chooses the worst. Paging it would 
 We could have asked the desks themselves, by multicast. That finds a desk with no publisher, but a thousand answers at once are the storm that the control plane avoids, and desks with `peers` would not hear it.
 
 The library puts its version in each report, which adds five or six bytes. The simulator leaves it out.
+
+## What an independent test found
+
+- A line with an unknown `event` and no payload passed for one of `sub`'s notices, so a file of `{"event":"departure",...}` published nothing and gave 0. Only the notices that `sub` has are now passed over.
+- The page fixed its offset from the server's clock as it connected. A server on another host, whose clock ran 50 ppm fast, would have stayed live 4.3 s longer for each day of the connection. A frame that seems to come from the future now corrects the offset.

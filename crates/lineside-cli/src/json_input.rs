@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 
+use crate::event_output::NOTICES;
 use crate::role_options::Sign;
 
 /// JSON may take six characters for a byte, and a line has other fields.
@@ -63,7 +64,8 @@ pub fn parse(line: &[u8]) -> Result<Item<'_>> {
         ("skip", _) => Item::Sign(Sign::SkipTo(number.context("it has no `number`")?)),
         ("end", _) => Item::Sign(Sign::End),
         ("loss", _) => Item::Loss,
-        _ => Item::Notice,
+        (event, _) if NOTICES.contains(&event) => Item::Notice,
+        (event, _) => bail!("its event, {event:?}, is not one that `pub` knows, and it has no payload"),
     })
 }
 
@@ -80,6 +82,8 @@ mod tests {
             r#"{"topic":"a","payload":"x","payload_base64":"eA=="}"#,
             r#"{"topic":"a","payload_base64":"x!"}"#,
             r#"{"event":"mesage","topic":"a","payload":"x"}"#,
+            r#"{"event":"departure","train":"1A01"}"#,
+            r#"{"event":"retire","topic":"a"}"#,
             r#"{"event":"put","topic":"a","key":"k","value":"x"}"#,
             r#"{"topic":"a","payload":"x"} {"topic":"a","payload":"y"}"#,
             r#"{"topic":"a","payload":"x"#,

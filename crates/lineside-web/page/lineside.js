@@ -43,6 +43,8 @@ export function follow(draw, url = new URL("events", import.meta.url)) {
       if (hasHadFrame) events.unshift({ event: "reconnected" });
       hasHadFrame = true;
     }
+    // A frame cannot come from the future. If one seems to, the server's clock runs faster than ours.
+    offset = Math.min(offset, performance.now() - at_ms);
     if (is_whole) entries.clear();
     for (const entry of changed) entries.set(id(entry.topic, entry.key), entry);
     for (const [topic, key] of deleted) entries.delete(id(topic, key));
