@@ -4,7 +4,7 @@
 //! A history is a row of blocks that each state the range of positions that they cover, so whatever is missing shows as
 //! a *hole*, however it came to be missing.
 //!
-//! - [`format`] is what is on a [`Disk`].
+//! - [`mod@format`] is what is on a [`Disk`].
 //! - [`store`] takes what a publisher accepts, writes it, and answers the requests in [`wire`].
 //! - [`follow`] reads histories, joins them to the live events, and keeps the [`Bookmark`].
 //! - [`channel`] encrypts those requests and answers for a byte stream.

@@ -69,7 +69,7 @@ fn the_page_shows_text_as_text_and_greys_when_it_loses_its_feed_or_the_server() 
 }
 
 #[test]
-fn a_key_that_two_publishers_dispute_is_grey() {
+fn a_key_that_two_publishers_dispute_is_grey_until_one_of_them_stops() {
     let host = Namespace::new().unwrap();
     let put = |name| start(&host, &format!("put signal.north --follow --name {name} --interface lo"));
     let (mut one, mut other) = (put("one"), put("other"));
@@ -80,8 +80,9 @@ fn a_key_that_two_publishers_dispute_is_grey() {
     see(page, "Live", json!(["N17=clear"]));
     feed(&mut other, "N17=danger\n");
     page.until(SEEN, |seen| seen["state"][0].as_str().is_some_and(|it| it.ends_with(" grey")));
-    feed(&mut one, "N17=danger\n");
-    see(page, "Live", json!(["N17=danger"]));
+    // The later value takes over a moment after the other's publisher has gone stale, and no update says so.
+    one.pause().unwrap();
+    see(page, "Not live", json!(["N17=danger"]));
 }
 
 #[test]
