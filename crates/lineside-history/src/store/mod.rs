@@ -1,6 +1,6 @@
 //! The publisher's side.
 //!
-//! The [`Tap`](lineside_proto::Tap) only copies each call to a buffer. The `packer` makes blocks of that, which wait on
+//! The [`Tap`] only copies each call to a buffer. The `packer` makes blocks of that, which wait on
 //! the `shelf` until the [`Writer`] has synced them. A [`Session`] reads from the disk and the shelf alike. No lock is
 //! held across any I/O, so a disk that hangs holds up only the writer and the readers.
 
