@@ -7,7 +7,65 @@ One machine cannot say. Its 32 cores lose messages with 1,080 subscribers at a t
 
 A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the highest rate that a relay and a desks' machine carry, so that the large cluster is held for two or three runs only.
 
-## The answer
+## The answer at cf485d21
+
+**The full size loses nothing at a twentieth of the rate,** as [before](#the-earlier-runs-at-0d76491d), and 0.11% at a tenth, where it lost 3.2%. The machines and the fabric have changed too, so not all of that is the bus's gain.
+The worst p99.9 on nine machines in ten is under 250 ms, where it was 2,192. The worst of all is still 3.2 s, on a machine whose host took 68% of its time.
+[A thousand desks](a-thousand-desks.md) has every run, the commands, and what stands in the way of a higher rate.
+
+This is the fastest run in which all 1,080 lost nothing. It is real, over [the UDP fabric](fabric.md), and was made once, **on the 202 of 256 machines whose hosts had taken the least time in a warm-up.**
+Clocks put a latency out by up to 6.3 ms. [docs/lab.md](../docs/lab.md#where-the-time-goes) says how each part is measured, and the limits are counted [as before](#how-the-limits-were-counted).
+
+`peak` at 1/20 of its rate for 30 s, with 40 publishers and 1080 subscribers on 202 machines. Healthy desks lost 0 of 685431719 messages, and there were 0 violations.
+
+| **Latency, ms** | **Median** | **p99** | **p99.9** | **Worst desk's p99.9** | **Longest** |
+| --- | --- | --- | --- | --- | --- |
+| A message | 14 | 71 | 621 | 3206 | 4265 |
+| The limit: a packet in the fabric | 6.7 | 45 | 141 | 494 | 537 |
+| Times the limit | 2.1 | 1.6 | 4.4 | 6.5 | 7.9 |
+| **Phases, ms** | **First machine** | **Half** | **90%** | **Last** | **From 90% to the last** |
+| Opening: subscribed, from the desks' start | 3.7 | 6.4 | 14 | 78 | 64 |
+| Joining: every topic's publisher known, from the same | 87 | 179 | 259 | 343 | 84 |
+| First live: the feeds' first 100 ms delivered, from their start | 145 | 197 | 281 | 838 | 557 |
+| Steady load: the worst desk's p99.9 | 73 | 114 | 250 | 3206 | 2956 |
+| Steady load: the longest freeze | 361 | 488 | 743 | 4265 | 3521 |
+| Draining: the last delivery, from the feeds' stop | 60 | 92 | 139 | 196 | 57 |
+| **A message's time, mean ms** | **Typical** | **Fastest 90%** | **Slowest 1%** | **Slowest 0.1%** | **Last machine's slowest 0.1%** |
+| At the publisher: queue and linger | 5.5 | 6.8 | 13 | 11 | 12 |
+| On the path | 7.8 | 7.4 | 51 | 74 | 120 |
+| In the desk's socket | 0.43 | 0.43 | 6.2 | 8.9 | 14 |
+| Behind a gap | 0.14 | 0.21 | 189 | 1631 | 2968 |
+| In the inbox | 0.20 | 0.20 | 2.4 | 6.0 | 6.2 |
+| Lost, and then repaired or fetched | 0.04 | 0.15 | 13 | 15 | 17 |
+| **The mean machine, while the feeds ran** | **Publishers** | **Relays** | **Desks: first 90%** | **Last 10%** | **The last (machine 174)** |
+| CPUs | 4 | 4 | 8 | 8 | 8 |
+| Computing: the bus, with the lab's load and checker, % | 2.7 | 0 | 16 | 16 | 13 |
+| Sending, receiving and waking: the kernel, for the bus, % | 2.0 | 0 | 5.0 | 5.8 | 5.2 |
+| Sending: the fabric's switch, % | 2.8 | 2.9 | 3.2 | 3.3 | 2.5 |
+| Sending: tunnels, and any other programs, % | 11 | 15 | 7.6 | 7.9 | 6.4 |
+| Interrupts and kernel threads, % | 2.4 | 7.7 | 0.15 | 0.23 | 0 |
+| Waiting for the disk, % | 0 | 0 | 0 | 0 | 0.01 |
+| Waiting for the host (stolen), % | 11 | 14 | 15 | 31 | 68 |
+| Waiting for work (idle), % | 69 | 61 | 54 | 37 | 12 |
+| A publisher or desk in the run queue, % of its time | 6.5 | 0 | 9.9 | 20 | 36 |
+| The switch in the run queue, % of its time | 2.8 | 2.8 | 4.0 | 14 | 34 |
+| Mbit/s in | 4.8 | 37 | 161 | 165 | 159 |
+| Mbit/s out | 65 | 204 | 0.65 | 0.85 | 2.0 |
+| Thousands of deliveries a second |  |  | 252 | 273 | 295 |
+| CPU for a delivery (bus and kernel), µs |  |  | 6.8 | 6.7 | 4.8 |
+| Packets that the fabric itself lost | 0 | 0 | 0 | 2024 | 18208 |
+| The fabric's p99.9, ms | 205 |  | 69 | 248 | 494 |
+| The longest stall on its paths, ms (0 if under 100) | 45 | 114 | 79 | 307 | 631 |
+
+- **A typical message** spends 5.5 ms at its publisher and 7.8 on the path, and under 1 ms at its desk.
+- **The slowest wait behind a gap:** 94% of the time of the slowest 0.1%. Their time at the publisher has fallen from 415 ms to 11.
+- **The last machine was short of CPU,** with 12% idle and its switch in the run queue for a third of the time. It had nearly all of the 18,212 packets that the fabric lost.
+- **The 41 desks' machines with no stall of 100 ms** on any path froze for 452 ms at the median and 655 at most, where such machines froze for 1,400 and 3,900. That part is the bus's.
+- **The start is slower:** desks knew their publishers within 343 ms, where it was 168.
+
+## The earlier runs, at 0d76491d
+
+### The answer
 
 **The full size was run, but not the full rate.** All 1,080 subscribers lost nothing at a twentieth of it, which is 150,000 messages a second in and 23 million out. They were not current: the worst desk's p99.9 was 4.5 s, or 7.6 times the limit.
 At a tenth of the rate, the bus collapsed. At a twentieth, machines were idle for 37 to 58% of the time, and the slowest messages spent two thirds of theirs waiting for the repair of an earlier one. So the next gains are in how recovery is coordinated, and not in faster code.
@@ -15,7 +73,7 @@ At a tenth of the rate, the bus collapsed. At a twentieth, machines were idle fo
 All runs are real, with the protocol of 0d76491d, on virtual machines over [the UDP fabric](fabric.md). Desks' machines have 6 cores for nine subscribers, publishers' machines 6, and relays 4.
 Their hosts were shared, and at full size took about 10% of the median machine's time and up to 71% of the worst's. Their processors differ in speed by up to a factor of 2.
 
-## The table
+### The table
 
 This is the fastest run in which all 1,080 lost nothing. It was made once, **after leaving out the 30 of 240 machines whose hosts had taken the most time.** Clocks put a latency out by up to 2.6 ms.
 [docs/lab.md](../docs/lab.md#where-the-time-goes) says how each part is measured.
@@ -68,7 +126,7 @@ lineside-lab report DIR... --time-table time.md
 | The fabric's p99.9, ms | 181 |  | 125 | 467 | 385 |
 | The longest stall on its paths, ms (0 if under 100) | 77 | 137 | 121 | 449 | 357 |
 
-### How the limits were counted
+#### How the limits were counted
 
 - **Latency.** No bus can deliver a message sooner than the fabric delivers a packet, so the limit is the fabric's own delay at the same percentile, in the same run.
   That is generous to the bus, whose repairs add to the fabric's load. With a tenth of the desks on quieter hosts, the fabric's median was 3.0 ms and its p99.9 was 33.
@@ -76,18 +134,18 @@ lineside-lab report DIR... --time-table time.md
 - **Rate.** A tunnel carries about 1.5 Gbit/s. At the full rate, and with today's overhead, a desks' machine would take 3.0 to 3.3 Gbit/s, and the relays would send 360 in all, where 100 of them can send 150.
   So these machines can carry about 0.4 of the full rate, and **the bus reached an eighth of that.** Bare receivers, at 0.24 µs a message, would need 110 cores for the full rate. The desks' machines had 684.
 
-### Why the last were last
+#### Why the last were last
 
 **They waited for others.** The last tenth of the machines had the same work as the rest, the same CPU for each delivery, and less time stolen. Nine of those twelve were behind one relay, which lost 39% of its time to its host.
 The fabric lost 18,000 packets on the way to each, against 1,100 elsewhere, and their paths stalled for 450 ms. The bus then took up to 5.8 s to recover. In the last machine's slowest messages, 64% of the time was spent behind a gap, 31% at the publisher and 2% on the path.
 
-### The fabric's own part
+#### The fabric's own part
 
 Its delay was 4.8 ms at the median, 79 at p99, 281 at p99.9 and 893 at most. It lost 0.08% of its copies, besides the 1% that the workload asks for.
 On 63 of the 114 desks' machines, some path stalled for over 100 ms, and for 605 at most. The other 51 had no such stall, and still froze for 1.4 s at the median and 3.9 s at most. **That part is the bus's.**
 The switches and tunnels used about as much CPU as the bus did.
 
-## Every run
+### Every run
 
 These are all the runs, in order, each of 30 s at 1% loss. Each set of machines first made a run of 2 s to open its tunnels, which was not judged. Times are in ms.
 
@@ -107,7 +165,7 @@ No run had a wrong, repeated or reordered message. In the full-size run at 1/10,
 That run's losses include messages which a stalled publisher had still not sent at the end. Notices covered 16 million of the 43 million.
 The 13,757 messages were all lost on one machine, whose host took 71% of its time, and had their notices.
 
-## What stands in the way of the full rate
+### What stands in the way of the full rate
 
 1. **Catch-up is far slower than the network.** On 240 machines at 1/20, 429 desks froze for over 5 s. One thin feed, which every desk follows, was sent 33,000 fetches and answered with at most about 200 packets a second.
    It was still doing so 6 s after the feeds had stopped. Its machine was calm. Replays share a speed that is a multiple of the feed's own rate, however many desks need them.
@@ -123,7 +181,7 @@ The 13,757 messages were all lost on one machine, whose host took 71% of its tim
 
 The start is no obstacle. All 1,080 desks knew their publishers within 0.42 s in every run, though that took nearly a million control packets a second for a moment.
 
-## Wrong guesses, and changes to the fabric
+### Wrong guesses, and changes to the fabric
 
 - The rehearsal suggested a fifth of the rate for the full size. It hid the growth of repairs and fetches with the audience, and its hosts took almost no time.
 - We first blamed the long freezes at 1/20 on the one starved machine. The publishers' records showed the thin feed instead.
