@@ -44,10 +44,11 @@ A desk takes 0.073 of a core, where it took 0.054. That may be because 17fcd608 
 - **Blocks alone,** at four times the rate, took a publisher's NAKs from 9,100 to 2,700 a second, its repairs from 11,200 to 4,900, and its core from 0.67 to 0.45. Desks took 4% more.
 - **Late NAKs alone** matter once a publisher's core is full. With 400 desks at 3.5% loss, the worst p99.9 is 68 ms with that rule, and 1,110 without. It was 202 before the simulator told publishers of their waits.
 
-### On real machines the gain is far smaller
+### On real machines the result is mixed
 
 These are single runs, on hosts that withheld 15 to 20% of the time. [A thousand desks on many machines](a-thousand-desks.md) has more.
 
+- At a twentieth of the rate, cf485d21 lost nothing. Its p99.9 was 621 ms and its worst desk's 3.2 s, against 2.0 and 7.7 s with 17fcd608.
 - At a tenth of the rate, 1,080 desks lost 0.11% with cf485d21, and 0.27% with 17fcd608. **Parity was still only 4% of the data packets, and repairs 1.9 times them.**
   The likely reason is that a lane has about 80 packets a second at that rate, and blocks need 100. We did not confirm it.
 - At the full rate, with 54 desks, the fabric overflowed and stayed so. **cf485d21 lost 13.6%, and 17fcd608 7.4%.** The quick fetch is a suspect, since it came back within 2 s of each sign of a full path.
@@ -66,11 +67,11 @@ These are single runs, on hosts that withheld 15 to 20% of the time. [A thousand
 `outside/finds/core/an-overloaded-desk-delivers-little` gives a desk about an eighth of a core, for 30 s. What it *can* read is its CPU time over the cost of a message to a desk that keeps up.
 The four cores were beside other work, and that cost varied by a factor of two between runs.
 
-- **Every delivery and notice was exact,** in about twenty runs, and `Overloaded` was seen to work.
+- There were twenty runs, on several builds and at several rates. We saw no wrong delivery or notice, and `Overloaded` came in five or more.
 - **It delivered 0.4 to 1.4 of what it can,** and about 0.8 in the median run. The aim was 0.9.
-- It was current within 2 s of the end in most runs. In the others it had yet to lose messages for a whole window, and so might not give its backlog up.
+- It was current within 2 s of the end in 11 of them. In most of the others it had yet to lose messages for a whole window, and so might not give its backlog up.
 
-Two causes showed in its counters. It goes back to its lanes every few seconds, and is swamped again. And at the window's edge up to 40% of what it fetches comes in vain, since a heartbeat names those messages as lost while they wait in its other socket.
+Two causes showed in its counters. It goes back to its lanes every few seconds, and is swamped again. And at the window's edge about a third of what it fetches comes in vain, since a heartbeat names those messages as lost while they wait in its other socket.
 We kept it off its lanes (63576955), which looked like a threefold gain between single runs at different rates. In runs made in turn on one build it delivered 2.5, 2.4, 2.7 and 2.6 million messages, against 2.5, 2.8 and 2.7 without. So that was taken out again.
 The second cause is probably why, and should be mended first.
 
@@ -82,7 +83,7 @@ The second cause is probably why, and should be mended first.
 | `Overloaded` came after under a window of losses, since any loss of the desk's counted | Only the epoch's own expiries count | **Kept** |
 | Desks that have yet to report share one allowance of repairs | They share 64 | **Kept.** Found with 10,000 desks, which were not run again |
 | Shadows are held to half a feed while they seem unused | Three feeds, if a debt is over half a window old (51ac3155) | No gain. Beside 64 spinning processes, desks were current after 2.7 to 4.1 s, against 2.9 to 4.6, and none lost messages (real, three runs each). The simulator did not show the cap biting |
-| A desk without multicast takes 0.3 s to find that out, for each epoch | A new epoch inherits it from its host (51ac3155) | 16% fewer lost on a path that jitters, and 12% more with quick restarts. Every seed still loses |
+| A desk without multicast takes 0.3 s to find that out, for each epoch | A new epoch inherits it from its host (51ac3155) | 15% fewer lost on a path that jitters, and 12% more with quick restarts. Every seed still loses |
 | Catch-up is slow while heavy loss goes on | Desks share shadows if most of them lose as much (63f5074c) | 4 seeds of 200 lose, against 11, but they lose five times as much in all |
 | The same | A debt is paid at twice the speed that it needs, while no packet waits (63f5074c) | **None of 200 lose.** Not kept: it multiplies the speed by the number of desks, and was not tried behind policers, where loss is the only sign. It is the best lead |
 
