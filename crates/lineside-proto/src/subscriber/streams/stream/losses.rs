@@ -37,7 +37,9 @@ impl Stream {
                 let resume = self.next_ending().map_or(resume, |it| resume.min(it.last.max(self.next.seq) + 1));
                 self.bounds.remove_floor();
                 self.report_loss(self.next.seq, Some(resume - 1), cause, outlet);
-                self.expired += if cause == Cause::Expired { resume - self.next.seq } else { 0 };
+                if cause == Cause::Expired {
+                    self.expired = self.expired.saturating_add(resume.saturating_sub(self.next.seq));
+                }
                 self.next = Position::start_of(resume);
             }
             self.pass_endings(outlet);
