@@ -1,5 +1,6 @@
 //! How far a stream has got, and what it lacks.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -84,8 +85,8 @@ pub struct Stream {
     pub(super) listed: (Stamp, u64),
     /// Nothing before this is owed, rewinds aside. It stands in for the start if the publisher dies before naming that.
     pub(super) owed_from: u64,
-    /// Where its open notice began, unless its epoch has been back or has listed it since.
-    pub(super) left_open_at: Option<u64>,
+    /// One more than the message at which its open notice began, unless its epoch has been back or has listed it since.
+    pub(super) left_open_at: Option<NonZeroU64>,
     pub id: StreamId,
     /// The record at `next` is held, and waits only for the next turn.
     pub(super) is_deferred: bool,
@@ -94,6 +95,9 @@ pub struct Stream {
     /// An uptime of the publisher's before which the stream had no messages.
     pub born_after: Duration,
 }
+
+// A desk may know a quarter of a million, and each further cache line would take 16 MiB.
+const _: () = assert!(size_of::<Stream>() <= 7 * 64);
 
 impl Stream {
     /// Whether any of its messages has gone to the application.

@@ -114,7 +114,8 @@ impl Stream {
         if self.interest != Interest::Following {
             self.skip_to(self.owed_from);
         }
-        if self.left_open_at.replace(self.next.seq) != Some(self.next.seq) {
+        let here = std::num::NonZeroU64::MIN.saturating_add(self.next.seq);
+        if self.left_open_at.replace(here) != Some(here) {
             self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
         }
     }
