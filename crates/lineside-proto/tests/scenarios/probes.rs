@@ -107,17 +107,20 @@ fn a_desk_whose_datagrams_wait_long_counts_as_napping() {
 #[test]
 fn a_repeated_nak_of_a_napping_desk_draws_no_probe_and_is_still_answered() {
     let (mut bus, feed, desk) = quiet_bus(12);
-    bus.subscriber(desk).0.note_naps(true);
+    let desks = [desk, bus.start_subscriber("t.>"), bus.start_subscriber("t.>")];
+    desks.into_iter().for_each(|desk| bus.subscriber(desk).0.note_naps(true));
     bus.run(ms(10_000));
     let before = bus.publisher(feed).0.counters().probes_sent;
-    bus.net.lose_next(1, Purpose::Data);
-    bus.net.lose_next(1, Purpose::Repair);
+    bus.net.lose(|it| matches!(it.body(), Body::Data(data) if data.lane.number == 1));
+    bus.net.lose(|it| it.is_repair() && it.is_multicast);
     for _ in 0..2 {
         bus.publish(feed, "t.0", 1);
         bus.run(ms(1));
     }
+    bus.run(ms(10));
+    bus.net.heal();
     bus.run(ms(200));
-    bus.assert_got_all(desk, feed, "t.0");
+    desks.into_iter().for_each(|desk| bus.assert_got_all(desk, feed, "t.0"));
     assert_eq!(bus.publisher(feed).0.counters().probes_sent, before);
 }
 
