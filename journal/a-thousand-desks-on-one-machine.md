@@ -1,7 +1,7 @@
 # A thousand desks on one machine
 
 This follows [the pace of requests](request-pacing.md). The aim was again that 1,080 real subscribers on 32 cores lose nothing, at a thousandth of `peak`'s rate.
-VERDICT
+**That was missed again.** They now lose 0.1 to 0.3%, where they lost 3.5 to 6.2%. Most of that gain is the lab's: in today's lab, the older bus loses 0.2 to 0.6%.
 
 ## Method
 
@@ -49,15 +49,31 @@ The second run at 5 and at 10 also had short slices for the thread that joins gr
 
 ## Where it stands
 
-FINAL
+1,080 desks for 20 s, three runs each in turn on one machine. **Both builds ran in today's lab,** with desks at niceness 5 and statuses that do not wait. About 9.2 million messages were owed.
+
+| | The bus of 17fcd608 | ea5ff2c7 |
+|---|---|---|
+| Lost | 53,526, 21,835, 46,794 | 10,537, 24,872, 8,357 |
+| p50, ms | 4,375, 413, 2,613 | 85, 212, 207 |
+| p99, s | 27, 16, 22 | 6.3, 8.8, 10.0 |
+| Late deliveries or notices | 745,234, 94,380, 404,913 | 4, 5,709, 36,651 |
+| Wrong notices, unnamed gaps and false alarms | 0 | 0 |
+| Packets that the test network itself dropped, millions | 2.4, 3.3, 3.0 | 3.3, 2.0, 2.8 |
+
+The second column also has the changes to repair, sending and receiving of the same days.
+
+540 desks at ea5ff2c7, in three runs of 12 s, lost nothing and had no false alarm. Their p99 was 34 to 42 ms. They froze for 405 to 476 ms at the start and 293 to 553 later, which is over the limit of 250.
+In three runs with the census, a calm desk among them read 1,100 to 1,180 packets a second and used 22 to 26 ms. **The aim of 1,000 packets and 16 ms was missed too,** and a calm desk is no cheaper than before.
+
+The cores are still full, and the test network's own queues overflow, which takes packets from many desks at once. We would look there next, and then at heartbeats in bundles.
 
 ## The notices that the checker calls wrong
 
-Three were read, in runs whose desks waited up to seconds for a core. None was traced further.
+The final runs had none. Trials had three kinds, in runs whose desks waited up to seconds for a core. Each explanation is by reading, and none was traced.
 
 - `FalseAlarm`: a publisher was called silent before the feeds began. It had probably not run for 400 ms.
 - `EarlyNotice`: an `Overdue` notice came less than a window after `Behind` was told. By arithmetic that happens if the desk tells `Behind` half a second late, and the notice is then true.
-- `WrongRange`: a notice began up to 0.7 s before the subscription, in runs at niceness 10. The desk had never learnt where the subscription began, and named too much. The checker allows that only at a desk with a fault.
+- `WrongRange`: a notice began up to 0.7 s before the subscription, in runs at niceness 10. The desk had probably never learnt where the subscription began, and named too much. The checker allows that only at a desk with a fault.
 
 ## What failed
 

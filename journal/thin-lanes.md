@@ -63,12 +63,20 @@ With four such publishers that is 290 Mbit/s in place of 64, which a slow port o
 
 A publisher could merge its lanes only when every listener has shown that its link has room. But desks measure that from the gaps between long packets, and by arithmetic these packets are too short to show the 54 MB a second that it would take.
 A desk that joined on a slow port would also be flooded until it had reported. **The default stays, and the target is missed.** A site whose links are all wide can choose the other end with `groups`.
-FANOUT
+
+With the default lanes, in three runs in turn, the publisher's median was 1.01 s at ea5ff2c7, 1.00 at 17fcd608 and 0.35 for Aeron. Its probes had fallen from 5,000 a second to 2,400, and that did not show in its CPU.
 
 ## Where it stands
 
-FINAL
+At ea5ff2c7, which also has the cheaper send and receive paths, three runs each. **Nothing was lost,** and there was no violation.
 
-At the full rate the cores are full: desks were seconds behind within 6 s, and one lost 29,963 messages (one run). Forty publishers then take 25 of the 32 cores, with the load program and the test network's copies.
+| Rate, and length | p50 | p99 | Worst desk's p99.9 | Freeze at the start | Later freeze | A desk's cores |
+|---|---|---|---|---|---|---|
+| 1/3, 12 s | 1.8 | 4.6, 4.4, 4.3 | 7.4, 15.4, 6.4 | 78, 156, 104 | 19, 56, 15 | 0.44 |
+| 1/2, 14 s | 2.2 to 2.5 | 11.4, 8.2, 6.2 | 22, 21, 26 | 731, 423, 609 | 483, 272, 448 | 0.44 |
+
+At half the rate the freezes are over the lab's limit of 250 ms. They were not traced. In one earlier run of 14 s the worst p99.9 was 143.
+
+At the full rate, on a slightly earlier build, the cores are full: desks were seconds behind within 6 s, and one lost 29,963 messages (one run). Forty publishers then take 25 of the 32 cores, with the load program and the test network's copies.
 
 The switches for these trials, and the census, are at 67f38075.
