@@ -110,18 +110,20 @@ fn a_repeated_nak_of_a_napping_desk_draws_no_probe_and_is_still_answered() {
     let desks = [desk, bus.start_subscriber("t.>"), bus.start_subscriber("t.>")];
     desks.into_iter().for_each(|desk| bus.subscriber(desk).0.note_naps(true));
     bus.run(ms(10_000));
-    let before = bus.publisher(feed).0.counters().probes_sent;
-    bus.net.lose(|it| matches!(it.body(), Body::Data(data) if data.lane.number == 1));
-    bus.net.lose(|it| it.is_repair() && it.is_multicast);
-    for _ in 0..2 {
-        bus.publish(feed, "t.0", 1);
-        bus.run(ms(1));
-    }
+    assert_eq!(probes_for_ten_messages(&mut bus, feed), 0);
+    let before = bus.publisher(feed).0.counters().clone();
+    bus.net.lose(Datagram::carries_messages);
+    bus.publish(feed, "t.0", 1);
+    bus.run(ms(1));
+    bus.net.heal();
+    bus.net.lose(Datagram::is_repair);
+    bus.publish(feed, "t.0", 1);
     bus.run(ms(10));
+    assert!(bus.publisher(feed).0.counters().naks_received > before.naks_received + 3, "no NAK was repeated");
     bus.net.heal();
     bus.run(ms(200));
     desks.into_iter().for_each(|desk| bus.assert_got_all(desk, feed, "t.0"));
-    assert_eq!(bus.publisher(feed).0.counters().probes_sent, before);
+    assert_eq!(bus.publisher(feed).0.counters().probes_sent, before.probes_sent);
 }
 
 #[test]
