@@ -7,7 +7,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
 
 ## Since 72cf84a4
 
-- **Load and latency.** [Where the time goes at full size](where-the-time-goes.md) · [a thousand desks on many machines](a-thousand-desks.md) · [repair with a thousand desks](repair-at-scale.md) · [and on one](a-thousand-desks-on-one-machine.md) · [thin lanes](thin-lanes.md) · [the collapse under load](collapse-under-load.md) · [linger steps](linger-steps.md) · [cheaper calm desks](calm-desks.md) · [the pace of requests](request-pacing.md) · [fewer and shorter heartbeats](fewer-heartbeats.md) · [a start with few handshakes](openings.md) · figures at [b69ed894](figures-at-b69ed894.md) and [67a4a29e](figures-at-67a4a29e.md) · [trying segmentation offload](trains-are-tried-with-filler.md) · [the send path](the-send-path.md)
+- **Load and latency.** [The receive path](the-receive-path.md) · [Where the time goes at full size](where-the-time-goes.md) · [a thousand desks on many machines](a-thousand-desks.md) · [repair with a thousand desks](repair-at-scale.md) · [and on one](a-thousand-desks-on-one-machine.md) · [thin lanes](thin-lanes.md) · [the collapse under load](collapse-under-load.md) · [linger steps](linger-steps.md) · [cheaper calm desks](calm-desks.md) · [the pace of requests](request-pacing.md) · [fewer and shorter heartbeats](fewer-heartbeats.md) · [a start with few handshakes](openings.md) · figures at [b69ed894](figures-at-b69ed894.md) and [67a4a29e](figures-at-67a4a29e.md) · [trying segmentation offload](trains-are-tried-with-filler.md) · [the send path](the-send-path.md)
 - **Answers that need evidence.** [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md) · [overdue notices](overdue-notices.md) · [rewinds that fall short](rewinds-that-fall-short.md) · [receipts at a close](close-receipts.md) ·
   [listed peers](listed-peers.md) · [scopes](scopes.md) · [deaf publishers](a-deaf-publisher-is-always-named.md) · [ages that err old](ages-that-err-old.md) · [ages in recordings](ages-in-recordings.md)
 - **Security.** [False congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
