@@ -94,6 +94,9 @@ pub(super) struct Life {
     pub has_skipped: bool,
     /// It has dropped cursors that lay beyond its floor, so it cannot read on from there.
     pub has_forgotten: bool,
+    /// In a feed: the highest number of a retirement whose cursor it has dropped. A member may publish that again.
+    #[serde(default)]
+    pub forgotten_through: u64,
     /// Events beyond the floor come in no order across topics, so each has its own place.
     pub cursors: FxHashMap<String, Cursor>,
     /// Whether live events follow on from what has been handed over.

@@ -101,8 +101,11 @@ pub(super) fn legs_of_feed(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
     let (mut legs, mut before) = (VecDeque::new(), anchor);
     for &run in runs.range(first..).filter(|&&run| !plan.is_over(run)) {
         let follows_nothing = |(host, life): (usize, &LifeSummary)| match life.follows {
-            Follows::Life { closed_at, .. } => closed_at < origin(host),
-            follows => follows == Follows::Nothing,
+            Follows::Life { epoch, closed_at } => {
+                closed_at < origin(host) && (!plan.was_away || run <= epoch.saturating_add(1))
+            }
+            // A member that is down may have had earlier runs.
+            follows => follows == Follows::Nothing && !plan.was_away,
         };
         let is_accounted_for = match before.replace(run) {
             Some(before) => run <= before.saturating_add(1),

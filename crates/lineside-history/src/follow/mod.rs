@@ -96,6 +96,7 @@ pub struct Follower {
     inbox: VecDeque<Parcel>,
     /// Live notices for epochs that were only heard of. Some history may turn out to have those.
     strays: VecDeque<Parcel>,
+    has_asked_of_strays: bool,
     live_stale: Stale,
     out: Outbox,
     current: Parcel,
@@ -166,6 +167,7 @@ impl Follower {
             out,
             current,
             opened_at,
+            has_asked_of_strays: false,
             has_settled: false,
             hearing_since: None,
             rewound_to: rewind_to,
@@ -219,6 +221,11 @@ impl Follower {
         if let Some(at) = level_at.filter(|&at| is_level && self.has_heard_all() && at > self.book.live_until) {
             self.book.live_until = at;
             self.book.heard = self.peers.iter().filter(|it| it.may_owe_live()).map(|it| it.epoch).collect();
+        }
+        // A feed's first visit may have met only some members, and the others' histories may have the strays.
+        if !self.strays.is_empty() && self.has_heard_all() && !std::mem::replace(&mut self.has_asked_of_strays, true) {
+            let feeds = self.tracks.iter_mut().filter(|it| it.author.is_feed && !it.seen.is_empty());
+            feeds.for_each(|it| it.is_due = true);
         }
         let (tracks, mut context) = self.lend(around);
         tracks.iter_mut().for_each(|it| it.tend(&mut context));

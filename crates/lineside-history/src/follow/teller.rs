@@ -91,6 +91,12 @@ impl<'a> Teller<'a> {
         {
             return true;
         }
+        if cursor.is_none() && item.follows.is_none() && (1..=life.forgotten_through).contains(&item.seq) {
+            // It is almost surely a copy, but that can no longer be shown.
+            let seq = Seq(item.seq);
+            self.out.push(Event::Loss(Loss::new(source, item.topic, seq, Some(seq), Cause::Overtaken)));
+            return true;
+        }
         let is_next = |it: &&mut Cursor| {
             life.is_announced
                 && it.is_of(is_feed, item)

@@ -52,6 +52,11 @@ impl Survey {
 }
 
 impl Stuck {
+    /// A new life has appeared, which will need a notice of its own.
+    pub fn renew(&mut self) {
+        self.has_told = false;
+    }
+
     fn new(now: Instant) -> Self {
         Self { since: now, heard: None, retry_at: now, has_told: false }
     }
@@ -96,7 +101,7 @@ impl Track {
         if now - context.opened_at >= GRACE {
             self.doubt_the_absent(context);
         }
-        self.show_staleness(context);
+        self.show_staleness(is_heard, context);
     }
 
     /// Whether it has yet to hand over what it is owed, and has not said that it cannot.
@@ -212,6 +217,7 @@ impl Track {
             peers,
             is_feed: self.author.is_feed,
             origin: context.origin,
+            was_away: context.origin + Duration::from_secs(1) < context.opened_at,
             latest_birth: self.author.latest_birth,
             // One that has had only a notice, and no message, is still to be read from its start.
             known: self.author.lives.iter().filter(|it| it.floor.is_some() || it.is_announced).map(known).collect(),
@@ -284,16 +290,19 @@ impl Track {
         }
     }
 
-    fn show_staleness(&mut self, context: &mut Context<'_>) {
+    fn show_staleness(&mut self, is_heard: bool, context: &mut Context<'_>) {
         let (now, out) = (context.out.now, &mut *context.out);
-        let has_open_life = self.author.lives.iter().any(|it| !it.is_over);
+        // The live subscriber may not know the topics that have come from a bookmark or a history.
+        let has_own_topics = |it: &Life| it.cursors.values().any(|it| !it.is_live && it.retired.is_none());
+        let is_missed = |it: &Life| !it.is_over && (self.is_awaited || (!is_heard && has_own_topics(it)));
+        let is_missed = self.author.lives.iter().any(is_missed);
         let is_unshown = self.stale.is_for_all && !context.has_settled;
-        if !(is_unshown || self.is_busy() || self.is_catching_up() || (self.is_awaited && has_open_life)) {
+        if !(is_unshown || self.is_busy() || self.is_catching_up() || is_missed) {
             self.held_up_since = None;
             return self.stale.clear(out);
         }
         let since = *self.held_up_since.get_or_insert(now);
-        if !self.is_awaited && !self.stale.is_for_all && now - since < out.behind_after / 2 {
+        if !self.is_awaited && !is_missed && !self.stale.is_for_all && now - since < out.behind_after / 2 {
             return;
         }
         if !self.stale.is_for_all {
@@ -323,14 +332,19 @@ impl Track {
                 continue;
             }
             let (mut has_forgotten, newest) = (false, if is_full { Instant::NEVER } else { live_until - OVERLAP });
+            let mut highest = life.forgotten_through;
             life.cursors.retain(|_, cursor| {
                 let Some(retired) = cursor.retired.filter(|it| it.at < newest) else { return true };
                 let is_needed = keeps_history && !retired.is_below_floor;
                 // A member that keeps a history may yet join a feed that has none.
+                if !is_needed || is_full {
+                    highest = highest.max(cursor.seq);
+                }
                 has_forgotten |= !retired.is_below_floor && (is_full || !is_needed);
                 is_needed && !is_full
             });
             life.has_forgotten |= has_forgotten;
+            life.forgotten_through = if self.author.is_feed { highest } else { 0 };
         }
         let reading = self.visit.as_ref().map(|it| it.epoch);
         while self.author.lives.len() > MAX_LIVES {

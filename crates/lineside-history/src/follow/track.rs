@@ -153,6 +153,7 @@ impl Track {
     pub fn expect(&mut self, epoch: u64) {
         if self.life(epoch).is_none() && !self.seen.contains(&epoch) {
             self.author.lives.push(Life { epoch, keeps_history: true, ..Life::default() });
+            self.stuck.iter_mut().for_each(Stuck::renew);
         }
     }
 

@@ -29,6 +29,8 @@ pub struct Plan {
     pub(super) peers: Vec<Peer>,
     pub(super) is_feed: bool,
     pub(super) origin: Instant,
+    /// Whether that was before the live subscriber opened.
+    pub(super) was_away: bool,
     pub(super) latest_birth: Option<Time>,
     pub(super) known: Vec<Known>,
     /// Of all the lives in the book, read or not.
