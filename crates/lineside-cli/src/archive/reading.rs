@@ -18,6 +18,9 @@ use crate::recording::{self, Cue, End, Header, Hole, Parsed, Recorded};
 /// A replay onto a bus looks this far past its end, to see what became of each epoch.
 const LOOK_AHEAD: Duration = Duration::from_secs(15);
 
+/// A recorder that is running writes a block five times as often.
+const STALL: Duration = Duration::from_secs(1);
+
 /// An archive as it was when it was opened, though a recorder may go on writing.
 pub struct Archive {
     pub header: Header,
@@ -152,6 +155,7 @@ impl Reader {
             end,
             payload,
         };
+        let mut was_stalled = false;
         for index in self.start.0..archive.numbers.len() {
             let Some(segment) = archive.segment(index)? else { continue };
             let (run, mut frames) = (segment.header.epoch, segment.read_from(&archive.folder, |_| false)?);
@@ -160,6 +164,8 @@ impl Reader {
                 && let Some(block) = frames.next_block()?
             {
                 pass.arrive(run, block.after)?;
+                let times = block.after.time..block.through.time;
+                was_stalled |= times.contains(&self.until) && times.end - times.start > STALL.as_nanos() as u64;
                 pass.play(&block).with_context(|| format!("cannot read {}", Segment::file_name(segment.number)))?;
                 pass.has_stopped |= block.through.time > horizon;
             }
@@ -170,6 +176,9 @@ impl Reader {
         }
         let (at, was_stopped) = (pass.reached.map_or(0, |it| it.1.time).max(pass.time), pass.has_stopped);
         pass.tell_early_hole(self.from)?;
+        if was_stalled && !matches!(pass.end, Some(End::Hole(..))) {
+            return Ok(End::Behind(self.cue_time(self.until)));
+        }
         let is_whole = was_stopped || at >= self.until || archive.is_being_written;
         Ok(pass.end.unwrap_or(if is_whole { End::Whole(self.cue_time(at)) } else { End::CutShort }))
     }

@@ -20,6 +20,9 @@ use crate::shared_topics::{Disputes, Keepers};
 use crate::stopping::STOPPED_BEHIND;
 use crate::wall_time::When;
 
+const WAS_BEHIND: &str =
+    "was BEHIND at --until, or heard no publisher, so messages of that time may be missing or lie later";
+
 #[derive(clap::Args)]
 #[command(
     after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
@@ -145,6 +148,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     };
     saw_loss |= last_hole.is_some();
     let flaw = match outcome {
+        Ok(End::Behind(at)) if at == until && lateness.is_some() => Some(WAS_BEHIND),
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
         Ok(End::CutOff(_)) => {
             Some("was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing")
@@ -152,9 +156,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Ok(End::CutShort) if !lateness.as_ref().is_some_and(Lateness::has_passed_the_end) => {
             Some("was CUT SHORT, so the last messages may be missing")
         }
-        Ok(_) if last_hole.is_none() && lateness.as_ref().is_some_and(Lateness::was_behind) => {
-            Some("was BEHIND at --until, or heard no publisher, so messages of that time may be missing or lie later")
-        }
+        Ok(_) if last_hole.is_none() && lateness.as_ref().is_some_and(Lateness::was_behind) => Some(WAS_BEHIND),
         _ => None,
     };
     // State stands, and is live, for as long as nothing happens.
