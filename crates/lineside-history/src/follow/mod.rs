@@ -199,7 +199,12 @@ impl Follower {
         for peer in peers.iter().filter(|it| is_resumed && it.may_owe_live() && it.born_by < self.rewound_to) {
             if self.accounted_for.insert(peer.epoch) {
                 let source = Source { publisher: peer.author(), epoch: Epoch(peer.life()) };
-                self.out.push(Event::Loss(Loss::new(source, Loss::UNNAMED, Seq(1), None, Cause::Expired)));
+                let loss = Loss::new(source, Loss::UNNAMED, Seq(1), None, Cause::Expired);
+                match self.track_of(source) {
+                    // The topics in the bookmark need notices of their own.
+                    Some(track) => self.tracks[track].teller(peer.life(), &mut self.out).pass_on(loss),
+                    None => self.out.push(Event::Loss(loss)),
+                }
             }
         }
         self.peers = peers;

@@ -43,11 +43,13 @@ pub(super) struct Survey {
     due_at: Instant,
     errand: Option<(Box<dyn Errand>, u64, Vec<Peer>)>,
     answer: Option<(u64, u64, Vec<TopicSummary>)>,
+    /// An answer that lacks topics counts only once the live subscriber has had everything up to this time.
+    needs_level_at: Option<Instant>,
 }
 
 impl Survey {
     pub fn new(now: Instant) -> Self {
-        Self { due_at: now + SURVEY_EVERY, errand: None, answer: None }
+        Self { due_at: now + SURVEY_EVERY, errand: None, answer: None, needs_level_at: None }
     }
 }
 
@@ -233,12 +235,17 @@ impl Track {
         if let Some((errand, epoch, peers)) = &mut self.survey.errand {
             let (epoch, Some(step)) = (*epoch, errand.poll()) else { return };
             let has_skipped = self.author.lives.iter().any(|it| it.epoch == epoch && it.has_skipped);
+            let is_partial = matches!(step.0, Found::PartialSurvey(..));
             match step.0 {
-                Found::Survey(Some((position, mut topics, witness))) if !has_skipped => {
+                Found::Survey(Some((position, mut topics, witness)))
+                | Found::PartialSurvey(position, mut topics, witness)
+                    if !has_skipped =>
+                {
+                    self.survey.needs_level_at = is_partial.then_some(now + PATIENCE);
                     topics.retain(|it| context.around.permits(&peers[witness.peer], &it.topic.name));
                     (self.survey.answer, self.survey.due_at) = (Some((epoch, position, topics)), now + SURVEY_LASTS);
                 }
-                Found::Survey(_) => self.is_due = true,
+                Found::Survey(_) | Found::PartialSurvey(..) => self.is_due = true,
                 _ => {}
             }
             self.survey.errand = None;
@@ -253,7 +260,7 @@ impl Track {
                     .get(&it.topic.name)
                     .is_some_and(|cursor| !cursor.is_before(is_feed, it.topic.id, seq, it.is_retired))
             };
-            if topics.iter().all(|it| is_reached(life, it)) {
+            if self.survey.needs_level_at.is_none() && topics.iter().all(|it| is_reached(life, it)) {
                 life.floor = life.floor.max(Some(*position));
                 for it in topics.iter().filter(|it| it.is_retired) {
                     let is_the_same = |id, seq| if is_feed { seq == it.position } else { id == it.topic.id };
@@ -323,6 +330,10 @@ impl Track {
     /// what it has from `rewound_to` on.
     pub fn forget(&mut self, peers: &[Peer], level_at: Instant, rewound_to: Instant) {
         let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
+        let is_surveyed = |it: &Life| self.survey.answer.as_ref().is_some_and(|answer| answer.0 == it.epoch);
+        if self.author.lives.iter().any(|it| is_surveyed(it) && is_running(it)) {
+            self.survey.needs_level_at.take_if(|at| *at <= level_at);
+        }
         for life in &mut self.author.lives {
             let live_until = if is_running(life) { level_at } else { rewound_to };
             let (is_full, keeps_history) = (life.cursors.len() > MAX_CURSORS, life.keeps_history);

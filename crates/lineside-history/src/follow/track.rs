@@ -322,7 +322,7 @@ impl Track {
                     }
                 }
             }
-            Found::Met { .. } | Found::Survey(_) | Found::Done | Found::Failed(_) => true,
+            Found::Met { .. } | Found::Survey(_) | Found::PartialSurvey(..) | Found::Done | Found::Failed(_) => true,
         };
         if is_dealt_with {
             visit.step = None;

@@ -83,6 +83,8 @@ pub(super) enum Found {
     Head(Vec<TopicSummary>, Witness),
     /// The answer to a survey: the present position, and the topics that have moved. It may be that nobody knows those.
     Survey(Option<(u64, Vec<TopicSummary>, Witness)>),
+    /// The same from a feed's member that has restarted, and knows only the topics that have moved since then.
+    PartialSurvey(u64, Vec<TopicSummary>, Witness),
     /// The last step of a visit that succeeds.
     Done,
     /// The last step of one that does not.
@@ -186,7 +188,7 @@ impl Visit {
             return None;
         }
         let found = self.find(dialler).unwrap_or_else(Found::Failed);
-        self.is_over = matches!(found, Found::Survey(_) | Found::Done | Found::Failed(_));
+        self.is_over = matches!(found, Found::Survey(_) | Found::PartialSurvey(..) | Found::Done | Found::Failed(_));
         Some(Step(found))
     }
 
@@ -257,9 +259,14 @@ impl Visit {
         let mut outcome = Err(Failure::Broken);
         for peer in 0..self.plan.peers.len() {
             let Ok(Host { greeting, witness, .. }) = self.greet(dialler, peer, Some(after)) else { continue };
-            match greeting.lives.last().filter(|it| it.epoch == epoch && greeting.topics_after <= after) {
-                Some(life) => return Ok(Found::Survey(Some((life.through.position, greeting.topics, witness)))),
-                None => outcome = Ok(Found::Survey(None)),
+            match greeting.lives.last().filter(|it| it.epoch == epoch).map(|it| it.through.position) {
+                Some(position) if greeting.topics_after <= after => {
+                    return Ok(Found::Survey(Some((position, greeting.topics, witness))));
+                }
+                Some(position) if self.plan.is_feed => {
+                    outcome = Ok(Found::PartialSurvey(position, greeting.topics, witness))
+                }
+                _ => outcome = outcome.or(Ok(Found::Survey(None))),
             }
         }
         outcome
