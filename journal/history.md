@@ -39,6 +39,15 @@ Of the first 100 worlds, 37 failed. Some of that was the judge's own mistakes. T
 - A retirement came twice if its cursor was forgotten between a hole and the end of the visit.
 - A life whose disk failed before its first file left an empty folder, which passed for a new one.
 
+A run of 10,000 seeds then failed in six, and the next in one. Three were losses with no notice of their own topic, two showed a topic as current after its publisher had died, one repeated a message, and one was a false notice.
+With those fixed, all of seeds 0 to 9,999 pass. They are the seeds that found the faults, so fresh ones may find more. CI runs the first 300.
+The checker was written after the layer, and not before it as we had planned.
+
+An independent tester found three faults in resuming with real processes. The last was that a rolling restart of a feed froze a healthy desk for 10 s, with a false notice. Live messages bear no position, so the desk asks a member which topics
+have moved since its floor, and a restarted member cannot say. It now takes the partial answer, once the live subscriber has been level for 10 s beyond it. The tester's script checks that, and the worlds do not.
+
+`lab/lineside-history-sim/power-loss` killed a QEMU guest 20 times, with ext4. All that had been called on disk was read back, and the rest was named. A file that was never synced was lost, which shows that the disk dropped writes.
+
 Reading the bindings found one more: they cache names by epoch and topic id, and two feeds can be in the same run. So feeds share one series of ids.
 
 ## What resuming desks cost
@@ -55,4 +64,27 @@ These are real processes, on a machine that was busy with other work, so the tai
 | Turns of 32 blocks on half the cores, at the idle priority | 6.5 to 7.3 s | 5.9 to 17.8 ms |
 
 We had expected a low priority to be enough. It is not while a hundred threads can run. Our guess is that one loses its core while it holds a lock that the publisher needs, such as the allocator's.
+
+The idle priority can starve readers for good on a full machine, so we built that against `SCHED_BATCH` at nice 5. These are three runs each on a quiet machine, and give the healthy desk's p99.9 in ms, alone and then beside the crowd.
+
+| Readers | 8 cores | 32 cores |
+|---|---|---|
+| Idle | 1.8 to 5.5, 2.3 to 8.7, 1.9 to 6.8 | 3.8 to 24.4, 1.5 to 7.5, 1.8 to 11.3 |
+| Batch, which we kept | 2.1 to 4.9, 1.7 to 5.3, 2.2 to 7.8 | 1.8 to 11.7, 2.7 to 11.9, 2.1 to 22.3 |
+
+**Both miss the aim of twice,** and we have not found why. With batch, the crowd took 5.5 to 6.8 s on 8 cores and 4.0 to 4.3 s on 32, and lost nothing. It does not subscribe to the busy live topics.
+
 The first runs showed delays of seconds, which were the benchmark's: it forked the desks from the publisher's process, and put them all on the publisher's live lanes in one host.
+
+## The archive
+
+`record` to a folder writes the segments of a history, so one reader and one set of checksums serve both. We weighed rotating files of JSON lines with an index beside them, but those take about 400 bytes for a message of 240.
+Each segment opens with what a replay needs to begin there, and a missing or damaged part shows as a gap in the positions. `--keep` or `--max-size` is required, since no default is safe both for the disk and for the record.
+
+| Real processes, one run each | Result |
+|---|---|
+| 1.2 million messages of 100 bytes, at 200,000 a second | None lost, in 133 MB |
+| Finding a time in an archive that appears to hold 101 GiB | 0.08 to 0.16 s |
+
+That archive was four real segments, evicted from the page cache, and 3,200 hard links to them. We have not tried 100 GB of distinct data.
+The tester found that a range in which the recorder had stalled replayed with exit code 0. It now gives 3.
