@@ -42,8 +42,56 @@ The process's CPU time for a message, in ns. Each row has those above it.
    Only an application that flushes at least every 250 µs has the protocol's timers left to it. When it stops, one probe can be 0.75 ms late.
 7. **One report a batch.** Transmit timestamps were a seventh of a packet's cost in an earlier trial. Where a train would be allowed, and the socket has under 64 KiB unsent, a batch now asks for one, as a train does.
    On thin lanes that took reports from 25,000 to 2,200 a second. Any sign of a queue brings them all back. See [the publisher's own queue](own-queue.md).
+   A wide link was narrowed under a busy publisher, once for each version. Behind `tbf` its queue peaked at 149 kB, against 157 before. With a quarter of the groups in a slow `htb` class, which the others overtake,
+   it was 41 against 26. Nothing was dropped. This kernel has no `fq_codel`, so that was not tried.
 
 `publish_batch` saves the clock and the lock: 299 against 331 ns at best, and 348 against 365 in the median, with the load's own list of messages included.
+
+## Every interface
+
+`bench/interfaces/run --seconds 4` with a window of 1 s and offloads off: 200,000 msg/s of the small sizes, and 105 MB/s of the large. The publisher's CPU for a message at 17fcd608 → at 87bc036c, which has
+the scripts and the other changes of that time too. Three runs each, in turn, on the same machine as above: the median, and the worst in brackets. Every byte was checked.
+
+| | 32 B, ns | 240 B, ns | 64 KiB, µs | 1 MiB, ms |
+|---|---|---|---|---|
+| Rust | 1,967 (2,034) → 1,593 (1,850) | 1,883 (2,236) → 1,813 (2,115) | 401 (496) → 285 (305) | 6.3 (7.9) → 2.6 (3.6) |
+| … with a key | 1,665 (1,977) → 1,508 (2,010) | 2,196 (2,530) → 2,025 (2,279) | 444 (560) → 296 (384) | 7.3 (9.6) → 4.1 (5.1) |
+| C | 1,642 (1,934) → 1,496 (1,938) | 1,939 (2,068) → 1,859 (2,192) | 372 (466) → 284 (287) | 6.0 (7.7) → 2.8 (3.5) |
+| Python | 2,076 (2,576) → 2,351 (2,373) | 2,444 (2,983) → 2,279 (2,383) | 422 (498) → 278 (284) | 6.2 (7.6) → 3.0 (3.5) |
+| Java | 1,876 (2,197) → 1,826 (2,015) | 2,050 (2,238) → 2,126 (2,271) | 428 (510) → 275 (307) | 6.0 (7.9) → 3.0 (3.4) |
+| `pub --rate` | 2,943 (3,807) → 2,058 (2,255) | 3,735 (4,448) → 2,730 (2,786) | 294 (377) → 324 (354) | 6.3 (8.5) → 3.4 (4.3) |
+
+Small messages hardly moved. At this rate a message of 32 bytes costs nearly as much as one of 240, so the cost is not in bytes or packets: we take it to be the thread's wake-ups, 5,000 a second or more.
+`pub` used to sleep between messages, and now sleeps for 0.5 ms at least. Python and Java were given no batch call, since they add less to a message than those wake-ups do.
+
+In the same runs, a lone publisher flat out on one lane:
+
+| | 80 to 400 B, ns | 64 KiB, µs |
+|---|---|---|
+| `publish` | 573 (820) → 369 (621), or 1.8 → 2.75 million msg/s | 83 (155) → 68 (84) |
+| `put` | 733 (985) → 538 (859) | 121 (196) → 97 (114) |
+| A member | 690 (833) → 477 (496) | 97 (177) → 100 (149) |
+| With a key | 862 (1,037) → 637 (667) | 152 (259) → 129 (187) |
+| On two LANs | 722 (895) → 582 (780) | 110 (166) → 102 (133) |
+
+## Beside Aeron
+
+**The goals, half of Aeron's CPU and twice its rate, were missed.** This is the shootout's `latency` with `--offloads card --light --desks 1 --layout 0/1/1/2/3`, without loss, for 2 s, and with `lineside_publish_batch`.
+Its four CPUs belonged to a machine whose others were overloaded, so only ratios within a row count. Cells are medians of three runs: the publisher's whole core in ns a message, and the p99 in ms with the worst in brackets.
+
+| msg/s | Aeron 1.44.7 | 17fcd608 | Now |
+|---|---|---|---|
+| 400,000 | 2,264; 0.38 | 2,185; 1.8 | 2,144; 0.82 |
+| 750,000 | 1,217; 0.84 (8.7) | 1,216; 20 (111) | 1,197; 1.4 (3.0) |
+| 750,000, in ticks of 1 ms | 1,018; 2.3 (7.1) | 1,318; 41 | 847; 2.2 |
+| 1,000,000 | 977; 32 (43) | 999; 738 | 926; 1.5 |
+| 1,250,000 | Delivered 74% | | 701; 1.6 (1.9) |
+| 1,500,000 | Delivered 99.96% (81%), 0.7 s late | | 650; delivered 100% (85%), with a p99 of 1 s |
+| 2,000,000 | Delivered 19% (0.4%) | | 663; delivered 56% (45%) |
+
+With ticks of 100 µs, the load's own sleeps and the test bed's interrupts take 0.45 of the core even for raw UDP at 20,000 msg/s, and every system filled nine tenths of it. In the last two rows the test bed dropped packets too,
+and the drain was only 1 s. Single runs at a calmer time had Lineside at 0.74 of Aeron's CPU at a million, and delivering all of 2 million 0.3 s late where Aeron delivered 65%.
+The highest rate with a p99 under 10 ms was 1.25 million, against Aeron's 0.75. What is left is about 1,900 instructions a message, against a roofline of 65 ns, and none of it stands out.
 
 ## A log of packets, or packets that refer to the log
 
