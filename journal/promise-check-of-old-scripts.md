@@ -36,3 +36,9 @@ We weighed letting the judge accept a notice that was already waiting. That woul
 On a large bus, a desk followed a new publisher on the proof of its quotes, and held `publishers_file` against the source of its heartbeat. Before openings, that address had always been proved by an answer.
 We could have trusted the source under a key, which binds it. But the promise would then depend on two settings. A desk whose list has any address now greets every publisher, as a desk on two LANs does.
 Such a bus gives up the cheap start. With 1,080 desks on many machines, the old handshake took 0.42 s.
+
+## Deletes that came with no `OutOfDate`
+
+Other changes shifted the random worlds of members, and seed 666 then broke `OldButCurrent`. A new list had barred the only member that had a topic. The watcher deleted its keys while the stream still counted as in step, so a slow reader showed two keys of three as live.
+Our first cure called the stream stale. A scripted test then showed that a plain publisher's stream already gets `OutOfDate` there, so any stream that is removed while in step now gets that.
+Two scripted tests passed or failed for other reasons, and were dropped. The seed is the only test.

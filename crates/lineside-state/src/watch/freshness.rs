@@ -72,7 +72,7 @@ fn stale_from(
 ) -> Option<Instant> {
     let of_updates = published_at.map(|at| at + subscriber.behind_after());
     if stream.standing == Standing::Removed {
-        return if now < stream.doubted_until { of_updates.and(Some(now)) } else { of_updates };
+        return of_updates;
     }
     Some(if is_fresh(now, subscriber, stream) { of_updates.unwrap_or(Instant::NEVER) } else { now })
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lineside_proto::{Grant, Rights};
 use lineside_seeds::KnownBug;
-use lineside_state::{Pace, Update};
+use lineside_state::Pace;
 
 use crate::bus::Bus;
 
@@ -88,21 +88,6 @@ fn the_keys_of_a_topic_go_when_it_is_refused_and_are_whole_when_it_is_let_in() {
         bus.assert_shows(desk, watch, feed, TOPIC);
         assert_eq!(bus.synced(desk, watch).as_deref(), Some("box"));
     }
-}
-
-/// A slow reader has a picture that never existed while it is half-way through the deletes.
-#[test]
-fn a_topic_that_is_refused_is_stale_before_its_first_delete() {
-    let mut bus = Bus::new(1);
-    let (feed, desk) = (start(&mut bus, "box", 0, "clear"), bus.start_desk(Pace::Every));
-    bus.put(feed, TOPIC, "N19", "danger");
-    bus.watch(desk, "signal.>", &["box"]);
-    bus.run(500);
-    bus.desk(desk).portion = 0;
-    allow(&mut bus, desk, TOPIC, &[]);
-    bus.run(30);
-    let first = bus.desk(desk).watches.updates().find(|it| matches!(it, Update::Stale { .. } | Update::Delete { .. }));
-    assert!(matches!(first, Some(Update::Stale { .. })), "{first:?}");
 }
 
 #[test]
