@@ -41,9 +41,7 @@ The target was 100,000, which takes 12 hours of a core. **16,500 were run,** on 
 | f3085504 | 1,000,000 to 1,011,999 | 12 |
 | af287a29 | 2,000,000 to 2,004,499 | 2 |
 
-Four of those 14 were traced to bugs and fixed, and one to the judge. Seven passed on the next build and were not traced. Five of the seven were reports of a silent gap, and four of those have the form of the judge's error. A change of the protocol gives every seed a new draw, so that proves little. Two still fail:
-
-Both were later [traced and fixed](where-feed-subscriptions-begin-and-end.md).
+Four of those 14 were traced to bugs and fixed, and one to the judge. Seven passed on the next build and were not traced. Five of the seven were reports of a silent gap, and four of those have the form of the judge's error. A change of the protocol gives every seed a new draw, so that proves little. Two still failed, and were later [traced and fixed](where-feed-subscriptions-begin-and-end.md):
 
 - **Seed 2,001,920.** A slow reader has had a topic's open notice for the end of a run, and is told `Current` some milliseconds before it reads `Closed`.
 - **Seed 1,009,289.** As a desk first meets a feed, a topic that lacks old events is not behind. How long that lasts was not traced.
