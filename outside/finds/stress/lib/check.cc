@@ -68,6 +68,9 @@ T longest_calm(const Faults &a, const Faults &b, T from, T to) {
     for (auto [f, t] : all) best = max(best, f - from), from = max(from, t);
     return max(best, to - from);
 }
+bool was_refused(int source) { for (Life *l : lives) for (auto &f : l->faults) if (l->source == source && !f.kind.rfind("refuse", 0)) return true; return false; }
+/* Desks read their list each second. */
+bool is_refused(Life *l, T from, T to) { for (auto &f : l->faults) if (f.kind == "refuse" && f.from + 1500 * MS < from && to < f.to) return true; return false; }
 uint32_t stream_of(Source &s, uint32_t topic) { return !s.is_feed && shares_stream(topic) && s.streams.count(topic >> 16 << 16 | SHARED_STREAM) ? topic >> 16 << 16 | SHARED_STREAM : topic; }
 Source *source_of(Rec *r) { auto it = sources.find(!feeds.count(r->who >> 2) ? r->epoch : key_of_run(r->who >> 2, by_epoch.count(r->epoch) ? by_epoch[r->epoch]->run : r->epoch)); return it == sources.end() ? 0 : &it->second; }
 
@@ -154,7 +157,7 @@ void subscriber(Desk &d) {
         }
         if (r->kind == DEAF || r->kind == HEARING) deaf.set(t, r->kind == DEAF);
         if (r->kind == BLACKOUT) blackout = t;
-        if ((r->kind == CONFLICT && !by_epoch[r->epoch]->has_twin) || r->kind == DISAGREEMENT || r->kind == OTHER_FORMAT || r->kind == REFUSED || r->kind == OVER_BUDGET) RULE("false-alarm", 0, 0, "%.3f kind %d of p%d", sec(t), r->kind, r->who >> 2);
+        if ((r->kind == CONFLICT && !by_epoch[r->epoch]->has_twin) || r->kind == DISAGREEMENT || r->kind == OTHER_FORMAT || (r->kind == REFUSED && !was_refused(r->who >> 2)) || r->kind == OVER_BUDGET) RULE("false-alarm", 0, 0, "%.3f kind %d of p%d", sec(t), r->kind, r->who >> 2);
         if (r->kind > CLOSED && r->kind != RETIRED) continue;
         if (r->who == 255 && by_epoch.count(r->epoch) && r->flag != UNSUBSCRIBED && r->flag != OVERDUE) { told[r->epoch].stars.push_back({t, NEVER}); continue; }
         if (r->who == 255 && by_epoch.count(r->epoch)) { (r->flag == OVERDUE ? told[r->epoch].star_overdue : told[r->epoch].star_drops).push_back(t); continue; }
@@ -283,6 +286,7 @@ void subscriber(Desk &d) {
             bool in_time = last + u.rewind + 250 * MS >= u.called;
             not_early |= in_time, fits |= in_time && first <= u.dropped + 5 * MS, is_owed |= u.began < m->due && t < u.dropping, max_age = u.max_age;
         }
+        if (feed && d.faults.empty()) RULE("refused-delivered", 1, any_of(m->copies.begin(), m->copies.end(), [&](Copy &c) { return c.began <= t && !is_refused(c.life, c.began, t); }), HERE, AT);
         RULE("unasked-early", feed, not_early, HERE "of %.3f", AT, sec(first));
         RULE("unasked-after-drop", feed, fits || !not_early, HERE "of %.3f", AT, sec(first));
         RULE("age-young", feed, (T)r->b <= last + MS / 100, HERE "by %.2f ms", AT, (r->b - last) / 1e6);

@@ -40,6 +40,7 @@ class Options:
     overlap: int = 0  # With 1, the members of a feed may fail together.
     brief: int = 0  # So many sources, from 1 on, fail every second or so. The small desks want all their topics.
     crowd: int = 0  # With 1, desks fail together.
+    refusals: int = 0  # With 1, desks have a `publishers_file` that refuses one member at a time. It excludes `overlap`.
     more: int = 0  # With 1, hosts move or are half cut off, members skip, watches are renewed and keys rotate.
 
 
@@ -115,6 +116,7 @@ def add_feed(bed: Bed, source: int, load: dict, harms: str) -> None:
     load = load | dict(sparse=draw.randrange(2))
     if skips:  # A member with state may miss nothing.
         load, harms = load | dict(states=0), harms + " skip skip"
+    harms += " refuse refuse refuse-m.{}.> refuse-s.{}.> refuse-*.{}.0" * the.refusals
     runs = [(0.3, the.seconds, {})]
     if the.runs:
         change = round(draw.uniform(12, the.seconds - 12), 3)
@@ -191,6 +193,9 @@ def add_desks(bed: Bed) -> None:
 
 def scene() -> list[str]:
     bed = Bed(lans=1 + ("lans" in the.net), key="key" in the.net, loss=the.loss)
+    if the.refusals:
+        need(not the.overlap, "two rules for one pattern would let both members in")
+        bed.write_list()
     add_publishers(bed)
     add_desks(bed)
     for t, step in [(5, "add"), (21, "promote"), (37, "retire")] * (the.more and "key" in the.net):
