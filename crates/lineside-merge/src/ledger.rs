@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::pledge::FIRST_LEVEL_FOR;
 use crate::table::Table;
 use crate::{Kind, Lease, Located, MAX_SPANS, Pledge, Position, Span, TopicKey};
 
@@ -201,7 +202,8 @@ impl Ledger {
 
     /// The member is level with its source, and the application will say so again within this time.
     pub fn alive(&mut self, uptime: Duration, within: Duration) {
-        if !self.pledge.spans.is_empty() {
+        if let Some(through) = self.through() {
+            self.pledge.first_level.get_or_insert((uptime, through));
             self.pledge.lease = Some(Lease { level_at: uptime, until: uptime.saturating_add(within) });
         }
     }
@@ -244,7 +246,8 @@ impl Ledger {
 
     /// The pledge for a heartbeat. The heartbeat's list of streams must count every record published so far.
     pub fn pledge(&self, uptime: Duration) -> Pledge {
-        Pledge { uptime, ..self.pledge.clone() }
+        let first_level = self.pledge.first_level.filter(|it| uptime < it.0 + FIRST_LEVEL_FOR);
+        Pledge { uptime, first_level, ..self.pledge.clone() }
     }
 
     /// The pledge for a heartbeat whose list is sure to count only what was published before `unsent_from`. Each record

@@ -7,6 +7,9 @@ use smallvec::SmallVec;
 /// A pledge has at most this many spans. A member that has had more states the latest.
 pub const MAX_SPANS: usize = 8;
 
+/// A member's first heartbeats may all come after its first messages. For this long they show that those were no backlog.
+pub(crate) const FIRST_LEVEL_FOR: Duration = Duration::from_secs(1);
+
 /// A range of numbers that a member has read without a break. It has published every event in the range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Span {
@@ -38,6 +41,8 @@ pub struct Pledge {
     pub forgotten: u64,
     /// Absent until the application has said that it is level, and after it has lost its source.
     pub lease: Option<Lease>,
+    /// The uptime and the last number when the application first said so. It is stated for a second after that.
+    pub first_level: Option<(Duration, u64)>,
     /// The member has loaded all its keyed state, so any state topic that it lacks is empty.
     pub has_whole_state: bool,
     /// The member is leaving, and will read no more. The run may go on.

@@ -77,6 +77,21 @@ impl Merge {
             let age = pledge.uptime.saturating_sub(lease.level_at).saturating_add(self.config.max_skew);
             let is_disputed = position < self.freshness.announced(sent_at, age);
             if !is_disputed {
+                if let Some((level_at, number)) =
+                    pledge.first_level.filter(|it| it.0 <= lease.level_at && it.1 < through)
+                {
+                    let (first, at) =
+                        (member.position(number), sent_at.saturating_sub(pledge.uptime.saturating_sub(level_at)));
+                    let is_news = self.freshness.first_vouched_since(id, Duration::ZERO).is_none();
+                    if is_news && first >= self.freshness.announced(at, self.config.max_skew) {
+                        self.freshness.vouch(
+                            id,
+                            first,
+                            at,
+                            at.saturating_add(lease.until.saturating_sub(lease.level_at)),
+                        );
+                    }
+                }
                 self.freshness.vouch(id, position, sent_at, sent_at.saturating_add(lease.until - pledge.uptime));
             } else if !member.is_disputed && through < Position::END {
                 sink.push(Event::Disagreement { member: id, topic: None, position });

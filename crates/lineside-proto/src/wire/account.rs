@@ -19,10 +19,23 @@ layout! {
         pub forgotten: u64 as Wide,
         /// The uptime at which the application last said that it was level with its source, unless that has gone since.
         pub level_at: Option<Duration>,
+        /// When it first said so, if that was within the last second.
+        pub first_level: Option<Level>,
         /// It has loaded all its keyed state.
         pub has_whole_state: bool,
         /// It is leaving, and its spans are final.
         pub is_closed: bool,
+    }
+}
+
+layout! {
+    /// A moment at which a member was level with its source.
+    #[derive(Copy)]
+    pub struct Level {
+        /// Its uptime then.
+        pub uptime: Duration,
+        /// The last number that it had read.
+        pub through: u64 as Wide,
     }
 }
 
@@ -31,7 +44,8 @@ impl Account {
     pub fn new(run: u64, pledge: &Pledge) -> Self {
         let &Pledge { forgotten, lease, has_whole_state, is_closed, .. } = pledge;
         let (spans, level_at) = (Spans::new(&pledge.spans), lease.map(|it| it.level_at));
-        Self { run, spans, forgotten, level_at, has_whole_state, is_closed }
+        let first_level = pledge.first_level.map(|(uptime, through)| Level { uptime, through });
+        Self { run, spans, forgotten, level_at, first_level, has_whole_state, is_closed }
     }
 
     pub(super) fn to_pledge(self, uptime: Duration, alive_until: Duration) -> Pledge {
@@ -39,7 +53,17 @@ impl Account {
         // Desks learn what has left the window by placing a stream again. This errs on the safe side.
         let expired = Position::END;
         let lease = self.level_at.map(|level_at| Lease { level_at, until: alive_until });
-        Pledge { uptime, spans: self.spans.as_slice().into(), expired, forgotten, lease, has_whole_state, is_closed }
+        let first_level = self.first_level.map(|it| (it.uptime, it.through));
+        Pledge {
+            uptime,
+            spans: self.spans.as_slice().into(),
+            expired,
+            forgotten,
+            lease,
+            first_level,
+            has_whole_state,
+            is_closed,
+        }
     }
 }
 
