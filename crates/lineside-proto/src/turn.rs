@@ -25,6 +25,18 @@ impl Spooling {
     pub const MOST_BATCHES: usize = 16;
 }
 
+/// A kernel may join consecutive datagrams of one sender and group into a *train*, which has one time of arrival.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Place {
+    /// The datagram's socket takes no trains.
+    #[default]
+    Alone,
+    /// It is the first of a train, or all of it. It may have overtaken trains of other groups, which come in the same read.
+    Head,
+    /// It came with the one before, so its time says nothing new of the path.
+    Follower,
+}
+
 /// What one read of the sockets found.
 #[derive(Debug, Clone, Copy)]
 pub struct Received {

@@ -44,7 +44,7 @@ pub use self::supervision::Report;
 use self::supervision::{FRAME_BYTES, Frame};
 use self::trust::Trust;
 use crate::time::ms;
-use crate::{Destination, Instant, PathFault, Purpose, Transmit};
+use crate::{Destination, Instant, PathFault, Place, Purpose, Transmit};
 
 /// The times below are counted in reviews, so that a pause of this process is short.
 const REVIEW_EVERY: Duration = ms(100);
@@ -115,6 +115,8 @@ pub struct Arrival<'a> {
     pub label_bytes: &'a [u8],
     /// What follows the label.
     pub contents: &'a [u8],
+    /// For the driver to fill in. It is kept with a datagram that is held.
+    pub place: Place,
     lan: usize,
     source: SocketAddrV4,
     label: Option<Label>,
@@ -288,7 +290,18 @@ impl Lans {
             }
         }
         let identity = label.map_or(source, |it| it.identity);
-        Some(Arrival { from, identity, label_bytes, contents, lan, source, label, hash, arrived_at })
+        Some(Arrival {
+            from,
+            identity,
+            label_bytes,
+            contents,
+            place: Place::Alone,
+            lan,
+            source,
+            label,
+            hash,
+            arrived_at,
+        })
     }
 
     #[inline]
@@ -343,7 +356,7 @@ impl Lans {
 
     /// Says whether its turn has come. Otherwise the contents are kept.
     fn take_in_order(&mut self, now: Instant, arrival: &Arrival<'_>, contents: Option<&[u8]>) -> bool {
-        let Arrival { from, lan, arrived_at, .. } = *arrival;
+        let Arrival { from, lan, arrived_at, place, .. } = *arrival;
         let Some((label, peer)) = self.label.and(arrival.label).zip(self.peers.get_mut(&from)) else { return true };
         let (number, order) = (label.number, &mut peer.orders[usize::from(label.is_multicast)]);
         order.reach(lan, number, &mut self.ready);
@@ -359,7 +372,7 @@ impl Lans {
         }
         let Some(contents) = contents.filter(|_| patience.is_some() || !self.ready.is_empty()) else { return true };
         let until = now + patience.unwrap_or_default();
-        let held = Held { from, arrived_at, contents: contents.into(), lan, number, until };
+        let held = Held { from, arrived_at, place, contents: contents.into(), lan, number, until };
         self.held_bytes += size_of::<Held>() + contents.len();
         if patience.is_none() {
             self.ready.push_back(held);

@@ -9,8 +9,8 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::label::is_at_or_before;
-use crate::Instant;
 use crate::time::{ms, us};
+use crate::{Instant, Place};
 
 /// A repair takes less.
 pub(super) const LONGEST_WAIT: Duration = ms(2);
@@ -23,6 +23,8 @@ pub struct Held {
     pub from: SocketAddrV4,
     /// When it reached the host.
     pub arrived_at: Instant,
+    /// Whether it came in a train.
+    pub place: Place,
     /// What the protocol is to be given.
     pub contents: Box<[u8]>,
     pub(super) lan: usize,

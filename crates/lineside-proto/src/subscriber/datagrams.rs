@@ -6,10 +6,10 @@ use std::time::Duration;
 use super::parts::Subscriber;
 use super::presence::{Freeze, Standing};
 use super::{freshness, unseen_freeze};
-use crate::Instant;
 use crate::other_formats::OtherFormat;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::wire::{self, Body, Packet};
+use crate::{Instant, Place};
 
 impl Subscriber {
     /// For how long it has been running and has read all that came.
@@ -34,11 +34,26 @@ impl Subscriber {
 
     /// The same, from a driver that knows how long it has waited in its socket. That may err long by a millisecond at most.
     pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
+        self.handle_datagram_in_train(now, (waited, Place::Alone), from, bytes);
+    }
+
+    /// The same, from a driver whose sockets may take trains.
+    pub fn handle_datagram_in_train(
+        &mut self,
+        now: Instant,
+        (waited, place): (Duration, Place),
+        from: SocketAddrV4,
+        bytes: &[u8],
+    ) {
+        self.desk.place = place;
         self.desk.counters.packets_received += 1;
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
         self.desk.swamp.note_datagram(bytes.len());
         self.desk.unread.note_datagram(now - self.desk.came_at);
-        self.desk.width.note_datagram(self.desk.came_at, bytes.len());
+        match place {
+            Place::Follower => self.desk.width.note_follower(bytes.len()),
+            Place::Alone | Place::Head => self.desk.width.note_datagram(self.desk.came_at, bytes.len()),
+        }
         let Packet { epoch, body } = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
                 if !self.desk.groups.hears_beacons || self.slots.contains_key(&epoch) {
@@ -170,6 +185,11 @@ impl Subscriber {
     pub fn note_drained(&mut self, at: Instant) {
         self.reading.note_drained(at);
         self.desk.unread.note_drained();
+        while let Some(slot) = self.desk.unfollowed_trails.pop() {
+            let Some(feed) = &mut self.feeds[slot] else { continue };
+            feed.follow_trails(&mut self.desk);
+            self.timers.set(slot, feed.deadline());
+        }
     }
 
     /// So many more datagrams were dropped because a socket was full. Heartbeats may have been among them.

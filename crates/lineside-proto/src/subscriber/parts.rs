@@ -147,6 +147,8 @@ impl Subscriber {
                 controller: Controller::new(),
                 makes_room_until: Instant::default(),
                 came_at: now,
+                place: Default::default(),
+                unfollowed_trails: Vec::new(),
                 width: WidthMeter::default(),
                 swamp: Default::default(),
                 unread: Default::default(),

@@ -9,8 +9,8 @@ use std::io;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_proto::wire::{Body, Packet};
-use lineside_proto::{Instant, Spooling};
+use lineside_proto::wire::{self, Body, Packet};
+use lineside_proto::{Instant, Place, Spooling};
 
 use crate::clock;
 use crate::link::Link;
@@ -26,6 +26,7 @@ const MOST_SPARE_CHUNKS: usize = 8;
 struct Entry {
     came_at: Instant,
     from: SocketAddrV4,
+    place: Place,
     len: usize,
 }
 
@@ -63,15 +64,15 @@ impl Spool {
         self.chunks.len() * CHUNK_BYTES + self.entries.len() * size_of::<Entry>()
     }
 
-    /// Hands the oldest datagrams to `handle`, as [`Link::receive_through_queue`] does, and keeps any others that are
+    /// Hands the oldest datagrams to `handle`, as [`Link::receive_trains_through_queue`] does, and keeps any others that are
     /// in the sockets. Returns less than [`BATCH`] only if nothing is left, either there or here.
     pub(super) fn receive(
         &mut self,
         link: &mut Link,
-        mut handle: impl FnMut(Instant, Duration, SocketAddrV4, &[u8]) -> bool,
+        mut handle: impl FnMut(Instant, (Duration, Place), SocketAddrV4, &[u8]) -> bool,
     ) -> io::Result<usize> {
         if self.is_empty() {
-            let count = link.receive_through_queue(&mut handle)?;
+            let count = link.receive_trains_through_queue(&mut handle)?;
             if count >= BATCH {
                 self.read_ahead(link, &mut handle)?;
             }
@@ -79,12 +80,12 @@ impl Spool {
         }
         let (are_sockets_empty, now) = (self.read_ahead(link, &mut handle)?, clock::now());
         let count = self.entries.len().min(BATCH);
-        for Entry { came_at, from, len } in self.entries.drain(..count) {
+        for Entry { came_at, from, place, len } in self.entries.drain(..count) {
             if self.start + len > self.chunks[0].len() {
                 recycle(self.chunks.pop_front(), &mut self.spare);
                 self.start = 0;
             }
-            handle(now, now - came_at, from, &self.chunks[0][self.start..][..len]);
+            handle(now, (now - came_at, place), from, &self.chunks[0][self.start..][..len]);
             self.start += len;
         }
         if self.is_empty() {
@@ -99,15 +100,15 @@ impl Spool {
     fn read_ahead(
         &mut self,
         link: &mut Link,
-        handle: &mut impl FnMut(Instant, Duration, SocketAddrV4, &[u8]) -> bool,
+        handle: &mut impl FnMut(Instant, (Duration, Place), SocketAddrV4, &[u8]) -> bool,
     ) -> io::Result<bool> {
         for _ in 0..Spooling::MOST_BATCHES {
             if !self.has_room(clock::now()) {
                 break;
             }
-            let count = link.receive(|now, waited, from, bytes| match is_answer(bytes) {
-                true => _ = handle(now, waited, from, bytes),
-                false => self.push(now - waited, from, bytes),
+            let count = link.receive_trains(|now, (waited, place), from, bytes| match is_answer(bytes) {
+                true => _ = handle(now, (waited, place), from, bytes),
+                false => self.push((now - waited, place), from, bytes),
             })?;
             if count < BATCH {
                 return Ok(true);
@@ -121,12 +122,12 @@ impl Spool {
             && self.entries.front().is_none_or(|oldest| now - oldest.came_at < Spooling::LONGEST_WAIT)
     }
 
-    fn push(&mut self, came_at: Instant, from: SocketAddrV4, bytes: &[u8]) {
+    fn push(&mut self, (came_at, place): (Instant, Place), from: SocketAddrV4, bytes: &[u8]) {
         if self.chunks.back().is_none_or(|last| last.len() + bytes.len() > CHUNK_BYTES) {
             self.chunks.push_back(self.spare.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)));
         }
         self.chunks.back_mut().expect("there is a chunk with room").extend_from_slice(bytes);
-        self.entries.push_back(Entry { came_at, from, len: bytes.len() });
+        self.entries.push_back(Entry { came_at, from, place, len: bytes.len() });
     }
 }
 
@@ -140,6 +141,9 @@ fn recycle(chunk: Option<Vec<u8>>, spare: &mut Vec<Vec<u8>>) {
 /// Whether the datagram answers a request of this subscriber's. It is handled as soon as it is read, just as it does not wait
 /// behind live data in the sockets. Otherwise its request would be repeated, and its round trip would seem long.
 fn is_answer(datagram: &[u8]) -> bool {
+    if wire::is_live_data(datagram) {
+        return false;
+    }
     match Packet::parse(datagram).map(|packet| packet.body) {
         Ok(Body::Resend(data)) => data.is_private,
         Ok(Body::Replay(_) | Body::Welcome(_) | Body::Located(_) | Body::SnapshotOffer(_) | Body::Filler(_)) => true,

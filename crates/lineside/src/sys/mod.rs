@@ -1,5 +1,6 @@
 //! System calls behind safe faces. All of the library's `unsafe` is in this module.
 
+mod arrivals;
 mod batch;
 mod departures;
 mod forks;
@@ -12,13 +13,15 @@ pub(crate) mod process;
 mod shared_words;
 mod signals;
 mod threads;
+mod wall_clock;
 
 use std::io;
 use std::os::fd::BorrowedFd;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
-pub(crate) use self::batch::{Inbox, Outbox};
+pub(crate) use self::arrivals::{Inbox, Train};
+pub(crate) use self::batch::Outbox;
 pub(crate) use self::departures::{Departure, DepartureReader};
 pub(crate) use self::forks::Uninherited;
 pub use self::forks::{Birthplace, PerProcess};
@@ -41,6 +44,16 @@ pub(crate) fn any_readable<const N: usize>(fds: [BorrowedFd<'_>; N]) -> io::Resu
         epoll.add(fd, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
     }
     Ok(epoll)
+}
+
+/// The processor's time-stamp counter, which is read in a third of the time that a clock is.
+#[inline]
+pub(crate) fn cycles() -> Option<u64> {
+    // SAFETY: it only reads a register, which the kernel's own clock calls read too.
+    #[cfg(target_arch = "x86_64")]
+    return Some(unsafe { std::arch::x86_64::_rdtsc() });
+    #[cfg(not(target_arch = "x86_64"))]
+    None
 }
 
 /// Asks the processor to start bringing the first `bytes` of some memory into its cache, for writing.

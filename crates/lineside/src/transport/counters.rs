@@ -8,6 +8,7 @@ use lineside_proto::Counter;
 pub struct SocketCounters {
     pub datagrams_sent: u64,
     pub datagrams_received: u64,
+    pub datagrams_coalesced: u64,
     pub send_calls: u64,
     pub receive_calls: u64,
     pub send_failures: u64,
@@ -47,6 +48,7 @@ impl SocketCounters {
         Self {
             datagrams_sent: self.datagrams_sent + other.datagrams_sent,
             datagrams_received: self.datagrams_received + other.datagrams_received,
+            datagrams_coalesced: self.datagrams_coalesced + other.datagrams_coalesced,
             send_calls: self.send_calls + other.send_calls,
             receive_calls: self.receive_calls + other.receive_calls,
             send_failures: self.send_failures + other.send_failures,
@@ -68,6 +70,7 @@ impl SocketCounters {
         [
             total("socket_datagrams_sent", self.datagrams_sent, "Datagrams that the kernel accepted."),
             total("socket_datagrams_received", self.datagrams_received, "Datagrams read from the kernel."),
+            total("socket_datagrams_coalesced", self.datagrams_coalesced, "Those that it joined to the one before."),
             total("socket_send_calls", self.send_calls, "System calls made to send."),
             total("socket_receive_calls", self.receive_calls, "System calls made to receive."),
             total("socket_send_failures", self.send_failures, "Datagrams that the kernel refused to send."),

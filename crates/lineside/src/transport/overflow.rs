@@ -9,13 +9,16 @@ use socket2::Socket;
 use super::BATCH;
 use crate::sys;
 
-/// The most that the batch just read can have occupied.
-const BATCH_BYTES: u32 = BATCH as u32 * 4096;
+/// The most that a datagram can have occupied.
+const DATAGRAM_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Overflow {
     pub(super) drops: u64,
     sampled: u32,
+    /// Of the last full batch. The kernel counts a train that it drops as one packet.
+    datagrams: usize,
+    packets: usize,
 }
 
 impl Overflow {
@@ -24,11 +27,19 @@ impl Overflow {
         self.sampled = 0;
     }
 
+    /// A batch of so many datagrams, in so many packets, has not emptied the socket.
+    pub(super) fn note_full_batch(&mut self, socket: &Socket, datagrams: usize, packets: usize) {
+        (self.datagrams, self.packets) = (datagrams, packets);
+        self.sample(socket);
+    }
+
     pub(super) fn sample(&mut self, socket: &Socket) {
         let Ok(buffer) = sys::receive_buffer(socket) else { return };
         // The kernel frees a busy buffer a quarter at a time.
-        if buffer.queued_bytes.saturating_add(BATCH_BYTES) >= buffer.capacity_bytes / 4 * 3 {
-            self.drops += u64::from(buffer.drops.wrapping_sub(self.sampled));
+        let batch_bytes = self.datagrams.max(BATCH) * DATAGRAM_BYTES;
+        if buffer.queued_bytes as usize + batch_bytes >= buffer.capacity_bytes as usize / 4 * 3 {
+            let packets = u64::from(buffer.drops.wrapping_sub(self.sampled));
+            self.drops += packets * self.datagrams.max(1) as u64 / self.packets.max(1) as u64;
         }
         self.sampled = buffer.drops;
     }

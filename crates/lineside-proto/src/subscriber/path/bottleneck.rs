@@ -60,6 +60,11 @@ impl Bottleneck {
         }
     }
 
+    #[inline]
+    pub(super) fn note_follower(&mut self, bytes: usize) {
+        (self.bytes, self.sample) = (self.bytes + bytes, None);
+    }
+
     /// The last datagram had waited on its way.
     #[inline]
     pub fn note_wait(&mut self) {

@@ -98,6 +98,14 @@ impl WidthMeter {
         self.clumps.are_habitual(now) && self.bottleneck.room().is_none() && self.width != Width::Filled
     }
 
+    /// A datagram has come in a train with the last. When it really came is not known, so it is no sample.
+    #[inline]
+    pub fn note_follower(&mut self, bytes: usize) {
+        self.step_bytes += bytes + FRAMING_BYTES;
+        self.clumps.note_datagram(self.came_at);
+        self.bottleneck.note_follower(bytes + FRAMING_BYTES);
+    }
+
     /// Ends a step.
     pub fn review(&mut self, now: Instant, elapsed: Duration, traffic: Traffic) {
         let Traffic { bus, is_queued, is_late, is_all_read } = traffic;

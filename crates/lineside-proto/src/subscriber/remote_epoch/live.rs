@@ -46,12 +46,21 @@ impl RemoteEpoch {
         self.live.hear_time(now, sent_at, channel, &mut self.recovery.catch_up, desk);
     }
 
+    /// The sockets are empty, so whatever the trails of trains have told of should have come.
+    pub fn follow_trails(&mut self, desk: &mut Desk) {
+        self.wake_at = self.wake_at.min(self.live.follow_trails(desk));
+    }
+
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline]
     pub(super) fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
+        let had_trails = self.live.has_unfollowed_trails();
         let LaneNews { wake_at, recovered } =
             self.live.hear_on_lane(now, (header, body), &mut self.contact, &mut self.recovery.catch_up, desk);
         self.wake_at = self.wake_at.min(wake_at);
+        if !had_trails && self.live.has_unfollowed_trails() {
+            desk.unfollowed_trails.push(self.streams.slot);
+        }
         for records in recovered {
             match Reader(&records).get() {
                 Ok(records) => self.receive(now, records, desk),

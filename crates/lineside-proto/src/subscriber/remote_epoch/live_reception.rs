@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use super::recovery::Recovery;
-use crate::Instant;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
@@ -16,7 +15,8 @@ use crate::tuning::{
     CAUTIOUS_BACKOFF, CHEAPEST_ROUND, CURED_WITHIN, LARGE_AUDIENCE, LONGEST_OUTAGE, SMALL_BUS, STANDING_QUEUE,
     STARVED_SPEED,
 };
-use crate::wire::{Body, Heartbeat, LaneHeader, LingerStep, Width};
+use crate::wire::{Body, Data, Heartbeat, LaneHeader, LingerStep, Width};
+use crate::{Instant, Place};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
@@ -199,6 +199,35 @@ impl LiveReception {
         desk.width.note_wait(catch_up.hear(now - desk.idle_wait, sent_at, channel));
     }
 
+    /// A packet has come in its turn and in a train, whose head has shown all that there is to know of the path.
+    #[inline]
+    fn hear_follower(&mut self, now: Instant, data: &Data<'_>, desk: &mut Desk) -> LaneNews {
+        let Desk { ring, rng, counters, controller, .. } = desk;
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
+        self.multicast_echo = self.multicast_echo.max(data.lane.sent_at);
+        self.lanes.follow_trail(now, &data.lane, (data.lane.number, Place::Follower), bench);
+        self.lanes.hear_on(data.lane.group).into_iter().for_each(|lane| _ = lane.hear_data(now, data, bench));
+        controller.loss.count(0);
+        self.loss.count(false);
+        LaneNews { wake_at: Instant::NEVER, recovered: Vec::new() }
+    }
+
+    pub(super) fn has_unfollowed_trails(&self) -> bool {
+        self.lanes.has_unfollowed_trails() || self.shadows.has_unfollowed_trails()
+    }
+
+    /// Finds what the trails of trains show to be missing, and returns when to ask for that.
+    pub(super) fn follow_trails(&mut self, desk: &mut Desk) -> Instant {
+        let Desk { ring, rng, counters, controller, .. } = desk;
+        let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
+        let [lanes, shadows] = [&mut self.lanes, &mut self.shadows].map(|it| it.follow_trails_of_trains(bench));
+        if lanes.0 + shadows.0 > 0 {
+            controller.loss.count(lanes.0 + shadows.0);
+            self.loss.count(true);
+        }
+        lanes.1.min(shadows.1)
+    }
+
     /// Shows a packet to its lane or shadow, and returns what parity recovers by it.
     #[inline]
     pub(super) fn hear_on_lane(
@@ -209,6 +238,11 @@ impl LiveReception {
         catch_up: &mut CatchUp,
         desk: &mut Desk,
     ) -> LaneNews {
+        if let (Place::Follower, Body::Data(data)) = (desk.place, body)
+            && self.lanes.is_next(header)
+        {
+            return self.hear_follower(now, data, desk);
+        }
         contact.note_arrival(desk.came_at, header.sent_at);
         let is_shadow = desk.groups.is_shadow(header.group);
         // A resend may have come by unicast, ahead of what waits in the other socket.
@@ -228,11 +262,11 @@ impl LiveReception {
         if let Body::Data(data) = body {
             self.backoff.for_parity = data.patience.min(CAUTIOUS_BACKOFF);
         }
-        let Desk { ring, rng, counters, controller, .. } = desk;
+        let Desk { ring, rng, counters, controller, place, .. } = desk;
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
         let gap_end = header.number + u64::from(!matches!(body, Body::Data(_) | Body::Resend(_)));
         lanes.returned_at = catch_up.returned_at;
-        let (missed_elsewhere, mut wake_at) = lanes.follow_trail(now, header, gap_end, bench);
+        let (missed_elsewhere, mut wake_at) = lanes.follow_trail(now, header, (gap_end, *place), bench);
         let Some(lane) = lanes.hear_on(header.group) else { return LaneNews { wake_at, recovered: Vec::new() } };
         if let Some(has_tree) = &mut lane.has_tree {
             let delay = contact.uptime_at(now - desk.idle_wait).saturating_sub(header.sent_at);

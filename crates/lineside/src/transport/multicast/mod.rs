@@ -34,6 +34,7 @@ use self::scout::Scout;
 use self::sockets::{arrival_index, buffer_bytes_for, open_group_sender, open_known_port, open_receiver, size_buffers};
 use super::Membership;
 use super::clog::Clog;
+use super::coalescing::Coalescing;
 use super::egress::Egress;
 use super::filter::Filter;
 use super::follower::Follower;
@@ -45,7 +46,7 @@ use super::overflow::Overflow;
 use super::parcels::Parcels;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
-use super::{Datagram, Destination, Group, Interface, Room, SocketCounters, Transport};
+use super::{Datagram, DeliverOnLan, Destination, Group, Interface, Room, SocketCounters, Transport};
 use crate::error::Doing;
 use crate::peers::LookUp;
 use crate::sys::{self, Inbox, Outbox, Uninherited};
@@ -87,6 +88,7 @@ pub struct Multicast {
     may_be_away: bool,
     standby: Group,
     inbox: Inbox,
+    coalescing: Coalescing,
     outbox: Outbox,
     marking: Marking,
     counters: SocketCounters,
@@ -124,7 +126,9 @@ impl Multicast {
 
     fn open_looking_up(config: &Config, look_up: LookUp) -> Result<Self> {
         let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
-        Self::open_with(config, look_up, None, longest_sent).map(Self::with_times_of_arrival)
+        let mut sockets = Self::open_with(config, look_up, None, longest_sent)?;
+        sockets.coalescing = Coalescing::for_subscriber(config);
+        Ok(sockets.with_times_of_arrival())
     }
 
     fn with_times_of_arrival(self) -> Self {
@@ -170,6 +174,7 @@ impl Multicast {
             is_one_of_two: false,
             standby: config.protocol_settings().standby_group(),
             inbox: Inbox::new(config.max_datagram.max(libc::ETH_DATA_LEN as usize - IP_AND_UDP_HEADER_BYTES)),
+            coalescing: Coalescing::Never,
             outbox: Outbox::new(&to_groups),
             marking: Marking::new(config),
             egress: Egress::default(),
@@ -288,7 +293,11 @@ impl Transport for Multicast {
     }
 
     fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
-        self.receive_batch(deliver)
+        self.receive_batch(&mut |from, bytes, timing| deliver(from, bytes, timing.waited))
+    }
+
+    fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
+        self.receive_batch(&mut |from, bytes, timing| deliver(0, from, bytes, timing))
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {

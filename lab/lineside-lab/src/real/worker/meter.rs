@@ -106,9 +106,9 @@ impl Transport for Metered {
             return self.transport.receive_on_lans(deliver);
         }
         let mut naks = [0; 2];
-        let received = self.transport.receive_on_lans(&mut |lan, from, bytes, waited| {
+        let received = self.transport.receive_on_lans(&mut |lan, from, bytes, timing| {
             naks[lan] += u64::from(!nak_targets(unlabelled(bytes)).is_empty());
-            deliver(lan, from, bytes, waited);
+            deliver(lan, from, bytes, timing);
         });
         if naks != [0; 2] {
             self.meter.tally().usage.heard_naks(self.meter.clock.now(), naks[0].max(naks[1]));

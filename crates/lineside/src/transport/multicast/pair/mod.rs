@@ -17,7 +17,7 @@ use super::{Multicast, room};
 use crate::error::Doing;
 use crate::transport::refusals::Refusals;
 use crate::transport::{
-    BATCH, Datagram, DeliverOnLan, Group, Membership, Reach, Room, Routes, SocketCounters, Transport,
+    BATCH, Datagram, DeliverOnLan, Group, Membership, Reach, Room, Routes, SocketCounters, Timing, Transport,
 };
 use crate::{Config, Error, Result, clock, log, sys};
 
@@ -230,18 +230,22 @@ impl Transport for Pair {
         for lan in [first, 1 - first] {
             let was_absent = self.quiet_reads[lan] >= ABSENT_AFTER_READS;
             counts[lan] = self.sides[lan].as_mut().map(|side| {
-                side.receive_batch(&mut |from, bytes, waited| match was_absent {
-                    true => kept.push((from, bytes.to_vec(), clock::now() - waited)),
-                    false => deliver(lan, from, bytes, waited),
+                side.receive_batch(&mut |from, bytes, timing| match was_absent {
+                    true => kept.push((from, bytes.to_vec(), timing)),
+                    false => deliver(lan, from, bytes, timing),
                 })
             });
         }
         for _ in 0..if kept.is_empty() { 0 } else { MOST_READS_AHEAD } {
             let (Some(other), Some(Ok(BATCH..))) = (&mut self.sides[1 - first], &counts[1 - first]) else { break };
             counts[1 - first] =
-                Some(other.receive_batch(&mut |from, bytes, waited| deliver(1 - first, from, bytes, waited)));
+                Some(other.receive_batch(&mut |from, bytes, timing| deliver(1 - first, from, bytes, timing)));
         }
-        kept.into_iter().for_each(|(from, bytes, came_at)| deliver(first, from, &bytes, clock::now() - came_at));
+        for (from, bytes, timing) in kept {
+            let now = clock::now();
+            let waited = timing.waited + (now - timing.read_at.unwrap_or(now));
+            deliver(first, from, &bytes, Timing { waited, read_at: Some(now), ..timing });
+        }
         let brought = counts.each_ref().map(|it| matches!(it, Some(Ok(1..))));
         self.quiet_reads = [0, 1]
             .map(|lan| if brought[lan] { 0 } else { self.quiet_reads[lan].saturating_add(brought[1 - lan].into()) });
