@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use bus::{Moment, SubscriptionId};
+use bus::SubscriptionId;
 
 use crate::arguments::{give, required, room, text, timeout};
 use crate::config::{self, Config};
@@ -110,9 +110,8 @@ pub unsafe extern "C" fn lineside_poll_sized(
             return Err(Failure::bad_argument("`capacity` is 0"));
         }
         required("subscriber", subscriber)?.0.go_on(capacity, timeout(timeout_ns), |batch| {
-            // Before the ages are read, so that a delay between the two errs old.
-            let now = Moment::now();
-            let known = batch.at_once(capacity).filter_map(|event| Event::of(event, now));
+            let (now, events) = batch.at_once(capacity);
+            let known = events.filter_map(|event| Event::of(event, now));
             *count = known.zip(places.chunks_exact_mut(event_size)).map(|(event, place)| event.write_to(place)).count();
             (*count > 0).then_some(())
         })?;

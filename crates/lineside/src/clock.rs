@@ -21,6 +21,31 @@ pub(crate) fn now() -> Instant {
     after_boot(time.tv_sec() as u64 * 1_000_000_000 + time.tv_nsec() as u64)
 }
 
+/// The time for judging ages, many times a microsecond. It is never early, and late by no more than [`Self::MARGIN`].
+///
+/// Reading the clock for each message would be a tenth of a desk's work. So a reading, with the margin added, serves until
+/// the processor has counted as many cycles as the slowest would in that margin.
+#[derive(Default)]
+pub(crate) struct AgeClock {
+    /// The cycles counted just before the last reading, and the time to give.
+    reading: Option<(u64, Instant)>,
+}
+
+impl AgeClock {
+    const MARGIN: Duration = Duration::from_micros(25);
+    /// At 500 MHz.
+    const CYCLES: u64 = 12_500;
+
+    #[inline]
+    pub(crate) fn now(&mut self) -> Instant {
+        let Some(cycles) = crate::sys::cycles() else { return now() };
+        match self.reading {
+            Some((read_at, time)) if cycles.wrapping_sub(read_at) < Self::CYCLES => time,
+            _ => self.reading.insert((cycles, now() + Self::MARGIN)).1,
+        }
+    }
+}
+
 /// The instant at which `CLOCK_BOOTTIME` reads so many nanoseconds.
 pub(crate) fn after_boot(nanos: u64) -> Instant {
     Instant::from_nanos(nanos.saturating_add(BOOTED_AFTER_NANOS))
@@ -85,6 +110,18 @@ mod tests {
     use lineside_proto::{Publisher, Settings, Subscriber};
 
     use super::*;
+
+    #[test]
+    fn the_time_for_ages_is_never_early_and_at_most_its_margin_late() {
+        let mut clock = AgeClock::default();
+        for round in 0..200_000 {
+            if round % 1000 == 0 {
+                std::thread::sleep(AgeClock::MARGIN);
+            }
+            let (before, time, after) = (now(), clock.now(), now());
+            assert!(before <= time && time <= after + AgeClock::MARGIN, "{before:?} {time:?} {after:?}");
+        }
+    }
 
     #[test]
     fn a_desk_that_has_just_booted_knows_which_of_two_old_publishers_is_the_younger() {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use lineside_proto::Instant;
+
 use crate::clock;
 
 /// Nanoseconds on this host's monotonic clock, which all its processes share and which runs on during sleep.
@@ -14,7 +16,12 @@ pub struct Moment(pub i64);
 impl Moment {
     /// Reads the clock.
     pub fn now() -> Self {
-        Self(clock::nanos_since_boot(clock::now()) as i64)
+        Self::at(clock::now())
+    }
+
+    #[inline]
+    pub(crate) fn at(time: Instant) -> Self {
+        Self(clock::nanos_since_boot(time) as i64)
     }
 
     /// It may lie before the host started, but by no more than 292 years.

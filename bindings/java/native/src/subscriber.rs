@@ -48,9 +48,7 @@ extern "system" fn next(env: EnvUnowned, _: JClass, mut open: Handle<Open>, ns: 
     guard(env, |env| {
         if batch.bytes.is_empty() {
             subscriber.go_on(1, Duration::from_nanos(ns as u64), |mut events| {
-                // Before its age is read, so that a delay between the two errs old.
-                let now = Moment::now();
-                events.next().map(|event| batch.write(event, now))
+                events.next_dated().map(|(event, now)| batch.write(event, now))
             })?;
         }
         let size = batch.bytes.len();

@@ -49,14 +49,19 @@ pub struct Lent<'a> {
 
 impl Loan {
     /// From the first.
+    #[inline]
     pub fn events(&self) -> Lent<'_> {
         let entries = Entries::new(self.chunks.iter(), None, self.skip, self.len);
         Lent { entries, loan: self, last_notice: &self.notices }
     }
 
     /// [`events`](Self::events) is to begin after so many more, which have been read, as have the notices that were taken.
+    #[inline]
     pub fn pass(&mut self, count: usize) {
-        (self.skip, self.len, self.notices) = (self.skip + count, self.len - count, NoticeList::default());
+        (self.skip, self.len) = (self.skip + count, self.len - count);
+        if self.notices.0.get().is_some() {
+            self.notices = NoticeList::default();
+        }
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.entries.len() < self.skip) {
             self.skip -= chunk.entries.len();
         }
@@ -104,6 +109,7 @@ impl<'a> Lent<'a> {
     }
 
     /// How many come before the first message that is younger than `age` or has a `max_age`, and is not among the first so many.
+    #[inline]
     pub fn before_young(&self, now: Instant, first: usize, age: Duration) -> usize {
         if self.left() <= first {
             return self.left();

@@ -6,7 +6,8 @@ use std::time::Duration;
 use lineside_proto::{Cause, Event, Instant, Lent, Loss};
 
 use super::standby::Shared;
-use crate::clock;
+use crate::Moment;
+use crate::clock::AgeClock;
 
 /// An application that is too slow gets longer batches each time, and draws nothing, not even `Behind`, until one ends.
 /// A watcher also asks for snapshots only between batches.
@@ -52,6 +53,7 @@ pub(super) struct Progress {
     /// When it was found to have lasted that long.
     pub(super) cut_at: Option<Instant>,
     pub(super) behind_after: Duration,
+    pub(super) clock: AgeClock,
 }
 
 impl<'a> Batch<'a> {
@@ -60,13 +62,14 @@ impl<'a> Batch<'a> {
     /// No `Behind` can be put among them, however slowly they are read. So a message that could yet grow too old comes only
     /// as the first, and the rest stays queued. Notices, and messages that have had their `Behind`, come in any number.
     pub fn all_at_once(self) -> impl ExactSizeIterator<Item = Event<'a>> {
-        self.at_once(usize::MAX)
+        self.at_once(usize::MAX).1
     }
 
-    /// For C's array: the same, but no more than so many.
+    /// For C's array: the same, but no more than so many, and with the moment that their ages are as of.
     #[doc(hidden)]
-    pub fn at_once(mut self, most: usize) -> impl ExactSizeIterator<Item = Event<'a>> {
-        let now = clock::now();
+    #[inline]
+    pub fn at_once(mut self, most: usize) -> (Moment, impl ExactSizeIterator<Item = Event<'a>>) {
+        let now = self.progress.clock.now();
         let mut notices = Vec::from_iter(std::iter::from_fn(|| self.next_notice(now)).take(most)).into_iter();
         self.progress.unread_notices = notices.len();
         let (first, room) = (usize::from(notices.len() == 0), self.room_at(now).min(most - notices.len()));
@@ -75,14 +78,28 @@ impl<'a> Batch<'a> {
         } else {
             self.lent.left()
         };
-        (0..notices.len() + room.min(safe)).map(move |_| {
+        let events = (0..notices.len() + room.min(safe)).map(move |_| {
             let notice = notices.next();
             self.progress.unread_notices = notices.len();
             notice.or_else(|| self.next_lent(now)).expect("it was counted")
-        })
+        });
+        (Moment::at(now), events)
+    }
+
+    /// For bindings: the next event, with the moment that its age is as of.
+    #[doc(hidden)]
+    #[inline]
+    pub fn next_dated(&mut self) -> Option<(Event<'a>, Moment)> {
+        if self.is_empty() {
+            return None;
+        }
+        let now = self.progress.clock.now();
+        let event = self.next_notice(now).or_else(|| if self.room_at(now) > 0 { self.next_lent(now) } else { None });
+        Some((event?, Moment::at(now)))
     }
 
     /// Whether no events are left.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.left() == 0
     }
@@ -96,21 +113,25 @@ impl<'a> Batch<'a> {
 
     /// For bindings: the notices that overtake the rest at this moment.
     #[doc(hidden)]
-    pub fn overtaking(mut self) -> impl Iterator<Item = Event<'a>> {
-        let now = clock::now();
-        std::iter::from_fn(move || self.next_notice(now))
+    pub fn overtaking(mut self) -> impl Iterator<Item = (Event<'a>, Moment)> {
+        let now = self.progress.clock.now();
+        std::iter::from_fn(move || Some((self.next_notice(now)?, Moment::at(now))))
     }
 
     /// For bindings: the rest, however long it has waited.
     #[doc(hidden)]
-    pub fn overtaken(mut self) -> impl Iterator<Item = Event<'a>> {
-        std::iter::from_fn(move || self.next_lent(clock::now()))
+    pub fn overtaken(mut self) -> impl Iterator<Item = (Event<'a>, Moment)> {
+        std::iter::from_fn(move || {
+            let now = self.progress.clock.now();
+            Some((self.next_lent(now)?, Moment::at(now)))
+        })
     }
 
     /// Whether a new poll would serve better, by naming a run of messages that have grown too old in one notice.
-    pub(super) fn has_spoilt(&self) -> bool {
-        let next = || self.lent.clone().next_at(clock::now());
-        self.progress.taken > 0 && matches!(next(), Some(Event::Loss(Loss { cause: Cause::TooOld, .. })))
+    pub(super) fn has_spoilt(&mut self) -> bool {
+        let has_begun = self.progress.taken > 0;
+        let mut next = || self.lent.clone().next_at(self.progress.clock.now());
+        has_begun && matches!(next(), Some(Event::Loss(Loss { cause: Cause::TooOld, .. })))
     }
 
     #[inline]
@@ -161,11 +182,7 @@ impl<'a> Iterator for Batch<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Event<'a>> {
-        if self.is_empty() {
-            return None;
-        }
-        let now = clock::now();
-        self.next_notice(now).or_else(|| if self.room_at(now) > 0 { self.next_lent(now) } else { None })
+        self.next_dated().map(|(event, _)| event)
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

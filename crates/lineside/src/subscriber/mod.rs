@@ -148,13 +148,14 @@ impl Subscriber {
 
     /// For bindings, which hand over each event in a call of its own: what is left of the last poll's batch.
     #[doc(hidden)]
+    #[inline]
     pub fn rest(&mut self) -> Batch<'_> {
         let Self { standby, loan, progress, has_had_max_age, .. } = self;
         let goes_on = progress.unread_notices == 0 && standby.shared.is_here();
         if goes_on {
             loan.pass(progress.taken - std::mem::replace(&mut progress.passed, progress.taken));
         }
-        let batch = Batch { lent: loan.events(), shared: &standby.shared, progress };
+        let mut batch = Batch { lent: loan.events(), shared: &standby.shared, progress };
         if !goes_on || (*has_had_max_age && batch.has_spoilt()) {
             batch.progress.room = 0;
         }

@@ -187,12 +187,14 @@ pub struct Entries<'a> {
 
 impl<'a> Entries<'a> {
     /// So many, after those that are skipped in the first chunk.
+    #[inline]
     pub fn new(sealed: vec_deque::Iter<'a, Arc<Chunk>>, open: Option<&'a Chunk>, skip: usize, left: usize) -> Self {
         let mut entries = Self { entries: [].iter(), payloads: &[], sealed, open, left };
         entries.begin_chunk(skip);
         entries
     }
 
+    #[inline]
     fn begin_chunk(&mut self, skip: usize) -> Option<()> {
         let chunk = self.sealed.next().map(|it| &**it).or_else(|| self.open.take())?;
         (self.entries, self.payloads) = (chunk.entries[skip..].iter(), &chunk.payloads);
