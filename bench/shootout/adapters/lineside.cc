@@ -13,7 +13,6 @@ lineside_publisher *publisher;
 lineside_subscriber *subscriber;
 std::vector<uint32_t> topic_ids;  // by the shootout's number
 so_sink sink;
-lineside_event events[256];
 
 std::string topic_name(uint32_t topic) { return "t." + std::to_string(topic); }
 
@@ -47,13 +46,13 @@ int open_subscriber(const so_config *c, const so_sink *s) {
     return 0;
 }
 
+void handle(void *, const lineside_event *e) {
+    if (e->kind == LINESIDE_MESSAGE) sink.message(number_in(e->topic), e->payload, e->payload_size);
+    if (e->kind == LINESIDE_LOSS) sink.loss(number_in(e->publisher), number_in(e->stream));
+}
+
 void poll_once(uint64_t until) {
-    size_t count;
-    OK(lineside_poll(subscriber, events, std::size(events), std::max<int64_t>(0, until - now()), &count));
-    for (const lineside_event *e = events; e < events + count; e++) {
-        if (e->kind == LINESIDE_MESSAGE) sink.message(number_in(e->topic), e->payload, e->payload_size);
-        if (e->kind == LINESIDE_LOSS) sink.loss(number_in(e->publisher), number_in(e->stream));
-    }
+    OK(lineside_poll_each(subscriber, handle, nullptr, std::max<int64_t>(0, until - now()), nullptr));
 }
 
 // Appends a line with the counters that are not zero.

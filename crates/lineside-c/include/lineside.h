@@ -296,6 +296,11 @@ typedef struct lineside_receipt {
 } lineside_receipt;
 
 /**
+ * Takes an event from lineside_poll_each(), with the `context` that was given there.
+ */
+typedef void (*lineside_event_handler)(void *context, const struct lineside_event *event);
+
+/**
  * Takes one warning, which lasts only for the call. It may be called from any thread, and must not call the library.
  */
 typedef void (*lineside_warning_handler)(void *context, const char *warning);
@@ -1001,6 +1006,18 @@ enum lineside_status lineside_poll_sized(struct lineside_subscriber *subscriber,
                                          size_t *count);
 
 /**
+ * What lineside_poll_each() calls. Use it directly only from another language. Each event is written to `event`, which
+ * has the size of your own lineside_event.
+ */
+enum lineside_status lineside_poll_each_sized(struct lineside_subscriber *subscriber,
+                                              struct lineside_event *event,
+                                              size_t event_size,
+                                              lineside_event_handler handler,
+                                              void *context,
+                                              int64_t timeout_ns,
+                                              size_t *count);
+
+/**
  * Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
  * to `lag_ns` ago, which grows while events wait. `lag_ns` may be NULL. Events stay valid across this call.
  */
@@ -1116,6 +1133,20 @@ static inline lineside_status lineside_poll(lineside_subscriber *subscriber, lin
 static inline lineside_status lineside_next(lineside_subscriber *subscriber, lineside_event *event, int64_t timeout_ns,
                                             size_t *count) {
     return lineside_poll(subscriber, event, 1, timeout_ns, count);
+}
+
+/**
+ * Calls `handler` for each of a batch of events, or first waits up to `timeout_ns` for one. This is the quickest way to
+ * take them. Each is judged as it is handed over, so LINESIDE_BEHIND comes in time however slow the handler is. `count`
+ * may be NULL, and is 0 if the time ran out or a signal arrived.
+ *
+ * An event lasts until the handler returns. The handler may make any call on the subscriber: to poll, subscribe or
+ * unsubscribe ends the event, and to close it ends this call too. It must not throw or jump out.
+ */
+static inline lineside_status lineside_poll_each(lineside_subscriber *subscriber, lineside_event_handler handler,
+                                                 void *context, int64_t timeout_ns, size_t *count) {
+    lineside_event event;
+    return lineside_poll_each_sized(subscriber, &event, sizeof event, handler, context, timeout_ns, count);
 }
 
 #endif  /* LINESIDE_POLL_H */

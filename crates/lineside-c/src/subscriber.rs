@@ -1,6 +1,6 @@
 //! Subscribing.
 
-use std::ffi::{c_char, c_int};
+use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
@@ -14,7 +14,15 @@ use crate::event::{Event, LEAST_EVENT_SIZE, nanos};
 use crate::status::{Failure, Status, guard};
 
 /// A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
-pub struct Subscriber(bus::Subscriber);
+pub struct Subscriber {
+    bus: bus::Subscriber,
+    /// How many calls of a handler are under way, and whether one has closed it.
+    handlers: usize,
+    is_closed: bool,
+}
+
+/// Takes an event from lineside_poll_each(), with the `context` that was given there.
+pub type EventHandler = Option<unsafe extern "C" fn(context: *mut c_void, event: *const Event)>;
 
 /// How live the picture of a topic is.
 #[repr(C)]
@@ -35,7 +43,8 @@ pub unsafe extern "C" fn lineside_subscriber_open(
 ) -> Status {
     guard(|| {
         let subscriber = required("subscriber", subscriber)?.write(std::ptr::null_mut());
-        *subscriber = Box::into_raw(Box::new(Subscriber(bus::Subscriber::open(&config::given_or_usual(config)?)?)));
+        let bus = bus::Subscriber::open(&config::given_or_usual(config)?)?;
+        *subscriber = Box::into_raw(Box::new(Subscriber { bus, handlers: 0, is_closed: false }));
         Ok(())
     })
 }
@@ -52,7 +61,7 @@ pub unsafe extern "C" fn lineside_subscribe(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id = required("subscriber", subscriber)?.0.subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
+        let id = required("subscriber", subscriber)?.bus.subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -71,7 +80,7 @@ pub unsafe extern "C" fn lineside_subscribe_within(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id = required("subscriber", subscriber)?.0.subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
+        let id = required("subscriber", subscriber)?.bus.subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -82,7 +91,7 @@ pub unsafe extern "C" fn lineside_subscribe_within(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {
     guard(|| {
-        let existed = required("subscriber", subscriber)?.0.unsubscribe(SubscriptionId(subscription_id))?;
+        let existed = required("subscriber", subscriber)?.bus.unsubscribe(SubscriptionId(subscription_id))?;
         existed.then_some(()).ok_or_else(|| Failure::bad_argument(format!("no subscription has id {subscription_id}")))
     })
 }
@@ -101,15 +110,13 @@ pub unsafe extern "C" fn lineside_poll_sized(
 ) -> Status {
     guard(|| {
         let count = required("count", count)?.write(0);
-        if event_size < LEAST_EVENT_SIZE {
-            return Err(Failure::bad_argument(format!("no lineside_event has {event_size} bytes")));
-        }
+        check_size(event_size)?;
         // SAFETY: the header's contract.
         let places = unsafe { room("events", events.cast::<u8>(), capacity.saturating_mul(event_size)) }?;
         if places.is_empty() {
             return Err(Failure::bad_argument("`capacity` is 0"));
         }
-        required("subscriber", subscriber)?.0.go_on(capacity, timeout(timeout_ns), |batch| {
+        required("subscriber", subscriber)?.bus.go_on(capacity, timeout(timeout_ns), |batch| {
             let (now, events) = batch.at_once(capacity);
             let known = events.filter_map(|event| Event::of(event, now));
             *count = known.zip(places.chunks_exact_mut(event_size)).map(|(event, place)| event.write_to(place)).count();
@@ -117,6 +124,62 @@ pub unsafe extern "C" fn lineside_poll_sized(
         })?;
         Ok(())
     })
+}
+
+/// What lineside_poll_each() calls. Use it directly only from another language. Each event is written to `event`, which
+/// has the size of your own lineside_event.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lineside_poll_each_sized(
+    subscriber: *mut Subscriber,
+    event: *mut Event,
+    event_size: usize,
+    handler: EventHandler,
+    context: *mut c_void,
+    timeout_ns: i64,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> Status {
+    let mut handed_over = 0;
+    let status = guard(|| {
+        check_size(event_size)?;
+        let handler = required("handler", handler)?;
+        // The handler may call the library, so nothing is borrowed while it runs.
+        let take = |mut batch: bus::Batch<'_>| loop {
+            let (next, now) = batch.next_dated()?;
+            if let Some(known) = Event::of(next, now) {
+                // SAFETY: the header's contract.
+                return Some(unsafe { room("event", event.cast::<u8>(), event_size) }.map(|it| known.write_to(it)));
+            }
+        };
+        // SAFETY: the header's contract.
+        let mut taken =
+            required("subscriber", unsafe { subscriber.as_mut() })?.bus.go_on(1, timeout(timeout_ns), take)?;
+        while taken.transpose()?.is_some() {
+            handed_over += 1;
+            // SAFETY: the header's contract. A close leaves the subscriber in place while a handler runs.
+            let this = unsafe {
+                (*subscriber).handlers += 1;
+                handler(context, event);
+                (*subscriber).handlers -= 1;
+                &mut *subscriber
+            };
+            if this.is_closed {
+                // SAFETY: the program has given it up.
+                unsafe { lineside_subscriber_close(subscriber) };
+                break;
+            }
+            taken = take(this.bus.rest());
+        }
+        Ok(())
+    });
+    give(count, handed_over);
+    status
+}
+
+fn check_size(event_size: usize) -> Result<(), Failure> {
+    match event_size {
+        LEAST_EVENT_SIZE.. => Ok(()),
+        _ => Err(Failure::bad_argument(format!("no lineside_event has {event_size} bytes"))),
+    }
 }
 
 /// Says how live your picture is of a topic, or of the worst that matches a pattern. You have been given everything up
@@ -132,7 +195,7 @@ pub unsafe extern "C" fn lineside_topic_freshness(
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
         bus::check_pattern(pattern).map_err(bus::Error::from)?;
-        let found = required("subscriber", subscriber)?.0.freshness(pattern);
+        let found = required("subscriber", subscriber)?.bus.freshness(pattern);
         required("freshness", freshness)?.write(match found {
             None => Freshness::LINESIDE_IS_UNKNOWN,
             Some(found) if found.is_behind => Freshness::LINESIDE_IS_BEHIND,
@@ -151,7 +214,7 @@ pub unsafe extern "C" fn lineside_subscriber_fd(
     fd: Option<&mut MaybeUninit<c_int>>,
 ) -> Status {
     guard(|| {
-        required("fd", fd)?.write(required("subscriber", subscriber)?.0.as_fd().as_raw_fd());
+        required("fd", fd)?.write(required("subscriber", subscriber)?.bus.as_fd().as_raw_fd());
         Ok(())
     })
 }
@@ -165,7 +228,7 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Status {
     guard(|| {
-        let subscriber = &required("subscriber", subscriber)?.0;
+        let subscriber = &required("subscriber", subscriber)?.bus;
         let entries = subscriber.counters().entries().chain(subscriber.socket_counters().entries());
         // SAFETY: the header's contract.
         unsafe { counters::copy_out(entries, counters, capacity, count) }
@@ -174,9 +237,15 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
 
 /// Leaves the bus and releases the subscriber. NULL is allowed.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lineside_subscriber_close(subscriber: Option<Box<Subscriber>>) {
+pub unsafe extern "C" fn lineside_subscriber_close(subscriber: *mut Subscriber) {
     guard(|| {
-        drop(subscriber);
+        // SAFETY: the header's contract.
+        match unsafe { subscriber.as_mut() } {
+            Some(this) if this.handlers > 0 => this.is_closed = true,
+            // SAFETY: it came from `Box::into_raw`, and no call is using it.
+            Some(_) => drop(unsafe { Box::from_raw(subscriber) }),
+            None => {}
+        }
         Ok(())
     });
 }
