@@ -1,5 +1,6 @@
 //! Subscribing.
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
@@ -19,6 +20,20 @@ pub struct Subscriber {
     /// How many calls of a handler are under way, and whether one has closed it.
     handlers: usize,
     is_closed: bool,
+    /// A call has used it since a handler was last called.
+    is_touched: Cell<bool>,
+}
+
+impl Subscriber {
+    fn bus(&self) -> &bus::Subscriber {
+        self.is_touched.set(true);
+        &self.bus
+    }
+
+    fn bus_mut(&mut self) -> &mut bus::Subscriber {
+        self.is_touched.set(true);
+        &mut self.bus
+    }
 }
 
 /// Takes an event from lineside_poll_each(), with the `context` that was given there.
@@ -44,7 +59,8 @@ pub unsafe extern "C" fn lineside_subscriber_open(
     guard(|| {
         let subscriber = required("subscriber", subscriber)?.write(std::ptr::null_mut());
         let bus = bus::Subscriber::open(&config::given_or_usual(config)?)?;
-        *subscriber = Box::into_raw(Box::new(Subscriber { bus, handlers: 0, is_closed: false }));
+        *subscriber =
+            Box::into_raw(Box::new(Subscriber { bus, handlers: 0, is_closed: false, is_touched: Cell::new(false) }));
         Ok(())
     })
 }
@@ -61,7 +77,8 @@ pub unsafe extern "C" fn lineside_subscribe(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id = required("subscriber", subscriber)?.bus.subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
+        let id =
+            required("subscriber", subscriber)?.bus_mut().subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -80,7 +97,9 @@ pub unsafe extern "C" fn lineside_subscribe_within(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id = required("subscriber", subscriber)?.bus.subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
+        let id = required("subscriber", subscriber)?
+            .bus_mut()
+            .subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -91,7 +110,7 @@ pub unsafe extern "C" fn lineside_subscribe_within(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {
     guard(|| {
-        let existed = required("subscriber", subscriber)?.bus.unsubscribe(SubscriptionId(subscription_id))?;
+        let existed = required("subscriber", subscriber)?.bus_mut().unsubscribe(SubscriptionId(subscription_id))?;
         existed.then_some(()).ok_or_else(|| Failure::bad_argument(format!("no subscription has id {subscription_id}")))
     })
 }
@@ -116,7 +135,10 @@ pub unsafe extern "C" fn lineside_poll_sized(
         if places.is_empty() {
             return Err(Failure::bad_argument("`capacity` is 0"));
         }
-        required("subscriber", subscriber)?.bus.go_on(capacity, timeout(timeout_ns), |batch| {
+        required("subscriber", subscriber)?.bus_mut().go_on(capacity, timeout(timeout_ns), |mut batch| {
+            if batch.is_taken_singly(capacity) {
+                return take_next(&mut batch, &mut places[..event_size]).map(|()| *count = 1);
+            }
             let (now, events) = batch.at_once(capacity);
             let known = events.filter_map(|event| Event::of(event, now));
             *count = known.zip(places.chunks_exact_mut(event_size)).map(|(event, place)| event.write_to(place)).count();
@@ -142,37 +164,46 @@ pub unsafe extern "C" fn lineside_poll_each_sized(
     let status = guard(|| {
         check_size(event_size)?;
         let handler = required("handler", handler)?;
-        // The handler may call the library, so nothing is borrowed while it runs.
-        let take = |mut batch: bus::Batch<'_>| loop {
-            let (next, now) = batch.next_dated()?;
-            if let Some(known) = Event::of(next, now) {
-                // SAFETY: the header's contract.
-                return Some(unsafe { room("event", event.cast::<u8>(), event_size) }.map(|it| known.write_to(it)));
-            }
-        };
+        required("event", (!event.is_null()).then_some(()))?;
         // SAFETY: the header's contract.
-        let mut taken =
-            required("subscriber", unsafe { subscriber.as_mut() })?.bus.go_on(1, timeout(timeout_ns), take)?;
-        while taken.transpose()?.is_some() {
+        let place = || unsafe { std::slice::from_raw_parts_mut(event.cast(), event_size) };
+        // SAFETY: the header's contract.
+        let bus = required("subscriber", unsafe { subscriber.as_mut() })?.bus_mut();
+        let mut has_event =
+            bus.go_on(1, timeout(timeout_ns), |mut it| take_next(&mut it, place())).map(|it| it.is_some())?;
+        let mut rest = None;
+        while has_event {
             handed_over += 1;
-            // SAFETY: the header's contract. A close leaves the subscriber in place while a handler runs.
-            let this = unsafe {
-                (*subscriber).handlers += 1;
+            // SAFETY: the header's contract. A close leaves the subscriber in place while a handler runs, and a batch is not
+            // used again once the handler has called on its subscriber.
+            unsafe {
+                ((*subscriber).handlers, (*subscriber).is_touched) = ((*subscriber).handlers + 1, Cell::new(false));
                 handler(context, event);
                 (*subscriber).handlers -= 1;
-                &mut *subscriber
-            };
-            if this.is_closed {
-                // SAFETY: the program has given it up.
-                unsafe { lineside_subscriber_close(subscriber) };
-                break;
+                if (*subscriber).is_closed {
+                    lineside_subscriber_close(subscriber);
+                    break;
+                }
+                if rest.is_none() || (*subscriber).is_touched.get() {
+                    rest = Some((*subscriber).bus.rest());
+                }
             }
-            taken = take(this.bus.rest());
+            has_event = rest.as_mut().and_then(|batch| take_next(batch, place())).is_some();
         }
         Ok(())
     });
     give(count, handed_over);
     status
+}
+
+/// Writes the next event of a kind that C knows.
+#[inline(always)]
+fn take_next(batch: &mut bus::Batch<'_>, place: &mut [MaybeUninit<u8>]) -> Option<()> {
+    match batch.next_message() {
+        Some((message, now)) => Event::of_message(message, now).write_to(place),
+        None => std::iter::from_fn(|| batch.next_dated()).find_map(|(it, now)| Event::of(it, now))?.write_to(place),
+    }
+    Some(())
 }
 
 fn check_size(event_size: usize) -> Result<(), Failure> {
@@ -195,7 +226,7 @@ pub unsafe extern "C" fn lineside_topic_freshness(
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
         bus::check_pattern(pattern).map_err(bus::Error::from)?;
-        let found = required("subscriber", subscriber)?.bus.freshness(pattern);
+        let found = required("subscriber", subscriber)?.bus().freshness(pattern);
         required("freshness", freshness)?.write(match found {
             None => Freshness::LINESIDE_IS_UNKNOWN,
             Some(found) if found.is_behind => Freshness::LINESIDE_IS_BEHIND,
@@ -214,7 +245,7 @@ pub unsafe extern "C" fn lineside_subscriber_fd(
     fd: Option<&mut MaybeUninit<c_int>>,
 ) -> Status {
     guard(|| {
-        required("fd", fd)?.write(required("subscriber", subscriber)?.bus.as_fd().as_raw_fd());
+        required("fd", fd)?.write(required("subscriber", subscriber)?.bus().as_fd().as_raw_fd());
         Ok(())
     })
 }
@@ -228,7 +259,7 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Status {
     guard(|| {
-        let subscriber = &required("subscriber", subscriber)?.bus;
+        let subscriber = required("subscriber", subscriber)?.bus();
         let entries = subscriber.counters().entries().chain(subscriber.socket_counters().entries());
         // SAFETY: the header's contract.
         unsafe { counters::copy_out(entries, counters, capacity, count) }

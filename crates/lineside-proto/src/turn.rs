@@ -3,6 +3,7 @@
 //! The application's own thread takes the turns while it polls. Once it has been away for [`STANDBY_AFTER`], the driver
 //! takes them for it, so a slow or sleeping application is no event on the network. Only a stopped process takes none.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{Instant, Membership, Subscriber};
@@ -35,6 +36,31 @@ pub enum Place {
     Head,
     /// It came with the one before, so its time says nothing new of the path.
     Follower,
+}
+
+/// Bytes that events may refer to, in place of a copy. Their owner can write to them again once it has the only reference.
+pub type SharedBuffer = Arc<Vec<u8>>;
+
+/// When and how a datagram was read.
+#[derive(Debug, Clone, Copy)]
+pub struct Read<'a> {
+    /// A time since.
+    pub at: Instant,
+    /// How long it had waited in its socket by then, or zero if that is not known. It may err long by a millisecond at most.
+    pub waited: Duration,
+    /// Whether it came in a train.
+    pub place: Place,
+    /// Present if it was read into a buffer that the driver can spare for as long as its messages wait. They are charged
+    /// only for their own bytes, so the driver must bound how many such buffers it has.
+    pub buffer: Option<&'a SharedBuffer>,
+}
+
+impl Read<'_> {
+    /// For a datagram that came by itself, and must be copied.
+    #[inline]
+    pub fn plain(at: Instant, waited: Duration) -> Self {
+        Self { at, waited, place: Place::Alone, buffer: None }
+    }
 }
 
 /// What one read of the sockets found.
@@ -84,6 +110,7 @@ impl Subscriber {
         self.allow_deliveries(sockets.now(), S::DELIVERED_FROM_HOLD_BYTES);
         // Datagrams come before timers: what looks overdue may be waiting in the socket.
         let Received { drained_at, overflowed } = sockets.receive(self)?;
+        self.let_go_of_read_buffer();
         self.note_overflow(overflowed);
         drained_at.into_iter().for_each(|at| self.note_drained(at));
         while sockets.transmit(self) {}

@@ -9,7 +9,7 @@ use super::{freshness, unseen_freeze};
 use crate::other_formats::OtherFormat;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::wire::{self, Body, Packet};
-use crate::{Instant, Place};
+use crate::{Instant, Place, Read};
 
 impl Subscriber {
     /// For how long it has been running and has read all that came.
@@ -32,19 +32,15 @@ impl Subscriber {
         self.handle_waiting_datagram(now, Duration::ZERO, from, bytes);
     }
 
-    /// The same, from a driver that knows how long it has waited in its socket. That may err long by a millisecond at most.
+    /// The same, from a driver that knows how long it has [waited](Read::waited) in its socket.
     pub fn handle_waiting_datagram(&mut self, now: Instant, waited: Duration, from: SocketAddrV4, bytes: &[u8]) {
-        self.handle_datagram_in_train(now, (waited, Place::Alone), from, bytes);
+        self.handle_read_datagram(&Read::plain(now, waited), from, bytes);
     }
 
-    /// The same, from a driver whose sockets may take trains.
-    pub fn handle_datagram_in_train(
-        &mut self,
-        now: Instant,
-        (waited, place): (Duration, Place),
-        from: SocketAddrV4,
-        bytes: &[u8],
-    ) {
+    /// The same, with all that a driver can say.
+    pub fn handle_read_datagram(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) {
+        let &Read { at: now, waited, place, buffer } = read;
+        self.desk.inbox.set_source(buffer);
         self.desk.place = place;
         self.desk.counters.packets_received += 1;
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
@@ -178,6 +174,11 @@ impl Subscriber {
         if is_unsettled {
             self.monitor.survey_by(now);
         }
+    }
+
+    /// No more will be handed in from the last datagram's buffer.
+    pub(crate) fn let_go_of_read_buffer(&mut self) {
+        self.desk.inbox.set_source(None);
     }
 
     /// Every datagram that arrived before `at` has been taken in. Say so after each read that empties the sockets:

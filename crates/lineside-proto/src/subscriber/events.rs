@@ -1,12 +1,10 @@
 //! Gives the events in the inbox their names and ages, as the application reads them.
 
-use std::time::Duration;
-
 use super::freshness::NoticeIter;
 use super::names::Epochs;
-use super::streams::{Entries, Inbox, Names, QueuedEvent, Scope};
-use crate::wire::Service;
-use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Step};
+use super::streams::{Chunk, Entries, Inbox, Names, QueuedEvent, Scope};
+use crate::wire::{Service, Stamp};
+use crate::{Cause, Disagreement, Event, Instant, Loss, Message, Retired, Seq, Step, TopicId};
 
 /// The events that are waiting, oldest first.
 #[derive(Debug, Clone)]
@@ -37,8 +35,8 @@ impl<'a> Iterator for Events<'a> {
         if let Some(notice) = self.notices.next() {
             return Some(notice.as_event());
         }
-        let (author, event, payloads) = self.entries.next()?;
-        Some(read(self.now, event, payloads, self.epochs.names_of(author)))
+        let (author, event, chunk) = self.entries.next()?;
+        Some(read(self.now, event, chunk, self.epochs.names_of(author)))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {
@@ -53,16 +51,17 @@ impl ExactSizeIterator for Events<'_> {}
 pub(super) fn read<'a>(
     now: Instant,
     event: &QueuedEvent,
-    payloads: &'a [u8],
+    chunk: &'a Chunk,
     names: &'a (impl Names + ?Sized),
 ) -> Event<'a> {
     let source = names.source();
 
     match *event {
-        QueuedEvent::Message { topic: topic_id, seq, stamp, ref payload } => {
-            let ((topic, stream, kind), max_age) = (names.topic(topic_id), names.max_age(topic_id, stamp));
-            let (payload, age) = (&payloads[payload.clone()], names.age(now, stamp));
-            unless_older(max_age, Message { source, topic, topic_id, kind, stream, seq: Seq(seq), payload, age })
+        QueuedEvent::Message { topic, seq, stamp, payload } => {
+            match read_message(now, (topic, seq, stamp), chunk.bytes_of(payload), names) {
+                (it, false) => Event::Message(it),
+                (it, true) => Event::Loss(Loss::new(source, it.stream, it.seq, Some(it.seq), Cause::TooOld)),
+            }
         }
         QueuedEvent::Loss { topic, scope, first, last, cause, .. } => {
             let (name, stream, _) = names.topic(topic);
@@ -94,11 +93,15 @@ pub(super) fn read<'a>(
     }
 }
 
-/// A message can grow too old in a batch that the application is reading.
-#[inline]
-fn unless_older(max_age: Duration, it: Message<'_>) -> Event<'_> {
-    if it.age > max_age {
-        return Event::Loss(Loss::new(it.source, it.stream, it.seq, Some(it.seq), Cause::TooOld));
-    }
-    Event::Message(it)
+/// Also says whether it is too old, as it can grow in a batch that the application is reading.
+#[inline(always)]
+pub(super) fn read_message<'a>(
+    now: Instant,
+    (topic_id, seq, stamp): (TopicId, u64, Stamp),
+    payload: &'a [u8],
+    names: &'a (impl Names + ?Sized),
+) -> (Message<'a>, bool) {
+    let ((topic, stream, kind), age) = (names.topic(topic_id), names.age(now, stamp));
+    let message = Message { source: names.source(), topic, topic_id, kind, stream, seq: Seq(seq), payload, age };
+    (message, age > names.max_age(topic_id, stamp))
 }

@@ -10,7 +10,7 @@ use super::events;
 use super::freshness::Notice;
 use super::names::Epochs;
 use super::streams::{Author, Chunk, Entries, Inbox, NameTable, Names, QueuedEvent};
-use crate::{Event, Instant};
+use crate::{Event, Instant, Message};
 
 /// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
 #[derive(Debug, Default)]
@@ -100,12 +100,27 @@ impl<'a> Lent<'a> {
     /// The next, with its age as of `now`.
     #[inline]
     pub fn next_at(&mut self, now: Instant) -> Option<Event<'a>> {
-        let (author, queued, payloads) = self.entries.next()?;
-        let event = events::read(now, queued, payloads, self.loan.names.of(author));
+        let (author, queued, chunk) = self.entries.next()?;
+        let event = events::read(now, queued, chunk, self.loan.names.of(author));
         if matches!(event, Event::Loss(_)) && queued.as_message().is_some() {
             self.loan.spoilt.lock().unwrap_or_else(PoisonError::into_inner).insert(self.left() as u64);
         }
         Some(event)
+    }
+
+    /// The same if the next is a message, and is close at hand. Otherwise it takes nothing.
+    #[inline(always)]
+    pub fn next_message_at(&mut self, now: Instant) -> Option<Message<'a>> {
+        let (author, &QueuedEvent::Message { topic, seq, stamp, payload }, chunk) = self.entries.peek()? else {
+            return None;
+        };
+        let (names, payload) = (self.loan.names.of(author), chunk.bytes_of(payload));
+        let (message, is_too_old) = events::read_message(now, (topic, seq, stamp), payload, names);
+        if is_too_old {
+            return None;
+        }
+        self.entries.next();
+        Some(message)
     }
 
     /// How many come before the first message that is younger than `age` or has a `max_age`, and is not among the first so many.
@@ -163,12 +178,17 @@ impl Copies {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn of(&self, author: Author) -> &NameTable {
         match &self.by_slot[author.slot()] {
             Some((occupant, names)) if *occupant == author => names,
-            _ => &self.departed[&author],
+            _ => self.of_departed(author),
         }
+    }
+
+    #[cold]
+    fn of_departed(&self, author: Author) -> &NameTable {
+        &self.departed[&author]
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lineside_proto::{Cause, Event, Instant, Lent, Loss};
+use lineside_proto::{Cause, Event, Instant, Lent, Loss, Message};
 
 use super::standby::Shared;
 use crate::Moment;
@@ -86,10 +86,42 @@ impl<'a> Batch<'a> {
         (Moment::at(now), events)
     }
 
-    /// For bindings: the next event, with the moment that its age is as of.
+    /// For C's array: whether [`at_once`](Self::at_once) would give no more than the next event, as it does while all is well.
     #[doc(hidden)]
     #[inline]
+    pub fn is_taken_singly(&mut self, most: usize) -> bool {
+        let now = self.progress.clock.now();
+        most == 1 || (!self.is_notice_due(now) && self.lent.before_young(now, 1, self.progress.behind_after) <= 1)
+    }
+
+    /// For bindings: the next event, with the moment that its age is as of.
+    #[doc(hidden)]
+    #[inline(always)]
     pub fn next_dated(&mut self) -> Option<(Event<'a>, Moment)> {
+        match self.next_message() {
+            Some((message, now)) => Some((Event::Message(message), now)),
+            None => self.next_of_any_kind(),
+        }
+    }
+
+    /// For bindings: the same, if that is simply the next message. Otherwise it takes nothing.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn next_message(&mut self) -> Option<(Message<'a>, Moment)> {
+        if self.lent.left() == 0 {
+            return None;
+        }
+        let now = self.progress.clock.now();
+        if self.is_notice_due(now) || self.room_at(now) == 0 {
+            return None;
+        }
+        let message = self.lent.next_message_at(now)?;
+        self.note_taken();
+        Some((message, Moment::at(now)))
+    }
+
+    #[cold]
+    fn next_of_any_kind(&mut self) -> Option<(Event<'a>, Moment)> {
         if self.is_empty() {
             return None;
         }
@@ -136,8 +168,12 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn next_notice(&mut self, now: Instant) -> Option<Event<'a>> {
-        let is_due = self.progress.notices > 0 || now >= self.progress.holds_until;
-        if is_due && !self.is_empty() { self.judge(now) } else { None }
+        if self.is_notice_due(now) && !self.is_empty() { self.judge(now) } else { None }
+    }
+
+    #[inline]
+    fn is_notice_due(&self, now: Instant) -> bool {
+        self.progress.notices > 0 || now >= self.progress.holds_until
     }
 
     /// Judges freshness on what has been read so far, and takes the first notice.
@@ -162,7 +198,7 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn room_at(&mut self, now: Instant) -> usize {
-        if now >= *self.progress.ends_at.get_or_insert(now + self.progress.lasts) {
+        if now >= *self.progress.ends_at.get_or_insert_with(|| now + self.progress.lasts) {
             (self.progress.room, self.progress.cut_at) = (0, Some(now));
         }
         self.progress.room
@@ -170,19 +206,26 @@ impl<'a> Batch<'a> {
 
     #[inline]
     fn next_lent(&mut self, now: Instant) -> Option<Event<'a>> {
-        let (event, progress) = (self.lent.next_at(now)?, &mut *self.progress);
+        self.lent.next_at(now).inspect(|_| self.note_taken())
+    }
+
+    #[inline]
+    fn note_taken(&mut self) {
+        let progress = &mut *self.progress;
         (progress.room, progress.taken) = (progress.room.saturating_sub(1), progress.taken + 1);
         self.shared.taken.store(progress.taken, Relaxed);
-        Some(event)
     }
 }
 
 impl<'a> Iterator for Batch<'a> {
     type Item = Event<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Event<'a>> {
-        self.next_dated().map(|(event, _)| event)
+        match self.next_message() {
+            Some((message, _)) => Some(Event::Message(message)),
+            None => Some(self.next_of_any_kind()?.0),
+        }
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

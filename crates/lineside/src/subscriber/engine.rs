@@ -326,9 +326,9 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        self.received = self.spool.receive(self.link, |now, (waited, place), from, bytes| {
-            self.first_came_at = self.first_came_at.min(now - waited);
-            protocol.handle_datagram_in_train(now, (waited, place), from, bytes);
+        self.received = self.spool.receive(self.link, |read, from, bytes| {
+            self.first_came_at = self.first_came_at.min(read.at - read.waited);
+            protocol.handle_read_datagram(read, from, bytes);
             protocol.has_room()
         })?;
         if self.link.under_other_keys() > under_other_keys {

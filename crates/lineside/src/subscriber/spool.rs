@@ -1,16 +1,15 @@
 //! Datagrams that have been read from the sockets, and wait to be handled.
 //!
 //! Reading a datagram costs far less than handling it, and either costs far less than having it sent again. So a
-//! subscriber that has fallen behind empties its sockets first. A burst, or a spell without a core, then costs it time but
+//! subscriber whose sockets are filling empties them first. A burst, or a spell without a core, then costs it time but
 //! no packets, and it asks nothing more of its publishers.
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddrV4;
-use std::time::Duration;
 
 use lineside_proto::wire::{self, Body, Packet};
-use lineside_proto::{Instant, Place, Spooling};
+use lineside_proto::{Instant, Place, Read, Spooling};
 
 use crate::clock;
 use crate::link::Link;
@@ -64,16 +63,16 @@ impl Spool {
         self.chunks.len() * CHUNK_BYTES + self.entries.len() * size_of::<Entry>()
     }
 
-    /// Hands the oldest datagrams to `handle`, as [`Link::receive_trains_through_queue`] does, and keeps any others that are
+    /// Hands the oldest datagrams to `handle`, as [`Link::read_through_queue`] does, and keeps any others that are
     /// in the sockets. Returns less than [`BATCH`] only if nothing is left, either there or here.
     pub(super) fn receive(
         &mut self,
         link: &mut Link,
-        mut handle: impl FnMut(Instant, (Duration, Place), SocketAddrV4, &[u8]) -> bool,
+        mut handle: impl FnMut(&Read<'_>, SocketAddrV4, &[u8]) -> bool,
     ) -> io::Result<usize> {
         if self.is_empty() {
-            let count = link.receive_trains_through_queue(&mut handle)?;
-            if count >= BATCH {
+            let count = link.read_through_queue(&mut handle)?;
+            if count >= BATCH && !link.transport.has_room_to_spare() {
                 self.read_ahead(link, &mut handle)?;
             }
             return Ok(count);
@@ -85,7 +84,7 @@ impl Spool {
                 recycle(self.chunks.pop_front(), &mut self.spare);
                 self.start = 0;
             }
-            handle(now, (now - came_at, place), from, &self.chunks[0][self.start..][..len]);
+            handle(&Read { place, ..Read::plain(now, now - came_at) }, from, &self.chunks[0][self.start..][..len]);
             self.start += len;
         }
         if self.is_empty() {
@@ -100,15 +99,15 @@ impl Spool {
     fn read_ahead(
         &mut self,
         link: &mut Link,
-        handle: &mut impl FnMut(Instant, (Duration, Place), SocketAddrV4, &[u8]) -> bool,
+        handle: &mut impl FnMut(&Read<'_>, SocketAddrV4, &[u8]) -> bool,
     ) -> io::Result<bool> {
         for _ in 0..Spooling::MOST_BATCHES {
             if !self.has_room(clock::now()) {
                 break;
             }
-            let count = link.receive_trains(|now, (waited, place), from, bytes| match is_answer(bytes) {
-                true => _ = handle(now, (waited, place), from, bytes),
-                false => self.push((now - waited, place), from, bytes),
+            let count = link.read(|read, from, bytes| match is_answer(bytes) {
+                true => _ = handle(read, from, bytes),
+                false => self.push(read, from, bytes),
             })?;
             if count < BATCH {
                 return Ok(true);
@@ -122,12 +121,12 @@ impl Spool {
             && self.entries.front().is_none_or(|oldest| now - oldest.came_at < Spooling::LONGEST_WAIT)
     }
 
-    fn push(&mut self, (came_at, place): (Instant, Place), from: SocketAddrV4, bytes: &[u8]) {
+    fn push(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) {
         if self.chunks.back().is_none_or(|last| last.len() + bytes.len() > CHUNK_BYTES) {
             self.chunks.push_back(self.spare.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)));
         }
         self.chunks.back_mut().expect("there is a chunk with room").extend_from_slice(bytes);
-        self.entries.push_back(Entry { came_at, from, place, len: bytes.len() });
+        self.entries.push_back(Entry { came_at: read.at - read.waited, from, place: read.place, len: bytes.len() });
     }
 }
 
@@ -156,6 +155,7 @@ mod tests {
     use std::fs::File;
     use std::os::fd::{AsFd, BorrowedFd};
     use std::sync::mpsc;
+    use std::time::Duration;
 
     use lineside_proto::lans::Role;
     use lineside_proto::wire::{Data, LaneHeader, List, Replay, Trail};
@@ -219,7 +219,7 @@ mod tests {
 
         /// Says whether nothing is left.
         fn take_turn(&mut self) -> bool {
-            let handle = |_, _, _, bytes: &[u8]| {
+            let handle = |_: &Read<'_>, _, bytes: &[u8]| {
                 self.handled.push(bytes.to_vec());
                 true
             };

@@ -5,10 +5,11 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem, ptr};
 
-use lineside_proto::Instant;
+use lineside_proto::{Instant, SharedBuffer};
 use nix::errno::Errno;
 use socket2::Socket;
 
@@ -16,6 +17,9 @@ use super::wall_clock::WallClock;
 
 /// So many full datagrams stay in the processor's nearest cache, and so many trains take a megabyte at most.
 const SLOTS: usize = 16;
+
+/// So many buffers may be kept by messages that wait. Beyond that one more is used, whose messages are copied.
+const MOST_KEPT: usize = 8;
 
 /// Any train fits. The odd cache lines keep the slots from competing for the same sets of the cache.
 const TRAIN_SLOT_BYTES: usize = (64 << 10) + 23 * 64;
@@ -29,7 +33,7 @@ struct Control([usize; 8]);
 struct Headers {
     messages: [libc::mmsghdr; SLOTS],
     addresses: [libc::sockaddr_in; SLOTS],
-    buffers: [libc::iovec; SLOTS],
+    slots: [libc::iovec; SLOTS],
     controls: [Control; SLOTS],
 }
 
@@ -56,18 +60,24 @@ impl<'a> Train<'a> {
 }
 
 /// What one system call has brought.
-pub(crate) struct Read<T> {
+pub(crate) struct Arrivals<'a, T> {
     pub(crate) trains: T,
     /// A time after it. Their waits are as of this, and err short by any pause in reading the clocks.
     pub(crate) at: Instant,
     /// It took all that it had room for, so more may be waiting.
     pub(crate) is_full: bool,
+    /// What they lie in, if that may be kept.
+    pub(crate) buffer: Option<&'a SharedBuffer>,
 }
 
-/// Room for one read.
+/// Room for reading.
 pub(crate) struct Inbox {
     headers: Box<Headers>,
-    slots: Vec<u8>,
+    /// Each has the slots of one read. The first that nobody keeps is used, since it is the likeliest to be in the cache.
+    buffers: Vec<SharedBuffer>,
+    /// How many of them have been needed since the last `tend`.
+    needed: usize,
+    slot_bytes: usize,
     longest_datagram: usize,
     wall_clock: WallClock,
 }
@@ -75,38 +85,52 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub(crate) fn new(longest_datagram: usize) -> Self {
         // SAFETY: these are C structures of integers and pointers, valid when zeroed.
-        let headers = Box::new(unsafe { mem::zeroed() });
-        let mut inbox = Self { headers, slots: Vec::new(), longest_datagram, wall_clock: WallClock::default() };
-        inbox.wall_clock.read();
-        inbox.make_slots(longest_datagram);
-        inbox
-    }
-
-    /// Must come before a socket asks for trains. Only the pages that they reach take memory.
-    pub(crate) fn make_room_for_trains(&mut self) {
-        self.make_slots(TRAIN_SLOT_BYTES);
-    }
-
-    fn make_slots(&mut self, slot_bytes: usize) {
-        self.slots = vec![0; SLOTS * slot_bytes];
-        let Headers { messages, addresses, buffers, controls } = &mut *self.headers;
-        for (index, slot) in self.slots.chunks_exact_mut(slot_bytes).enumerate() {
-            let message = &mut messages[index].msg_hdr;
-            buffers[index] = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot_bytes };
-            (message.msg_iov, message.msg_iovlen) = (&raw mut buffers[index], 1);
+        let (mut headers, mut wall_clock): (Box<Headers>, _) =
+            (Box::new(unsafe { mem::zeroed() }), WallClock::default());
+        let Headers { messages, addresses, slots, controls } = &mut *headers;
+        for (index, message) in messages.iter_mut().map(|it| &mut it.msg_hdr).enumerate() {
+            (message.msg_iov, message.msg_iovlen) = (&raw mut slots[index], 1);
             (message.msg_name, message.msg_namelen) =
                 ((&raw mut addresses[index]).cast(), size_of::<libc::sockaddr_in>() as _);
             message.msg_control = (&raw mut controls[index]).cast();
         }
+        wall_clock.read();
+        Self { headers, buffers: Vec::new(), needed: 0, slot_bytes: longest_datagram, longest_datagram, wall_clock }
+    }
+
+    /// Must come before a socket asks for trains. Only the pages that they reach take memory.
+    pub(crate) fn make_room_for_trains(&mut self) {
+        (self.buffers, self.slot_bytes) = (Vec::new(), TRAIN_SLOT_BYTES);
+    }
+
+    /// Frees the buffers that have not been needed since the last call.
+    pub(crate) fn tend(&mut self) {
+        let mut needed = 0..mem::take(&mut self.needed).max(1);
+        self.buffers.retain(|it| needed.next().is_some() || Arc::strong_count(it) > 1);
+    }
+
+    /// Aims the headers at a buffer that nobody keeps, and returns its index.
+    fn aim(&mut self) -> usize {
+        let index = self.buffers.iter_mut().position(|it| Arc::get_mut(it).is_some()).unwrap_or(self.buffers.len());
+        if index == self.buffers.len() {
+            self.buffers.push(vec![0; SLOTS * self.slot_bytes].into());
+        }
+        self.needed = self.needed.max(index + 1);
+        let start = Arc::get_mut(&mut self.buffers[index]).expect("nobody keeps it").as_mut_ptr();
+        for (slot, (message, place)) in self.headers.messages.iter_mut().zip(&mut self.headers.slots).enumerate() {
+            *place =
+                libc::iovec { iov_base: start.wrapping_add(slot * self.slot_bytes).cast(), iov_len: self.slot_bytes };
+            message.msg_hdr.msg_controllen = size_of::<Control>() as _;
+        }
+        index
     }
 
     /// Reads what is waiting, without blocking.
     pub(crate) fn receive(
         &mut self,
         socket: &Socket,
-    ) -> io::Result<Option<Read<impl Iterator<Item = Train<'_>> + use<'_>>>> {
-        self.headers.messages.iter_mut().for_each(|it| it.msg_hdr.msg_controllen = size_of::<Control>() as _);
-        let messages = self.headers.messages.as_mut_ptr();
+    ) -> io::Result<Option<Arrivals<'_, impl Iterator<Item = Train<'_>> + use<'_>>>> {
+        let (index, messages) = (self.aim(), self.headers.messages.as_mut_ptr());
         // SAFETY: each header points at its own address, control and slot, on the heap and exclusively borrowed with `self`.
         let outcome = unsafe { libc::recvmmsg(socket.as_raw_fd(), messages, SLOTS as _, 0, ptr::null_mut()) };
         let count = match Errno::result(outcome) {
@@ -115,13 +139,20 @@ impl Inbox {
             Err(error) => return Err(error.into()),
         };
         let ((wall, at), this) = (self.wall_clock.read(), &*self);
-        Ok(Some(Read { trains: (0..count).map(move |slot| this.train(slot, wall)), at, is_full: count == SLOTS }))
+        let buffer = &this.buffers[index];
+        let trains = buffer.chunks_exact(this.slot_bytes).take(count).enumerate();
+        Ok(Some(Arrivals {
+            trains: trains.map(move |(slot, bytes)| this.train(slot, bytes, wall)),
+            at,
+            is_full: count == SLOTS,
+            buffer: (index < MOST_KEPT).then_some(buffer),
+        }))
     }
 
     #[inline]
-    fn train(&self, slot: usize, wall: Duration) -> Train<'_> {
+    fn train<'a>(&self, slot: usize, bytes: &'a [u8], wall: Duration) -> Train<'a> {
         let (message, from) = (&self.headers.messages[slot], &self.headers.addresses[slot]);
-        let bytes = &self.slots[slot * (self.slots.len() / SLOTS)..][..message.msg_len as usize];
+        let bytes = &bytes[..message.msg_len as usize];
         let (came_at, datagram_bytes) = read_control(&message.msg_hdr);
         let datagram_bytes = datagram_bytes.unwrap_or(bytes.len());
         Train {

@@ -1,7 +1,7 @@
 //! When a subscriber asks the kernel to join datagrams into trains (UDP GRO).
 //!
 //! That halves the cost of a busy lane. But the kernel then holds each group's datagrams back for a moment, so groups
-//! overtake each other, and reading takes up to a megabyte. So a desk asks only once it has seen that it would gain.
+//! overtake each other, and reading takes up to a megabyte a buffer. So a desk asks only once it has seen that it would gain.
 //! It never stops asking, since a train that was waiting then would be read as one datagram.
 
 use std::net::SocketAddrV4;
@@ -16,8 +16,8 @@ use crate::sys::Train;
 const SAMPLE: Duration = Duration::from_millis(50);
 const LEAST_FOLLOWERS: u32 = 500;
 
-/// A read of trains could overshoot a smaller `held_bytes` by much.
-const LEAST_HELD_BYTES: usize = 16 << 20;
+/// The buffers for trains would be too much beside a smaller `held_bytes`.
+const LEAST_HELD_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub(super) enum Coalescing {

@@ -12,6 +12,9 @@ use crate::sys;
 /// The most that a datagram can have occupied.
 const DATAGRAM_BYTES: usize = 4096;
 
+/// A small buffer is always about to fill.
+const LEAST_SPARE_BYTES: u32 = 256 << 10;
+
 #[derive(Default)]
 pub(super) struct Overflow {
     pub(super) drops: u64,
@@ -19,6 +22,8 @@ pub(super) struct Overflow {
     /// Of the last full batch. The kernel counts a train that it drops as one packet.
     datagrams: usize,
     packets: usize,
+    /// As of the last sample.
+    pub(super) is_filling: bool,
 }
 
 impl Overflow {
@@ -36,6 +41,7 @@ impl Overflow {
     pub(super) fn sample(&mut self, socket: &Socket) {
         let Ok(buffer) = sys::receive_buffer(socket) else { return };
         // The kernel frees a busy buffer a quarter at a time.
+        self.is_filling = buffer.queued_bytes.saturating_add(LEAST_SPARE_BYTES) > buffer.capacity_bytes / 8;
         let batch_bytes = self.datagrams.max(BATCH) * DATAGRAM_BYTES;
         if buffer.queued_bytes as usize + batch_bytes >= buffer.capacity_bytes as usize / 4 * 3 {
             let packets = u64::from(buffer.drops.wrapping_sub(self.sampled));

@@ -5,16 +5,16 @@
 use std::ops::Range;
 
 use crate::wire::Record;
-use crate::{MAX_MESSAGE_BYTES, Position};
+use crate::{MAX_MESSAGE_BYTES, Position, SharedBuffer};
 
 #[derive(Debug)]
 pub struct Assembly {
-    bytes: Box<[u8]>,
+    /// As far as the last piece that has come.
+    bytes: Vec<u8>,
+    most_bytes: usize,
     has_arrived: Box<[bool]>,
     /// Of every piece but the last.
     piece_bytes: usize,
-    /// Where the last piece ends, once that has come.
-    len: usize,
     pub lacking_bytes: usize,
 }
 
@@ -27,12 +27,12 @@ impl Assembly {
 
     pub fn new(piece: &Record<'_>, room_bytes: usize) -> Self {
         let (pieces, piece_bytes) = (usize::from(piece.pieces), piece.bytes.len());
-        let (bytes, has_arrived) = (vec![0; room_bytes - pieces].into(), vec![false; pieces].into());
-        Self { bytes, has_arrived, piece_bytes, len: 0, lacking_bytes: room_bytes - pieces }
+        let (most_bytes, has_arrived) = (room_bytes - pieces, vec![false; pieces].into());
+        Self { bytes: Vec::with_capacity(most_bytes), most_bytes, has_arrived, piece_bytes, lacking_bytes: most_bytes }
     }
 
     pub fn room_bytes(&self) -> usize {
-        self.bytes.len() + self.has_arrived.len()
+        self.most_bytes + self.has_arrived.len()
     }
 
     pub fn has(&self, piece: u16) -> bool {
@@ -48,11 +48,16 @@ impl Assembly {
         let (index, is_last) = (usize::from(piece.position.piece), piece.end().piece == 0);
         let place = index * self.piece_bytes..index * self.piece_bytes + piece.bytes.len();
         let is_in_size = place.len() == self.piece_bytes || (is_last && place.len() < self.piece_bytes);
-        let fits = is_in_size && usize::from(piece.pieces) == self.has_arrived.len() && place.end <= self.bytes.len();
+        let fits = is_in_size && usize::from(piece.pieces) == self.has_arrived.len() && place.end <= self.most_bytes;
         if fits {
-            (self.len, self.has_arrived[index]) = (self.len.max(place.end), true);
+            self.has_arrived[index] = true;
             self.lacking_bytes = self.lacking_bytes.saturating_sub(self.piece_bytes);
-            self.bytes[place].copy_from_slice(piece.bytes);
+            if place.start < self.bytes.len() {
+                self.bytes[place].copy_from_slice(piece.bytes);
+            } else {
+                self.bytes.resize(place.start, 0);
+                self.bytes.extend_from_slice(piece.bytes);
+            }
         }
         fits
     }
@@ -70,7 +75,9 @@ impl Assembly {
         (next.piece..pieces).filter(|&piece| self.has(piece)).map(move |piece| at(piece)..at(piece + 1))
     }
 
-    pub fn message(&self) -> &[u8] {
-        &self.bytes[..self.len]
+    /// Once every piece has come.
+    pub fn take_message(&mut self) -> SharedBuffer {
+        self.bytes.shrink_to_fit();
+        std::mem::take(&mut self.bytes).into()
     }
 }

@@ -1,18 +1,17 @@
 //! A stretch of the inbox. Once lent it never changes, so the application can read it while more is added behind it.
 
 use std::collections::vec_deque;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use super::authors::Author;
 use crate::wire::{Service, Stamp};
-use crate::{Cause, Instant, StepChange, StreamId, TopicId};
+use crate::{Cause, Instant, SharedBuffer, StepChange, StreamId, TopicId};
 
 /// An event as numbers. It gets its names when it is read.
 #[derive(Debug, Clone)]
 pub enum QueuedEvent {
-    Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Range<usize> },
+    Message { topic: TopicId, seq: u64, stamp: Stamp, payload: Payload },
     // None of its messages was published before `since`.
     Loss { topic: TopicId, scope: Scope, first: u64, last: Option<u64>, cause: Cause, since: Stamp },
     LossOfUnnamed(Cause),
@@ -27,6 +26,21 @@ pub enum QueuedEvent {
     SpareLost,
     SpareBack,
     Disagreement { topic: Option<TopicId>, seq: u64 },
+}
+
+/// Where a message's bytes lie.
+#[derive(Debug, Clone, Copy)]
+pub struct Payload {
+    /// 0 for its chunk's own bytes, and otherwise one more than the index of a buffer that the chunk shares.
+    buffer: u32,
+    start: u32,
+    len: u32,
+}
+
+impl Payload {
+    pub fn len(self) -> usize {
+        self.len as usize
+    }
 }
 
 /// Whose messages a loss notice names.
@@ -56,19 +70,17 @@ impl QueuedEvent {
 
     /// The topic, stamp and payload of a message.
     #[inline]
-    pub fn as_message(&self) -> Option<(TopicId, Stamp, Range<usize>)> {
+    pub fn as_message(&self) -> Option<(TopicId, Stamp, Payload)> {
         match *self {
-            Self::Message { topic, stamp, ref payload, .. } => Some((topic, stamp, payload.clone())),
-
+            Self::Message { topic, stamp, payload, .. } => Some((topic, stamp, payload)),
             _ => None,
         }
     }
 
-    /// Copies a message's payload to the end of another buffer.
-    pub fn move_payload(&mut self, from: &[u8], to: &mut Vec<u8>) {
+    /// Copies a message's payload to another chunk.
+    pub fn move_payload(&mut self, from: &Chunk, to: &mut Chunk) {
         if let Self::Message { payload, .. } = self {
-            to.extend_from_slice(&from[payload.clone()]);
-            *payload = to.len() - payload.len()..to.len();
+            *payload = to.copy_in(from.bytes_of(*payload));
         }
     }
 }
@@ -102,7 +114,11 @@ pub struct Chunk {
     /// Its events have been promoted, and are numbered in steps of one.
     pub is_promoted: bool,
     pub entries: Vec<Entry>,
+    /// Those that had to be copied.
     pub payloads: Vec<u8>,
+    /// The rest lie where they were read or put together, and have so many bytes in all.
+    pub shared: Vec<SharedBuffer>,
+    pub shared_bytes: usize,
     /// How many of the entries are notices for rewinds.
     pub overtaken: usize,
     pub wait: OnceLock<Wait>,
@@ -113,6 +129,44 @@ impl Chunk {
     pub fn push(&mut self, author: Author, event: QueuedEvent) {
         self.overtaken += usize::from(matches!(event, QueuedEvent::Loss { cause: Cause::Overtaken, .. }));
         self.entries.push(Entry { author, offset: self.entries.len() as u32, event });
+    }
+
+    #[inline]
+    pub fn copy_in(&mut self, bytes: &[u8]) -> Payload {
+        let start = self.payloads.len() as u32;
+        self.payloads.extend_from_slice(bytes);
+        Payload { buffer: 0, start, len: bytes.len() as u32 }
+    }
+
+    /// Keeps the buffer in place of a copy, if the bytes lie in it.
+    #[inline]
+    pub fn share(&mut self, buffer: &SharedBuffer, bytes: &[u8]) -> Option<Payload> {
+        let start = bytes.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
+        if start >= buffer.len() {
+            return None;
+        }
+        if !self.shared.last().is_some_and(|last| Arc::ptr_eq(last, buffer)) {
+            self.shared.push(Arc::clone(buffer));
+        }
+        self.shared_bytes += bytes.len();
+        Some(Payload { buffer: self.shared.len() as u32, start: start as u32, len: bytes.len() as u32 })
+    }
+
+    #[inline]
+    pub fn bytes_of(&self, Payload { buffer, start, len }: Payload) -> &[u8] {
+        let buffer = buffer.checked_sub(1).map_or(&self.payloads, |index| &self.shared[index as usize]);
+        &buffer[start as usize..][..len as usize]
+    }
+
+    #[inline]
+    pub fn payload_bytes(&self) -> usize {
+        self.payloads.len() + self.shared_bytes
+    }
+
+    /// It will not be read again, so the driver may have its buffers back. Those that are its alone are freed with it.
+    pub fn let_go_of_read_buffers(&mut self) {
+        self.shared.retain(|it| Arc::strong_count(it) == 1);
+        self.shared_bytes = self.shared.iter().map(|it| it.len()).sum();
     }
 
     #[inline]
@@ -135,12 +189,13 @@ impl Chunk {
     /// reach is lowered, which makes its event seem to wait for longer.
     pub fn take_over(&mut self, later: &mut Self) {
         let steps = (later.first - self.first) / self.step();
-        for mut entry in later.entries.drain(..) {
+        let mut entries = std::mem::take(&mut later.entries);
+        for mut entry in entries.drain(..) {
             entry.offset = (steps + u64::from(entry.offset)).try_into().unwrap_or(u32::MAX);
-            entry.event.move_payload(&later.payloads, &mut self.payloads);
+            entry.event.move_payload(later, self);
             self.entries.push(entry);
         }
-        self.overtaken += later.overtaken;
+        (self.overtaken, later.entries) = (self.overtaken + later.overtaken, entries);
     }
 
     /// Gives up the payloads of messages that have gone. Returns its old buffers.
@@ -156,17 +211,18 @@ impl Chunk {
 
     /// What it is charged.
     pub fn used_bytes(&self) -> usize {
-        size_of::<Self>() + self.payloads.len() + size_of_val(&self.entries[..])
+        size_of::<Self>() + self.payload_bytes() + size_of_val(&self.entries[..])
     }
 
     pub fn room_bytes(&self) -> usize {
-        self.payloads.capacity() + self.entries.capacity() * size_of::<Entry>()
+        self.payloads.capacity() + self.shared_bytes + self.entries.capacity() * size_of::<Entry>()
     }
 
     pub fn clear(&mut self) {
         self.entries.clear();
         self.payloads.clear();
-        (self.overtaken, self.wait, self.is_promoted) = Default::default();
+        self.shared.clear();
+        (self.shared_bytes, self.overtaken, self.wait, self.is_promoted) = Default::default();
     }
 
     pub fn shrink_to(&mut self, bytes: usize) {
@@ -175,11 +231,11 @@ impl Chunk {
     }
 }
 
-/// The events of a row of chunks, each with its author and the buffer that its payload lies in.
+/// The events of a row of chunks, each with its author and its chunk.
 #[derive(Debug, Clone)]
 pub struct Entries<'a> {
     entries: std::slice::Iter<'a, Entry>,
-    payloads: &'a [u8],
+    chunk: Option<&'a Chunk>,
     sealed: vec_deque::Iter<'a, Arc<Chunk>>,
     open: Option<&'a Chunk>,
     left: usize,
@@ -189,7 +245,7 @@ impl<'a> Entries<'a> {
     /// So many, after those that are skipped in the first chunk.
     #[inline]
     pub fn new(sealed: vec_deque::Iter<'a, Arc<Chunk>>, open: Option<&'a Chunk>, skip: usize, left: usize) -> Self {
-        let mut entries = Self { entries: [].iter(), payloads: &[], sealed, open, left };
+        let mut entries = Self { entries: [].iter(), chunk: None, sealed, open, left };
         entries.begin_chunk(skip);
         entries
     }
@@ -197,20 +253,27 @@ impl<'a> Entries<'a> {
     #[inline]
     fn begin_chunk(&mut self, skip: usize) -> Option<()> {
         let chunk = self.sealed.next().map(|it| &**it).or_else(|| self.open.take())?;
-        (self.entries, self.payloads) = (chunk.entries[skip..].iter(), &chunk.payloads);
+        (self.entries, self.chunk) = (chunk.entries[skip..].iter(), Some(chunk));
         Some(())
+    }
+
+    /// The next, unless it begins another chunk.
+    #[inline]
+    pub fn peek(&self) -> Option<(Author, &'a QueuedEvent, &'a Chunk)> {
+        let Entry { author, event, .. } = self.entries.as_slice().first().filter(|_| self.left > 0)?;
+        Some((*author, event, self.chunk?))
     }
 }
 
 impl<'a> Iterator for Entries<'a> {
-    type Item = (Author, &'a QueuedEvent, &'a [u8]);
+    type Item = (Author, &'a QueuedEvent, &'a Chunk);
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         self.left = self.left.checked_sub(1)?;
         loop {
             if let Some(Entry { author, event, .. }) = self.entries.next() {
-                return Some((*author, event, self.payloads));
+                return Some((*author, event, self.chunk?));
             }
             self.begin_chunk(0)?;
         }

@@ -65,7 +65,7 @@ impl Expiry<'_> {
         let is_done = |chunk: &Chunk| !chunk.is_promoted && chunk.wait.get().is_some_and(|wait| wait.limit.is_none());
         sieve.chunks.dedup_by(|later, earlier| {
             let fits =
-                is_done(earlier) && is_done(later) && earlier.payloads.len() + later.payloads.len() <= CHUNK_BYTES;
+                is_done(earlier) && is_done(later) && earlier.payload_bytes() + later.payload_bytes() <= CHUNK_BYTES;
             if fits {
                 earlier.take_over(later);
                 earlier.wait = later.wait.clone();

@@ -104,7 +104,7 @@ impl Names for NameTable {
     #[inline]
     fn age(&self, now: Instant, stamp: Stamp) -> Duration {
         match &self.clock {
-            Some(clock) => clock.age(now, stamp.uptime()),
+            Some(clock) => clock.age_of(now, stamp),
             None => age_by_desk_time(now, stamp),
         }
     }

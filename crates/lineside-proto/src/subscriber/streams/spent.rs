@@ -22,7 +22,8 @@ impl Spent {
         self.bytes
     }
 
-    pub fn add(&mut self, chunk: Chunk) {
+    pub fn add(&mut self, mut chunk: Chunk) {
+        chunk.let_go_of_read_buffers();
         if self.freed_bytes < BURST_BYTES {
             self.freed_bytes += chunk.room_bytes();
         } else if chunk.room_bytes() > 0 {

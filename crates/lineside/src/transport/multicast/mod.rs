@@ -293,11 +293,15 @@ impl Transport for Multicast {
     }
 
     fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
-        self.receive_batch(&mut |from, bytes, timing| deliver(from, bytes, timing.waited))
+        self.receive_batch(&mut |from, bytes, read| deliver(from, bytes, read.waited))
     }
 
     fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
-        self.receive_batch(&mut |from, bytes, timing| deliver(0, from, bytes, timing))
+        self.receive_batch(&mut |from, bytes, read| deliver(0, from, bytes, read))
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        !self.overflow.iter().any(|it| it.is_filling)
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {

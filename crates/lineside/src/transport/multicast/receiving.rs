@@ -10,7 +10,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use super::Multicast;
 use super::beacons::unlabelled;
 use crate::transport::coalescing::Coalescing;
-use crate::transport::{BATCH, Place, SocketCounters, Timing};
+use crate::transport::{BATCH, Place, Read, SocketCounters};
 use crate::{log, sys};
 
 /// The places of the two sockets, wherever there is something for each.
@@ -22,7 +22,10 @@ const OVERSIZE: &str = "dropping datagrams that are longer than this process's `
 
 impl Multicast {
     /// Returns how many datagrams there were, but [`BATCH`] or more only if more may be waiting.
-    pub(super) fn receive_batch(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Timing)) -> io::Result<usize> {
+    pub(super) fn receive_batch(
+        &mut self,
+        deliver: &mut dyn FnMut(SocketAddrV4, &[u8], &Read<'_>),
+    ) -> io::Result<usize> {
         let [of_groups, of_peers] = std::mem::replace(&mut self.worth_reading, [true; 2]);
         let from_groups = if of_groups { self.read_socket(FROM_GROUPS, deliver)? } else { 0 };
         let from_peers = if of_peers { self.read_socket(FROM_PEERS, deliver)? } else { 0 };
@@ -43,7 +46,11 @@ impl Multicast {
     }
 
     /// The same for one socket.
-    fn read_socket(&mut self, index: usize, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Timing)) -> io::Result<usize> {
+    fn read_socket(
+        &mut self,
+        index: usize,
+        deliver: &mut dyn FnMut(SocketAddrV4, &[u8], &Read<'_>),
+    ) -> io::Result<usize> {
         let socket = [&*self.from_groups, &self.peers][index];
         let is_coalesced = index == FROM_GROUPS && matches!(self.coalescing, Coalescing::On);
         let (mut datagrams, mut packets, mut is_drained) = (0, 0, false);
@@ -56,7 +63,8 @@ impl Multicast {
                 if index == FROM_GROUPS {
                     self.coalescing.note(read.at, &train);
                 }
-                let mut place = if is_coalesced { Place::Head } else { Place::Alone };
+                let place = if is_coalesced { Place::Head } else { Place::Alone };
+                let mut how = Read { at: read.at, waited: train.waited, place, buffer: read.buffer };
                 for bytes in train.datagrams() {
                     datagrams += 1;
                     if train.is_too_long {
@@ -68,12 +76,12 @@ impl Multicast {
                     }
                     let Some(bytes) = unlabelled(bytes, self.addresses.first_group) else { continue };
                     let Some(bytes) = self.parcels.open(train.from, self.local_address, bytes) else { continue };
-                    if place != Place::Follower {
+                    if how.place != Place::Follower {
                         self.follower.hear(*train.from.ip());
                         self.fresh_port.hear(train.from);
                     }
-                    deliver(train.from, bytes, Timing { waited: train.waited, read_at: Some(read.at), place });
-                    place = Place::Follower;
+                    deliver(train.from, bytes, &how);
+                    how.place = Place::Follower;
                 }
             }
         }
@@ -93,6 +101,7 @@ impl Multicast {
 
     /// Called about once a second.
     pub(super) fn tend_receiving(&mut self) {
+        self.inbox.tend();
         self.overflow.iter_mut().zip([&*self.from_groups, &self.peers]).for_each(|(it, socket)| it.sample(socket));
     }
 

@@ -106,14 +106,18 @@ impl Transport for Metered {
             return self.transport.receive_on_lans(deliver);
         }
         let mut naks = [0; 2];
-        let received = self.transport.receive_on_lans(&mut |lan, from, bytes, timing| {
+        let received = self.transport.receive_on_lans(&mut |lan, from, bytes, read| {
             naks[lan] += u64::from(!nak_targets(unlabelled(bytes)).is_empty());
-            deliver(lan, from, bytes, timing);
+            deliver(lan, from, bytes, read);
         });
         if naks != [0; 2] {
             self.meter.tally().usage.heard_naks(self.meter.clock.now(), naks[0].max(naks[1]));
         }
         received
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        self.transport.has_room_to_spare()
     }
 
     fn remind_lan(&mut self, lan: usize, source: std::net::Ipv4Addr) {

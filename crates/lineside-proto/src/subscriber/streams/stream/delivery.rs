@@ -135,6 +135,7 @@ impl Stream {
         true
     }
 
+    #[inline(never)]
     fn assemble(&mut self, piece: &Record<'_>, outlet: &mut Outlet<'_>) -> bool {
         if self.assembly.is_none()
             && let Some(bytes) = Assembly::room_for(piece)
@@ -156,8 +157,10 @@ impl Stream {
         } else if let Some(lacking) = assembly.first_lacking(self.next.piece) {
             self.next.piece = lacking;
         } else {
-            let is_told =
-                self.bounds.admit(piece.topic, piece.stamp) && outlet.message(self.id, piece, assembly.message());
+            let message = assembly.take_message();
+            let read_buffer = outlet.inbox.source.replace(message.clone());
+            let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(self.id, piece, &message);
+            outlet.inbox.source = read_buffer;
             self.note_passed(piece, is_told);
             self.abandon_assembly(outlet.hold);
             self.next.seq += 1;

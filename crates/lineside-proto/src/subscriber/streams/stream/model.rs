@@ -121,8 +121,8 @@ fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
 }
 
 fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
-    let each = inbox.waiting().flat_map(|(_, event, payloads)| match event.clone() {
-        QueuedEvent::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, payloads[payload].to_vec())],
+    let each = inbox.waiting().flat_map(|(_, event, chunk)| match event.clone() {
+        QueuedEvent::Message { seq, payload, .. } => vec![Outcome::Delivered(seq, chunk.bytes_of(payload).to_vec())],
         QueuedEvent::Loss { first, last: Some(last), .. } => (first..=last).map(Outcome::Lost).collect(),
         QueuedEvent::Loss { first, last: None, .. } => vec![Outcome::MayBeLostFrom(first)],
         other => panic!("{other:?} is not a stream's to tell"),

@@ -17,7 +17,7 @@ use super::{Multicast, room};
 use crate::error::Doing;
 use crate::transport::refusals::Refusals;
 use crate::transport::{
-    BATCH, Datagram, DeliverOnLan, Group, Membership, Reach, Room, Routes, SocketCounters, Timing, Transport,
+    BATCH, Datagram, DeliverOnLan, Group, Membership, Reach, Read, Room, Routes, SocketCounters, Transport,
 };
 use crate::{Config, Error, Result, clock, log, sys};
 
@@ -230,21 +230,20 @@ impl Transport for Pair {
         for lan in [first, 1 - first] {
             let was_absent = self.quiet_reads[lan] >= ABSENT_AFTER_READS;
             counts[lan] = self.sides[lan].as_mut().map(|side| {
-                side.receive_batch(&mut |from, bytes, timing| match was_absent {
-                    true => kept.push((from, bytes.to_vec(), timing)),
-                    false => deliver(lan, from, bytes, timing),
+                side.receive_batch(&mut |from, bytes, read| match was_absent {
+                    true => kept.push((from, bytes.to_vec(), read.at - read.waited, read.place)),
+                    false => deliver(lan, from, bytes, read),
                 })
             });
         }
         for _ in 0..if kept.is_empty() { 0 } else { MOST_READS_AHEAD } {
             let (Some(other), Some(Ok(BATCH..))) = (&mut self.sides[1 - first], &counts[1 - first]) else { break };
             counts[1 - first] =
-                Some(other.receive_batch(&mut |from, bytes, timing| deliver(1 - first, from, bytes, timing)));
+                Some(other.receive_batch(&mut |from, bytes, read| deliver(1 - first, from, bytes, read)));
         }
-        for (from, bytes, timing) in kept {
+        for (from, bytes, came_at, place) in kept {
             let now = clock::now();
-            let waited = timing.waited + (now - timing.read_at.unwrap_or(now));
-            deliver(first, from, &bytes, Timing { waited, read_at: Some(now), ..timing });
+            deliver(first, from, &bytes, &Read { place, ..Read::plain(now, now - came_at) });
         }
         let brought = counts.each_ref().map(|it| matches!(it, Some(Ok(1..))));
         self.quiet_reads = [0, 1]
@@ -254,6 +253,10 @@ impl Transport for Pair {
             (first, second) => first.or(second),
         };
         counts.into_iter().flatten().reduce(larger).expect("one is present")
+    }
+
+    fn has_room_to_spare(&self) -> bool {
+        self.sides.iter().flatten().all(Multicast::has_room_to_spare)
     }
 
     fn remind_lan(&mut self, lan: usize, source: Ipv4Addr) {
