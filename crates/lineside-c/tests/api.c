@@ -195,6 +195,48 @@ static void next_tells_a_slow_program_it_is_behind_before_any_old_message(linesi
     } while (count);
 }
 
+struct handling {
+    lineside_subscriber *subscriber;
+    uint64_t seq, closes_at;
+    int is_behind;
+};
+
+/* It is slow, and now and then calls on its own subscriber. */
+static void handle_slowly(void *context, const lineside_event *event) {
+    struct handling *it = context;
+    lineside_freshness freshness;
+    if (!is(event->topic, "points.6")) return;
+    if (event->kind == LINESIDE_BEHIND || event->kind == LINESIDE_CURRENT) it->is_behind = event->kind == LINESIDE_BEHIND;
+    if (event->kind != LINESIDE_MESSAGE) return;
+    if (it->seq % 4 == 1) OK(lineside_topic_freshness(it->subscriber, "points.6", &freshness, NULL));
+    CHECK(event->seq == ++it->seq && event->payload_size == 1 && *(const uint8_t *)event->payload == it->seq);
+    CHECK(it->is_behind || it->seq < 15);
+    if (it->seq == 20) OK(lineside_subscribe(it->subscriber, "other", 0, NULL));
+    if (it->seq == it->closes_at) lineside_subscriber_close(it->subscriber);
+    usleep(20000);
+}
+
+static void a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it(void) {
+    struct handling it = {.closes_at = 25};
+    lineside_publisher *publisher;
+    size_t count = 1;
+    uint32_t id;
+    OK(lineside_subscriber_open(NULL, &it.subscriber));
+    OK(lineside_subscribe(it.subscriber, "points.6", 0, NULL));
+    REFUSED(lineside_poll_each(NULL, handle_slowly, &it, 0, &count));
+    CHECK(count == 0);
+    REFUSED(lineside_poll_each(it.subscriber, NULL, &it, 0, NULL));
+    OK(lineside_publisher_open(NULL, "handled", &publisher));
+    OK(lineside_declare(publisher, "points.6", &id));
+    for (char sent = 1; sent <= 30; sent++) OK(lineside_publish(publisher, id, &sent, 1, NULL));
+    while (it.seq < it.closes_at) {
+        OK(lineside_poll_each(it.subscriber, handle_slowly, &it, -1, &count));
+        CHECK(count > 0);
+    }
+    CHECK(it.seq == it.closes_at);
+    lineside_publisher_close(publisher);
+}
+
 /* A program built with a later header has longer events. What this library does not know of them reads as zero. */
 static void events_may_be_longer(lineside_publisher *publisher, lineside_subscriber *subscriber) {
     struct {
@@ -587,6 +629,7 @@ int main(void) {
     lineside_publisher_close(publisher);
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
+    a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it();
     state_refuses_what_it_cannot_do();
     a_publisher_refuses_a_topic_outside_its_scope();
     a_stray_publisher_is_left_out_or_disputed();

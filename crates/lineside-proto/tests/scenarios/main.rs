@@ -51,6 +51,7 @@ mod silence;
 mod skipped_beats;
 mod sleepers;
 mod subscriptions;
+mod trains;
 mod tunnels;
 mod unicast;
 mod window;

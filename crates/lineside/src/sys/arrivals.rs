@@ -193,3 +193,60 @@ fn read_control(message: &libc::msghdr) -> (Option<Duration>, Option<usize>) {
     }
     (came_at, datagram_bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use nix::sys::socket::{setsockopt, sockopt};
+
+    use super::*;
+
+    fn connected() -> (UdpSocket, Socket) {
+        let [sender, receiver] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        sender.connect(receiver.local_addr().unwrap()).unwrap();
+        receiver.set_nonblocking(true).unwrap();
+        (sender, receiver.into())
+    }
+
+    fn await_datagram(socket: &Socket) {
+        use std::os::fd::AsFd;
+        assert_eq!(crate::sys::wait_readable([socket.as_fd()], Duration::from_secs(30)).unwrap(), [true]);
+    }
+
+    #[test]
+    fn a_buffer_that_is_kept_never_changes_and_only_so_many_may_be_kept() {
+        let ((sender, receiver), mut inbox, mut kept) = (connected(), Inbox::new(100), Vec::new());
+        for number in 0..3 * MOST_KEPT as u8 {
+            sender.send(&[number]).unwrap();
+            await_datagram(&receiver);
+            let mut arrivals = inbox.receive(&receiver).unwrap().unwrap();
+            assert_eq!(arrivals.trains.next().unwrap().bytes, [number]);
+            kept.extend(arrivals.buffer.cloned());
+        }
+        inbox.tend();
+        assert!(kept.iter().map(|it| usize::from(it[0])).eq(0..MOST_KEPT));
+        assert_eq!(inbox.buffers.len(), MOST_KEPT + 1);
+        drop(kept);
+        inbox.tend();
+        assert_eq!(inbox.buffers.len(), 1);
+    }
+
+    #[test]
+    fn a_train_is_cut_into_the_datagrams_that_were_sent() {
+        let ((sender, receiver), mut inbox) = (connected(), Inbox::new(1000));
+        inbox.make_room_for_trains();
+        setsockopt(&receiver, sockopt::UdpGroSegment, &true).unwrap();
+        setsockopt(&receiver, sockopt::ReceiveTimestampns, &true).unwrap();
+        for (datagram_bytes, all_bytes) in [(1000, 60_001), (1000, 2000), (1000, 0), (7, 20), (1001, 2002)] {
+            let sent = Vec::from_iter((0..all_bytes).map(|index| (index % 251) as u8));
+            setsockopt(&sender, sockopt::UdpGsoSegment, &(datagram_bytes as i32)).unwrap();
+            sender.send(&sent).unwrap();
+            await_datagram(&receiver);
+            let train = inbox.receive(&receiver).unwrap().unwrap().trains.next().unwrap();
+            assert_eq!(train.is_too_long, datagram_bytes > 1000);
+            let expected = if sent.is_empty() { vec![&sent[..]] } else { sent.chunks(datagram_bytes).collect() };
+            assert_eq!(Vec::from_iter(train.datagrams()), expected);
+        }
+    }
+}

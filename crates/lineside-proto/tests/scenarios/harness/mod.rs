@@ -209,6 +209,10 @@ impl Bus {
         self.processes[node.0].socket_datagrams = datagrams;
     }
 
+    pub fn take_trains(&mut self, node: Node) {
+        self.processes[node.0].takes_trains = true;
+    }
+
     /// Makes a process's clock gain so many parts in a million.
     pub fn set_drift(&mut self, node: Node, parts_per_million: i64) {
         self.processes[node.0].set_drift(self.now, parts_per_million);

@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use lineside_proto::wire::{Body, Data};
 use lineside_proto::{
-    Destination, Instant, Membership, Publisher, Received, Repeater, STANDBY_AFTER, Settings, Sockets, Subscriber,
+    Destination, Instant, Membership, Place, Publisher, Read, Received, Repeater, STANDBY_AFTER, Settings,
+    SharedBuffer, Sockets, Subscriber,
 };
 
 use super::network::{Datagram, Network, Node};
@@ -37,6 +39,8 @@ pub struct Process {
     pub is_away: bool,
     /// Its application takes all the time that it gets, so it reads only when no event waits.
     pub is_starved: bool,
+    /// Its kernel joins the datagrams of each group into trains.
+    pub takes_trains: bool,
     pub socket_datagrams: usize,
     /// How many datagrams a publisher's own link takes in a flight.
     pub flight_datagrams: usize,
@@ -75,6 +79,7 @@ impl Process {
             is_running: true,
             is_away: false,
             is_starved: false,
+            takes_trains: false,
             socket_datagrams: SOCKET_DATAGRAMS,
             flight_datagrams: usize::MAX,
             flight: Default::default(),
@@ -198,6 +203,7 @@ impl Process {
                         overflowed,
                         buffer,
                         net,
+                        takes_trains: self.takes_trains,
                         is_due: false,
                     });
                     let delivered = subscriber.counters().bytes_delivered.saturating_sub(before);
@@ -231,8 +237,31 @@ struct Turn<'a> {
     overflowed: &'a mut u64,
     buffer: &'a mut [u8],
     net: &'a mut Network,
+    takes_trains: bool,
     /// It runs timers only when asked to, so that a deadline that comes too late shows as a delay.
     is_due: bool,
+}
+
+impl Turn<'_> {
+    /// Reads everything into one buffer, which it lends. As with UDP GRO, the groups come in an order of the kernel's.
+    fn receive_trains(&mut self, subscriber: &mut Subscriber) {
+        let flow = |(_, datagram): &(Duration, Datagram)| match datagram.body() {
+            Body::Data(Data { lane, .. }) | Body::Probe(lane) => Some((datagram.from.0, lane.group)),
+            _ => None,
+        };
+        let mut all = Vec::from_iter(self.socket.drain(..));
+        all.sort_by_key(flow);
+        let buffer = SharedBuffer::new(all.iter().flat_map(|it| it.1.bytes.iter().copied()).collect());
+        let mut rest = &buffer[..];
+        for train in all.chunk_by(|a, b| flow(a).is_some() && flow(a) == flow(b)) {
+            let waited = self.bus_time - train[train.len() - 1].0;
+            let mut read = Read { at: self.now, waited, place: Place::Head, buffer: Some(&buffer) };
+            for (_, Datagram { from, bytes, .. }) in train {
+                subscriber.handle_read_datagram(&read, from.address(), rest.split_off(..bytes.len()).unwrap());
+                read.place = Place::Follower;
+            }
+        }
+    }
 }
 
 impl Sockets for Turn<'_> {
@@ -243,6 +272,9 @@ impl Sockets for Turn<'_> {
     }
 
     fn receive(&mut self, subscriber: &mut Subscriber) -> Result<Received, Infallible> {
+        if self.takes_trains {
+            self.receive_trains(subscriber);
+        }
         for (came_at, Datagram { from, bytes, .. }) in self.socket.drain(..self.socket.len().min(BATCH)) {
             subscriber.handle_waiting_datagram(self.now, self.bus_time - came_at, from.address(), &bytes);
         }
