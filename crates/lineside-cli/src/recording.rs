@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::event_output::Json;
 use crate::lines::Lines;
+use crate::message_json;
 use crate::state_output::{self, StateLine};
 
 pub const FORMAT: &str = "lineside-recording-1";
@@ -84,6 +85,7 @@ pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::
     }
     let at_us = at.as_micros();
     match recorded {
+        Recorded::Event(Event::Message(it)) => message_json::write(out, Some(at_us as u64), &it)?,
         Recorded::Event(event) => serde_json::to_writer(&mut *out, &Timed { at_us, what: Json::of(event) })?,
         Recorded::State(what) => serde_json::to_writer(&mut *out, &Timed { at_us, what })?,
     }
