@@ -18,6 +18,19 @@ static double now(void) {
     return t.tv_sec + t.tv_nsec / 1e9;
 }
 
+struct load {
+    char **payloads;
+    size_t size, done;
+};
+
+static void check(void *context, const lineside_event *e) {
+    struct load *load = context;
+    REQUIRE(e->kind != LINESIDE_LOSS, "a loss");
+    if (e->kind != LINESIDE_MESSAGE) return;
+    const char *expected = load->payloads[load->done++ % 26];
+    REQUIRE(e->payload_size == load->size && !memcmp(e->payload, expected, load->size), "a wrong message");
+}
+
 int main(int argc, char **argv) {
     REQUIRE(argc >= 4, "usage: pub COUNT SIZE RATE, or sub COUNT SIZE");
     const size_t count = atol(argv[2]), size = atol(argv[3]);
@@ -38,15 +51,6 @@ int main(int argc, char **argv) {
     lineside_subscriber *subscriber;
     OK(lineside_subscriber_open(NULL, &subscriber));
     OK(lineside_subscribe(subscriber, "t.*", 0, NULL));
-    while (done < count) {
-        static lineside_event events[256];
-        size_t got;
-        OK(lineside_poll(subscriber, events, 256, 20000000, &got));
-        for (const lineside_event *e = events; e < events + got; e++) {
-            REQUIRE(e->kind != LINESIDE_LOSS, "a loss");
-            if (e->kind != LINESIDE_MESSAGE) continue;
-            REQUIRE(e->payload_size == size && !memcmp(e->payload, payloads[done % 26], size), "a wrong message");
-            done++;
-        }
-    }
+    struct load load = {payloads, size, 0};
+    while (load.done < count) OK(lineside_poll_each(subscriber, check, &load, 20000000, NULL));
 }
