@@ -25,7 +25,7 @@ pub(crate) fn now() -> Instant {
 ///
 /// Reading the clock for each message would be a tenth of a desk's work. So a reading, with the margin added, serves until
 /// the processor has counted as many cycles as the slowest would in that margin.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct AgeClock {
     /// The cycles counted just before the last reading, and the time to give.
     reading: Option<(u64, Instant)>,

@@ -32,11 +32,15 @@ fn a_subscriber_that_reads_in_fits_uses_bounded_memory() {
 fn a_subscriber_gives_back_the_memory_that_a_burst_took() {
     let (mut bus, feed, desk) = Bus::pair();
     bus.keep_publishing(feed, "a", 200, ms(2));
-    bus.run(ms(1000));
+    // By then it keeps no copies for parity, whose going would hide what stays.
+    bus.run(ms(2000));
     let calm = bus.subscriber(desk).0.memory_bytes();
+    bus.set_away(desk, true);
     bus.try_publish(feed, "a", 400_000).unwrap();
+    (0..400).for_each(|_| _ = bus.try_publish(feed, "a", 1000).unwrap());
     bus.run(ms(200));
-    assert!(bus.subscriber(desk).0.memory_bytes() > calm + 300_000);
+    assert!(bus.subscriber(desk).0.memory_bytes() > calm + 700_000);
+    bus.set_away(desk, false);
     bus.run(ms(5000));
     assert!(bus.subscriber(desk).0.memory_bytes() < calm + 40_000);
 }
