@@ -75,7 +75,9 @@ impl Subscriber {
             (Some(&slot), _) => Some(slot),
             (None, Body::Heartbeat(beat) | Body::Greeting(beat)) => {
                 self.blackouts.meet(self.desk.came_at, beat.uptime);
-                self.discover(now, from, epoch, beat)
+                let slot = self.discover(now, from, epoch, beat);
+                slot.filter(|_| matches!(body, Body::Greeting(_))).into_iter().for_each(|it| self.inherit_path(it));
+                slot
             }
             (None, _) => return self.desk.counters.dropped_unknown_epoch += 1,
         };

@@ -23,6 +23,16 @@ const DISCOVERY: Duration = ms(160);
 const LONGEST_BETWEEN_WELCOMES: Duration = ms(2000);
 
 impl Subscriber {
+    /// A new epoch has been found by unicast. If multicast is missing from another of its host, it is taken to be from this
+    /// one too. To find that out again would take 0.3 s of its life.
+    pub(super) fn inherit_path(&mut self, slot: usize) {
+        let Some(host) = self.feeds[slot].as_ref().map(|it| *it.contact.address.ip()) else { return };
+        let is_unicast_only = |it: &RemoteEpoch| it.path.needs().lacks_multicast && *it.contact.address.ip() == host;
+        if self.feeds.iter().flatten().any(is_unicast_only) {
+            self.feeds[slot].iter_mut().for_each(|it| it.path.reception.expect_no_multicast());
+        }
+    }
+
     /// Looks for publishers at these addresses too, by unicast, in place of any given before.
     pub fn set_peers(&mut self, addresses: &[SocketAddrV4]) {
         self.list_peers(ListedPeer::by_host(addresses));
