@@ -18,7 +18,7 @@ use std::os::fd::BorrowedFd;
 
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
-pub(crate) use self::batch::{Inbox, Outbox};
+pub(crate) use self::batch::{Inbox, Outbox, Savings};
 pub(crate) use self::departures::{Departure, DepartureReader};
 pub(crate) use self::forks::Uninherited;
 pub use self::forks::{Birthplace, PerProcess};

@@ -99,6 +99,8 @@ pub(super) struct OwnQueue {
     next_id: u32,
     has_newest_left: bool,
     was_seen_empty: bool,
+    /// How many packets have been sent since the last review that asked for no report.
+    unreported: usize,
     /// The queue was found empty with packets unreported, when this was the next number.
     written_off_before: Option<u32>,
     /// For each remainder, the number after the latest that was reported.
@@ -153,6 +155,7 @@ impl OwnQueue {
             next_id: 0,
             has_newest_left: true,
             was_seen_empty: false,
+            unreported: 0,
             written_off_before: None,
             seen: Box::new([0; REMEMBERED]),
         }
@@ -173,6 +176,11 @@ impl OwnQueue {
         let load = sent.iter().filter(|it| it.purpose != Purpose::Control).count().min(packets);
         self.loaded = (self.loaded.0 + load, if self.loaded.0 == 0 { now } else { self.loaded.1 });
         self.holds_messages |= sent.iter().any(|it| it.purpose == Purpose::Data);
+    }
+
+    /// So many more went before the last of those, whose report stands for theirs.
+    pub(super) fn note_unreported(&mut self, packets: usize) {
+        self.unreported += packets;
     }
 
     /// The queue has refused a packet, which has used up a number.
@@ -262,12 +270,14 @@ impl OwnQueue {
         });
         let most = if self.has_dropped_lately(now) { self.limit } else { MOST_LIMIT };
         let recent = std::mem::replace(&mut self.recent, Flight::of(0, now));
+        let unreported = std::mem::take(&mut self.unreported);
         if let Some(flight) = self.flight.take_if(|it| self.queued == 0 || it.departed >= it.size - it.size / OVERLAP) {
             let growth = if flight.waited > FLIGHT { 4 } else { 2 };
             self.limit = flight.fitting().unwrap_or(self.limit).clamp(LEAST_LIMIT, most.min(growth * self.limit));
             (self.short_at, self.loaded.0, self.last_size) = (now, 0, flight.size);
         } else if self.queued == 0 {
-            self.limit = self.limit.max(recent.fitting().unwrap_or(0).min(2 * recent.departed).min(BATCH).min(most));
+            let shown = recent.fitting().unwrap_or(0).min(2 * recent.departed).max(2 * unreported);
+            self.limit = self.limit.max(shown.min(BATCH).min(most));
             self.last_size = 0;
         }
         if self.queued == 0 {

@@ -1,5 +1,6 @@
 //! Sending batches. A datagram waits for this host's own link, and one that the kernel refuses is told of.
 
+use std::cell::LazyCell;
 use std::io;
 use std::net::SocketAddrV4;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use socket2::Socket;
 
 use super::Multicast;
 use super::sockets::open_group_sender;
-use crate::sys::Uninherited;
+use crate::sys::netlink::Way;
+use crate::sys::{Savings, Uninherited};
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::refusals::is_multicast;
 use crate::transport::{Datagram, Destination, clog, egress};
@@ -97,11 +99,27 @@ impl Multicast {
         }
     }
 
+    /// A report costs a seventh of a packet. Where a train could go, a batch is therefore reported as one packet too.
+    fn savings(&self, offered: &[Datagram<'_>]) -> Savings {
+        let unsent_bytes = LazyCell::new(|| sys::unsent_bytes(&self.to_groups));
+        // Those bytes include what the driver has taken, which no shaper of this host can cut any more.
+        let queued_bytes = || if self.queue_is(OwnQueue::was_seen_empty) { 0 } else { *unsent_bytes };
+        let makes_trains =
+            offered.len() > 1 && self.egress.may_make_trains(self.interface.address.is_loopback(), queued_bytes);
+        // A fair queue may let the last packet go first, so here the socket must be nearly empty as well.
+        let reports_once = is_multicast(&offered[0])
+            && offered.chunk_by(|a, b| a.to == b.to).nth(2).is_some()
+            && !matches!(self.ground.way, Way::Shared { .. })
+            && self.gauge.as_ref().is_some_and(|it| it.queue.was_seen_empty())
+            && self.egress.may_make_trains(false, || *unsent_bytes);
+        Savings { makes_trains, reports_once }
+    }
+
     /// Keeps track of what the kernel has made of the last call, which offered it these datagrams for groups.
     fn note_multicast(
         &mut self,
         now: Instant,
-        offered: &[Datagram<'_>],
+        (offered, savings): (&[Datagram<'_>], Savings),
         outcome: &io::Result<usize>,
         progress: &mut Progress,
     ) {
@@ -114,8 +132,13 @@ impl Multicast {
         }
         let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
         match &mut self.gauge {
-            Some(gauge) if is_refused_by_queue => gauge.queue.note_refused(),
-            Some(gauge) if count > 0 && self.has_carrier => gauge.queue.note_sent(now, &offered[..count], taken),
+            // Only a packet that asks for a report uses up a number.
+            Some(gauge) if is_refused_by_queue && !savings.reports_once => gauge.queue.note_refused(),
+            Some(gauge) if count > 0 && self.has_carrier => {
+                let reported = if savings.reports_once { usize::from(count == offered.len()) } else { taken };
+                gauge.queue.note_sent(now, &offered[..count], reported);
+                gauge.queue.note_unreported(taken - reported);
+            }
             _ => {}
         }
         self.gauge.iter_mut().filter(|_| count < offered.len()).for_each(|it| it.queue.note_cut_short());
@@ -144,20 +167,16 @@ impl Multicast {
             let offered = if is_repeat { &rest[..progress.looped_back] } else { rest };
             let addressed = offered.iter().map(|datagram| (self.addresses.of(datagram.to), datagram.bytes));
             self.counters.send_calls += 1;
-            // The socket's unsent bytes include what the driver has taken, which no shaper of this host can cut any more.
-            let queued_bytes =
-                || if self.queue_is(OwnQueue::was_seen_empty) { 0 } else { sys::unsent_bytes(&self.to_groups) };
-            let may_make_trains =
-                rest.len() > 1 && self.egress.may_make_trains(self.interface.address.is_loopback(), queued_bytes);
+            let savings = self.savings(offered);
             let socket = bypass.as_ref().unwrap_or(if multicast { &self.to_groups } else { &self.peers });
             let is_unlooped = is_repeat && socket.set_multicast_loop_v4(false).is_ok();
-            let outcome = self.outbox.send(socket, addressed, may_make_trains);
+            let outcome = self.outbox.send(socket, addressed, savings);
             if is_unlooped {
                 _ = socket.set_multicast_loop_v4(true);
             }
             let now = clock::now();
             if multicast {
-                self.note_multicast(now, offered, &outcome, progress);
+                self.note_multicast(now, (offered, savings), &outcome, progress);
             }
             let (count, refusal) = match outcome {
                 Ok(count) => (count, self.want_of_carrier()),
