@@ -61,7 +61,7 @@ pub(super) struct Claim {
     pub excludes_copies: bool,
 }
 
-#[derive(Debug, Default, Clone, Copy)]
+#[derive(Debug, Default)]
 pub(super) struct Scheduler {
     claim: Claim,
     /// The packets sent since the lanes last had nothing to send, and since nothing had.

@@ -135,24 +135,16 @@ impl Publisher {
     /// Live data or an answer.
     #[inline]
     fn schedule(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
-        let mut scheduler = self.scheduler;
-        let are_late = scheduler.is_never_idle() && self.lanes.are_late(now);
-        let lanes = LaneState { are_late, are_unheard: self.is_all_unicast };
-        let transmit = scheduler.offer(now, lanes, |turn| self.take_turn(now, turn, buffer));
-        self.scheduler = scheduler;
-        transmit
-    }
-
-    #[inline]
-    fn take_turn(&mut self, now: Instant, turn: Turn, buffer: &mut [u8]) -> Option<Transmit> {
-        match turn {
+        let are_late = self.scheduler.is_never_idle() && self.lanes.are_late(now);
+        let (lanes, is_busy) =
+            (LaneState { are_late, are_unheard: self.is_all_unicast }, self.scheduler.are_lanes_busy());
+        self.scheduler.offer(now, lanes, |turn| match turn {
             Turn::Lanes => {
-                let is_busy = self.scheduler.are_lanes_busy();
                 // A LAN that has failed may have carried far more than the other. New messages would only wait behind that.
                 if is_busy
                     && self.has_lost_a_lan
                     && usize::from(self.catch_up.askers) >= self.audience.reporting()
-                    && let Some(backlog) = self.take_turn(now, Turn::CatchUp, buffer)
+                    && let Some(backlog) = self.catch_up.poll_transmit(now, true, &self.window, &mut self.lanes, buffer)
                 {
                     return Some(backlog);
                 }
@@ -172,7 +164,7 @@ impl Publisher {
             Turn::CatchUp | Turn::SmallDebt => {
                 self.catch_up.poll_transmit(now, turn == Turn::CatchUp, &self.window, &mut self.lanes, buffer)
             }
-        }
+        })
     }
 
     /// Has a finished datagram copied for those who need that.
