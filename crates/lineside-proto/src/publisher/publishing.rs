@@ -201,6 +201,12 @@ impl Publisher {
         self.window.reserve(bytes);
     }
 
+    /// The memory that the next messages will be written to, for a driver to prefetch.
+    #[inline]
+    pub fn room_ahead(&mut self) -> &[std::mem::MaybeUninit<u8>] {
+        self.window.room_ahead()
+    }
+
     /// What each message counts against [`sure_room`](Self::sure_room), besides its payload.
     pub const MESSAGE_OVERHEAD_BYTES: usize = Window::MESSAGE_OVERHEAD_BYTES;
 

@@ -99,6 +99,11 @@ impl Log {
         if needed > usual / 8 { self.spares.find(needed..=needed + needed / 8).unwrap_or(needed) } else { usual }
     }
 
+    #[inline]
+    pub fn room_ahead(&mut self) -> &[std::mem::MaybeUninit<u8>] {
+        self.chunks.back_mut().map_or(&[], |last| last.bytes.spare_capacity_mut())
+    }
+
     #[cold]
     fn add_chunk(&mut self, needed: usize, newest_at: Instant) {
         let size = self.next_chunk_bytes(needed);
