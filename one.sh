@@ -1,21 +1,14 @@
 #!/bin/bash
-# one.sh DESK_DIV [SECONDS]: one real run, in few words.
-export PATH=$PATH:/usr/sbin:/sbin; here=$(dirname $0); t=$(mktemp -d)
-sed "s/^duration_s = 20/duration_s = ${2:-20}/" $here/workloads/peak.toml > $t/w.toml
-drops() { awk '{s+=("0x"$2)+0} END {print s}' /proc/net/softnet_stat; }
-bin=${BIN:-$here/target/release/lineside-lab}
-echo "== div $1 $TRIALS $DEEP $LAB_BARE"
-if [ -n "$PERF" ]; then ( for i in $(seq 600); do grep -q 'census begins' $t/err 2>/dev/null && break; sleep 0.2; done; sleep $PERF; perf record -q -a -F 199 -o $t/perf -- sleep ${PERF_FOR:-4} ) >/dev/null 2>&1 & fi
-LAB_CENSUS=1 timeout -k 5 130 $bin run $t/w.toml --net multicast --rate-div ${RATE_DIV:-1000} --desk-div $1 --seed $RANDOM > $t/out 2> $t/err
-wait
-if [ -n "$PERF" ]; then
-  perf report -i $t/perf --sort dso --stdio 2>/dev/null | grep '%' | grep -v '^#' | head -4 | tr -s ' ' | tr -d '\n'; echo
-  perf report -i $t/perf --sort sym --stdio 2>/dev/null | grep '%' | grep -v '^#' | head -${PERF_LINES:-48} | sed -E 's/ +/ /g; s/%//; s/\[.\] //; s/[a-z_]+:://g; s/ - -.*//' | cut -c1-38 | tr -d '\n'; echo
-else
-  sed '/END CENSUS/,$d' $t/out | grep . | grep -vE "${HIDE:-^$}"
-fi
-sed '1,/END CENSUS/d' $t/out > $t/rep; cp $t/rep /tmp/pace-last-report
-grep -E "${SHOW:-^ *(all|Violations|FAILED|PASSED|LATE)}" $t/rep | tr -s ' ' | cut -c1-150 | head -8
-grep -A8 "^Violations by" $t/rep | tr -s " " | cut -c1-30 | tr "\n" " "
+# [WRAP=..] [R=1000] one.sh DESK_DIV SECONDS: one real run, in few words.
+export PATH=$PATH:/usr/sbin:/sbin LINESIDE_CLOSE_LINGER=100ms; here=$(dirname $0); t=$(mktemp -d)
+sed "s/^duration_s = .*/duration_s = $2/" $here/workloads/${W:-peak}.toml > $t/w.toml
+steal() { awk '/^cpu /{print $9}' /proc/stat; }; s=$(steal)
+LAB_CENSUS=1 timeout -k 5 100 $WRAP ${BIN:-$here/target/release/lineside-lab} run $t/w.toml --net multicast --rate-div ${R:-1000} --desk-div $1 --seed $RANDOM > $t/out 2> $t/err
+if [ -n "$BRIEF" ]; then sed -n '/^STEADY/,/END CENSUS/p' $t/out | grep -E '^(STEADY|desk|feed| in)' | sed -E 's/ (hello|welcome|greeting|beacon|catalog|replay) [0-9]+//g' | tr -d '\n'; echo
+else sed '/END CENSUS/,$d' $t/out | grep . | tail -n +2; fi
+sed '1,/END CENSUS/d' $t/out > $t/rep
+grep -E "^(all|to the worst)" $t/rep | sed -E 's/to the worst, [^ ]* *[0-9,]+/w/; s/(\.[0-9])[0-9]+/\1/g' | tr -s ' ' | tr '\n' ' '
+grep -oE "^(FAILED|PASSED|LATE)|lost [0-9]+ more|took [0-9]+" $t/rep | tr '\n' ' '
+grep -A8 "^Violations by" $t/rep | tr -s " " | cut -c1-30 | tr "\n" " "; echo "steal $(( ($(steal)-s)/100 ))s"
 [ -s $t/rep ] || tail -3 $t/err
-[ -n "$KEEP" ] && cp $t/perf $KEEP; rm -rf $t
+rm -rf $t

@@ -131,7 +131,7 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
     let total = |row: &[f64; COLUMNS], from: usize| row[from..from + 64].iter().sum::<f64>();
     let cpus = std::thread::available_parallelism().unwrap().get() as f64;
     text += "s usr sys irq idl|desk ms wait in out nak fet/cong/empty hel join leave/shad/cure/rem msg old|pub ms wait adv in out\n";
-    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [0, 1, 2, 3, 5, 8, 12].contains(&it.0)) {
+    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [0, 1, 2, 3, 5, 8].contains(&it.0)) {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
