@@ -37,15 +37,7 @@ pub fn run(
     let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
     let second = (plan.network.lans > 1).then(|| network.second_lan()).transpose()?;
     let lans = || [&network].into_iter().chain(&second);
-    let reserve: usize = std::env::var("SWITCH").map_or(0, |it| it.parse().unwrap());
-    let me = nix::unistd::Pid::from_raw(0);
-    let all = nix::sched::sched_getaffinity(me)?;
-    let (mut theirs, mut rest) = (nix::sched::CpuSet::new(), all);
-    for cpu in (0..256).rev().filter(|&it| all.is_set(it) == Ok(true)).take(reserve) { theirs.set(cpu)?; rest.unset(cpu)?; }
-    if reserve > 0 { nix::sched::sched_setaffinity(me, &theirs)?; }
-    let spread = lans().try_for_each(Network::spread_racks_over_cpus);
-    nix::sched::sched_setaffinity(me, if std::env::var("SHARE").is_ok() { &all } else { &rest })?;
-    let switching = match spread {
+    let switching = match lans().filter(|_| !lineside_proto::trial!("x-norps")).try_for_each(Network::spread_racks_over_cpus) {
         Ok(()) => "each rack's packets are copied on CPUs of its own",
         Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
     };
@@ -65,7 +57,6 @@ pub fn run(
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
-    nix::sched::sched_setaffinity(me, &all)?;
     let cores = census::IS_ON.then(|| census::watch_cores(clock, (plan.duration / lineside_workload::SECOND).min(60) as usize + 1));
     census::IS_ON.then(|| eprintln!("census begins, with time 0 at {:.3} s of the monotonic clock", clock.origin_ns as f64 / 1e9));
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
