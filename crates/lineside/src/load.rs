@@ -100,6 +100,10 @@ impl Load {
         self.crowding > FORGIVEN
     }
 
+    pub(crate) fn crowded_nap(&self) -> Duration {
+        self.crowding.saturating_sub(FORGIVEN)
+    }
+
     /// The end of a nap that is for the sake of other processes, or else a time long past.
     pub(crate) fn yields_until(&self) -> Instant {
         if self.is_crowded() { self.next_read } else { Instant::default() }
@@ -109,6 +113,13 @@ impl Load {
     pub(crate) fn note_wake_up(&mut self, late_by: Duration) {
         // A busy desk already reads in batches, so longer naps would save it little.
         let is_quiet = self.read_interval.is_zero();
+        if lineside_proto::trial!("deep") && is_quiet && self.is_crowded() {
+            let step = NAP_STEP.max(self.crowding / 8);
+            let late = LATE + self.crowded_nap().saturating_sub(LONGEST_NAP) / 4;
+            self.crowding = if late_by >= late { (self.crowding + step.min(late_by)).min(FORGIVEN + LONGEST_NAP * 4) } else { self.crowding - step / PROMPT_WAKE_UPS_PER_STEP };
+            if lineside_proto::trial!("x-fixed") { self.crowding = FORGIVEN + LONGEST_NAP * 4; }
+            return;
+        }
         self.crowding = if is_quiet && late_by >= LATE {
             (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP)
         } else if is_quiet && self.crowding > FORGIVEN {

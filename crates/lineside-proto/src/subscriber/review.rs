@@ -81,6 +81,10 @@ impl Subscriber {
         self.desk.naps = naps;
     }
 
+    pub fn note_nap(&mut self, nap: Duration) {
+        self.monitor.least_rest = nap;
+    }
+
     /// How long a driver may let datagrams gather, since only many publishers' heartbeats have come for a while.
     pub fn idle_nap(&self, now: Instant) -> Duration {
         let is_idle = !self.desk.rest.is_zero() && now - self.data_heard_at > IDLE_AFTER;
@@ -92,6 +96,9 @@ impl Subscriber {
         let listened = (now - self.reviewed_at).min(LONGEST_LISTEN);
         let elapsed = (now - std::mem::replace(&mut self.reviewed_at, now)).max(STEP);
         let read = self.reading.take(now);
+        if !self.monitor.least_rest.is_zero() {
+            self.desk.rest = self.desk.rest.max((elapsed - STEP).min(LONGEST_LISTEN));
+        }
         self.dormancy.begin_review(now, listened, read);
         self.rests.begin_review(now, elapsed, read);
         let is_whole = self.rests.count() == 0 || !self.are_all_settled(now);
@@ -140,10 +147,10 @@ impl Subscriber {
             Some((_, read)) => self.review_whole(now, read),
             None => self.desk.groups.review(now),
         }
-        self.desk.rest = self.plan_rests(now, &signs);
+        self.desk.rest = self.plan_rests(now, &signs).max(self.monitor.least_rest);
         let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
         self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
-        if surveys_rest && is_whole {
+        if (surveys_rest || !self.monitor.least_rest.is_zero()) && is_whole {
             // The two then share a wake-up.
             self.monitor.survey_by(now);
         }
@@ -248,7 +255,7 @@ impl Subscriber {
 
     /// The next review is not put off any longer.
     pub(super) fn review_soon(&mut self, now: Instant) {
-        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+        self.desk.rest = self.desk.rest.min((now - (self.reviewed_at + STEP)).max(self.monitor.least_rest));
     }
 
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {

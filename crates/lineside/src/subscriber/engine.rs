@@ -232,6 +232,9 @@ impl Engine {
         (self.read_at, self.is_drained) = (now, received < BATCH);
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.protocol.note_naps(self.load.is_crowded());
+        if proto::trial!("lazy") {
+            self.protocol.note_nap(self.load.crowded_nap());
+        }
         self.load.allow_nap(now, received, self.protocol.idle_nap(now));
         self.log_other_format();
         self.publishers_file.iter_mut().for_each(|file| file.follow(now, &mut self.protocol));
