@@ -4,7 +4,7 @@
 /// their memory unused.
 pub fn push_sparingly<T>(list: &mut Vec<T>, item: T) {
     if list.len() == list.capacity() {
-        list.reserve_exact(list.len() / 8 + 1);
+        list.reserve_exact((list.len() / 8).max(list.len().clamp(1, 32)));
     }
     list.push(item);
 }

@@ -33,7 +33,9 @@ pub const STEP_OUTS: usize = 140;
 pub const CONGESTED: usize = 141;
 pub const DELAY: usize = 142;
 pub const EMPTY: usize = 143;
-const COLUMNS: usize = 144;
+const JOIN_US: usize = 144;
+const FAULTS: usize = 145;
+const COLUMNS: usize = 146;
 
 static COUNTS: [[AtomicU64; COLUMNS]; SECONDS] = [const { [const { AtomicU64::new(0) }; COLUMNS] }; SECONDS];
 static READ_FOR: AtomicI64 = AtomicI64::new(0);
@@ -69,6 +71,14 @@ pub fn sample(now: Nanos, groups: impl FnOnce() -> u64) {
     let before = READ_FOR.fetch_max(this as i64, Relaxed) as usize;
     if this > before && *IS_ON {
         let (usage, groups) = (getrusage(UsageWho::RUSAGE_SELF).unwrap(), groups());
+        if before < 3 && this >= 3 {
+            for task in std::fs::read_dir("/proc/self/task").unwrap().flatten() {
+                let read = |name| std::fs::read_to_string(task.path().join(name)).unwrap_or_default();
+                if read("comm").starts_with("lineside-join") {
+                    COUNTS[0][JOIN_US].store(read("schedstat").split(' ').next().unwrap().parse::<u64>().unwrap_or(0) / 1000, Relaxed);
+                }
+            }
+        }
         for row in &COUNTS[before + 1..=this] {
             row[CPU_US].store((usage.user_time() + usage.system_time()).num_microseconds() as u64, Relaxed);
             row[SLEEPS].store(usage.voluntary_context_switches() as u64, Relaxed);
@@ -79,6 +89,7 @@ pub fn sample(now: Nanos, groups: impl FnOnce() -> u64) {
 
 pub fn save(record: &Path, is_desk: bool) {
     if *IS_ON {
+        COUNTS[0][FAULTS].store(getrusage(UsageWho::RUSAGE_SELF).unwrap().minor_page_faults() as u64, Relaxed);
         let bytes = Vec::from_iter(COUNTS.iter().flatten().flat_map(|it| it.load(Relaxed).to_le_bytes()));
         _ = std::fs::write(record.with_extension(if is_desk { "desk" } else { "feed" }), bytes);
     }
@@ -140,6 +151,7 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
             d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT),
         );
     }
+    _ = writeln!(text, "joiner {:.1}ms faults {:.0} held {:.0} {:.0} {:.0} {:.0}", desk[0][JOIN_US] / 1e3, desk[0][FAULTS], desk[0][GROUPS], desk[1][GROUPS], desk[2][GROUPS], desk[3][GROUPS]);
     let steady = cores.len() / 2..cores.len() - 1;
     for (phase, range, divisor) in [("START(4s)", 0..5, 1.0), ("STEADY/s", steady.clone(), steady.len() as f64)] {
         let busy = range.clone().map(|it| cpus - cores[it][3]).sum::<f64>() / range.len() as f64;
