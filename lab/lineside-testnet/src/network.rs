@@ -85,6 +85,10 @@ const REPORTS_GO_UP_ONLY: &str = r#"table bridge switching {
     chain forward { type filter hook forward priority 0; ip daddr 224.0.0.22 oifname != "from-rack*" drop; }
 }"#;
 
+const NO_GROUP_QUERIES: &str = r#"table bridge switching {
+    chain output { type filter hook output priority 0; ip protocol igmp ip daddr != 224.0.0.0/24 drop; }
+}"#;
+
 impl Network {
     /// `count` hosts in rack 0.
     pub fn with_hosts(count: usize) -> io::Result<Self> {
@@ -110,6 +114,15 @@ impl Network {
         let links = hosts.chain(self.racks.iter().copied().filter(has_only_leaves).map(Link::Rack));
         let lines = links.map(|link| format!("link set {} type bridge_slave isolated on\n", link.port()));
         self.switches.batch("ip", &String::from_iter(lines))
+    }
+
+    /// Has the core track each host's groups (RFC 6636, section 3), as the racks do, so that a leave draws no queries.
+    pub fn track_members_in_core(&self) -> io::Result<()> {
+        let ports = self.racks.iter().map(|&it| format!("link set {} type bridge_slave fastleave on\n", Link::Rack(it).port()));
+        self.switches.batch("ip", &String::from_iter(ports))?;
+        // The bridge asks all the same. So its question is dropped, and it waits longer for an answer than memberships last.
+        self.switches.batch("ip", "link set core type bridge mcast_last_member_interval 30000 mcast_last_member_count 1\n")?;
+        self.switches.tool("nft", &["-f", "-"], NO_GROUP_QUERIES).map(drop)
     }
 
     /// Another network of the same shape, which shares only the hosts. Each is on it by `eth1`, in 10.202.0.0/16.

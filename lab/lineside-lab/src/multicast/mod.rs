@@ -41,6 +41,7 @@ pub fn run(
         Ok(()) => "each rack's packets are copied on CPUs of its own",
         Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
     };
+    if lineside_proto::trial!("eht") { lans().try_for_each(Network::track_members_in_core)?; }
     let mut link_faults = Vec::from_iter(lans().enumerate().map(|(lan, network)| LinkFaults::new(plan, lan, network)));
     link_faults.iter_mut().try_for_each(|faults| faults.apply(START))?;
 

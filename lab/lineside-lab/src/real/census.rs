@@ -146,9 +146,9 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
-            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0}",
+            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}",
             index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[CONGESTED], d[EMPTY], d[SENT + 17], d[JOINS], d[LEAVES], d[SHADOW_LEAVES], d[STEP_OUTS], d[REMINDERS],
-            d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT),
+            d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT), f[SENT + 1], f[MESSAGES],
         );
     }
     _ = writeln!(text, "joiner {:.1}ms faults {:.0} held {:.0} {:.0} {:.0} {:.0}", desk[0][JOIN_US] / 1e3, desk[0][FAULTS], desk[0][GROUPS], desk[1][GROUPS], desk[2][GROUPS], desk[3][GROUPS]);
