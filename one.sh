@@ -10,5 +10,5 @@ sed '1,/END CENSUS/d' $t/out > $t/rep
 grep -E "^(all|to the worst)" $t/rep | sed -E 's/to the worst, [^ ]* *[0-9,]+/w/; s/(\.[0-9])[0-9]+/\1/g' | tr -s ' ' | tr '\n' ' '
 grep -oE "^(FAILED|PASSED|LATE)|lost [0-9]+ more|took [0-9]+" $t/rep | tr '\n' ' '
 grep -A8 "^Violations by" $t/rep | grep -E '^ +[A-Za-z]+: ' | tr -s ' ' | tr "\n" " "; echo "steal $(( ($(steal)-s)/100 ))s"
-[ -s $t/rep ] || tail -3 $t/err
+[ -s $t/rep ] || grep -v "^ " $t/err | tail -6
 rm -rf $t
