@@ -93,6 +93,8 @@ impl Crew {
         clock: RunClock,
         watch: &mut dyn FnMut(&View) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<Run> {
+        // A worker that had to wait for this process to read its status would stop publishing, or polling.
+        rustix::io::ioctl_fionbio(&self.status_pipe, true)?;
         let began = clock.now();
         self.members.values_mut().try_for_each(|member| member.start(clock))?;
         let mut moments = self.moments().into_iter().filter(|moment| moment.at > began).peekable();
@@ -260,7 +262,7 @@ impl Member {
     }
 }
 
-/// Keeps the workers' pipe empty, so that none of them ever waits on it.
+/// Keeps the workers' pipe empty.
 fn listen(pipe: PipeReader) -> mpsc::Receiver<(Process, Status)> {
     let (sender, news) = mpsc::channel();
     thread::spawn(move || {

@@ -7,7 +7,7 @@ mod desk;
 mod meter;
 mod publisher;
 
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -59,6 +59,15 @@ pub struct Status {
 }
 
 const STATUS_EVERY: Nanos = 200 * MILLISECOND;
+
+/// So many desks on one machine fill its cores. Their statuses would be much of that, and are rarer.
+const CROWD: usize = 256;
+const STATUS_IN_CROWD_EVERY: Nanos = SECOND;
+
+/// A publisher then needs two or three times a desk's CPU, and at a real site it would not queue behind desks. At this
+/// niceness a desk has a third of its weight. See journal/a-thousand-desks-on-one-machine.md.
+const NICENESS_IN_CROWD: i32 = 5;
+
 /// How long after the end of the run a worker stops without being told.
 const OVERTIME: Nanos = 10 * SECOND;
 
@@ -68,6 +77,10 @@ pub fn main() -> anyhow::Result<()> {
     let mut input = io::stdin().lines();
     let orders: Orders = serde_json::from_str(&input.next().context("no orders")??)?;
     let plan = Arc::new(Plan::new(&Workload::parse(&orders.workload)?, orders.scale));
+    let is_in_crowd = matches!(orders.attachment, Attachment::Multicast) && plan.subscribers.len() >= CROWD;
+    if is_in_crowd && matches!(orders.process, Process::Subscriber(_)) {
+        rustix::process::nice(NICENESS_IN_CROWD)?;
+    }
     tell(orders.process, &Status::default())?;
 
     let clock = RunClock { origin_ns: input.next().context("no starting time")??.parse()? };
@@ -78,6 +91,7 @@ pub fn main() -> anyhow::Result<()> {
         path: records::path(&orders.directory, &plan, orders.process, life),
         meter: Meter::new(orders.process, clock),
         span: Span { from: span.from.max(now), until: span.until },
+        status_every: if is_in_crowd { STATUS_IN_CROWD_EVERY } else { STATUS_EVERY },
         next_status: Nanos::MIN,
         next_save: Nanos::MIN,
         orders,
@@ -109,6 +123,7 @@ struct Worker {
     path: PathBuf,
     meter: Meter,
     stop: Arc<AtomicBool>,
+    status_every: Nanos,
     next_status: Nanos,
     next_save: Nanos,
 }
@@ -149,7 +164,7 @@ impl Worker {
     }
 
     fn report(&mut self, now: Nanos, status: Status) -> anyhow::Result<()> {
-        self.next_status = now + STATUS_EVERY;
+        self.next_status = now + self.status_every;
         let (naks_sent, repairs_sent) = self.meter.naks_and_repairs_sent();
         let timeline_bytes = status.timeline_bytes + self.meter.timeline_bytes();
         tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status })
@@ -166,14 +181,18 @@ impl Worker {
         let stops = faults.filter(|fault| matches!(fault.effect, Effect::Pause | Effect::Crash));
         let next_stop = stops.map(|fault| fault.span.from).min().filter(|_| self.span.until < FOREVER);
         let danger_begins = next_stop.map_or(FOREVER, |stop| stop - 2 * SECOND);
-        self.next_save = danger_begins.min(self.plan.duration).max(now + STATUS_EVERY);
+        self.next_save = danger_begins.max(now + STATUS_EVERY).min(self.plan.duration.max(now + self.status_every));
         records::save(&self.path, &record, &self.meter.usage(counters)?)
     }
 }
 
 /// All workers share one pipe. A line this short, written at once, is never interleaved with another.
+/// It is dropped if the pipe is full.
 fn tell(process: Process, status: &Status) -> anyhow::Result<()> {
     let mut line = serde_json::to_vec(&(process, status))?;
     line.push(b'\n');
-    Ok(io::stdout().write_all(&line)?)
+    match rustix::io::write(io::stdout(), &line) {
+        Ok(_) | Err(rustix::io::Errno::AGAIN) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
