@@ -3,6 +3,7 @@
 //! It reads its [`Orders`] from standard input and answers with a first [`Status`] line when it is ready. Then it reads
 //! the clock's origin, waits for its life to begin, and works until SIGTERM or the end of the run.
 
+mod bare;
 mod desk;
 mod meter;
 mod publisher;
@@ -68,6 +69,9 @@ pub fn main() -> anyhow::Result<()> {
     let mut input = io::stdin().lines();
     let orders: Orders = serde_json::from_str(&input.next().context("no orders")??)?;
     let plan = Arc::new(Plan::new(&Workload::parse(&orders.workload)?, orders.scale));
+    if lineside_proto::trial!("x-nice") && matches!(orders.process, Process::Subscriber(_)) {
+        std::process::Command::new("renice").args(["-n", "10", "-p", &std::process::id().to_string()]).output()?;
+    }
     tell(orders.process, &Status::default())?;
 
     let clock = RunClock { origin_ns: input.next().context("no starting time")??.parse()? };
@@ -92,11 +96,13 @@ pub fn main() -> anyhow::Result<()> {
         }
         clock.sleep_until(worker.span.from.min(clock.now() + STATUS_EVERY));
     }
-    match worker.orders.process {
-        Process::Publisher(index) => publisher::run(&mut worker, index),
-        Process::Subscriber(index) => desk::run(&mut worker, index),
-    }
-    .with_context(|| worker.plan.name_of(worker.orders.process).to_string())
+    let outcome = match (worker.orders.process, std::env::var("LAB_BARE")) {
+        (_, Ok(orders)) => bare::run(&mut worker, &orders),
+        (Process::Publisher(index), _) => publisher::run(&mut worker, index),
+        (Process::Subscriber(index), _) => desk::run(&mut worker, index),
+    };
+    super::census::save(&worker.path, matches!(worker.orders.process, Process::Subscriber(_)));
+    outcome.with_context(|| worker.plan.name_of(worker.orders.process).to_string())
 }
 
 /// What publishers and desks have in common.
