@@ -105,11 +105,11 @@ impl Transport for Metered {
     fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
         let now = self.meter.clock.now();
         census::sample(now, || self.transport.counters().groups_joined);
-        let deliver = &mut |lan: usize, from: SocketAddrV4, bytes: &[u8], waited: Duration| {
+        let deliver = &mut |lan: usize, from: SocketAddrV4, bytes: &[u8], read: &lineside_proto::Read<'_>| {
             census::packet(now, 0, bytes);
-            census::add(now, census::WAITED, waited.as_micros() as u64);
+            census::add(now, census::WAITED, read.waited.as_micros() as u64);
             census::add(now, census::BYTES, bytes.len() as u64);
-            deliver(lan, from, bytes, waited);
+            deliver(lan, from, bytes, read);
         };
         if !self.meter.hears_naks {
             return self.transport.receive_on_lans(deliver);
