@@ -231,7 +231,7 @@ impl Engine {
         self.load.note_followers(turn.followers);
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
-        if proto::trial!("round") { self.load.note_round(self.protocol.usual_round()); }
+        self.load.note_round(self.protocol.usual_round());
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.protocol.note_naps(self.load.is_crowded());
         self.load.allow_nap(now, received, self.protocol.idle_nap(now));
