@@ -69,6 +69,11 @@ impl Unread {
         self.longest_in_steps[0]
     }
 
+    /// Whether that was longer than any but a desk that is short of CPU makes it.
+    pub fn has_waited_long(&self) -> bool {
+        self.last_wait() >= LONG_WAIT
+    }
+
     /// Ends a step.
     pub fn review(&mut self) -> OwnQueue {
         self.longest_in_steps = [self.longest_in_steps[1], Duration::ZERO];

@@ -236,7 +236,7 @@ impl RemoteEpoch {
             backlog: self.recovery.backlog,
             verdict: self.live.vote.get(),
             wanted_step: self.live.vote.wanted_step(),
-            naps: desk.naps,
+            naps: desk.naps || desk.unread.has_waited_long(),
             width: self.live.width,
             behind_by: desk.behind_by,
             silent_lanes: self.silent_lane_count() as u16,
