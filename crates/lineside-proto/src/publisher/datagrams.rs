@@ -126,7 +126,8 @@ impl Publisher {
                 if hello.token == token {
                     self.request_pace.count_report(now, hello.report.verdict);
                     self.audience.take_report(now, from, &hello);
-                    if self.lanes.count_vote(now, self.audience.voter(from), &hello.report) {
+                    let is_new_step = self.lanes.count_vote(now, self.audience.voter(from), &hello.report);
+                    if is_new_step && !self.spares_desks() {
                         self.heartbeat_timer.hurry();
                     }
                     self.roster.take_report(now, from, &hello);
@@ -152,7 +153,7 @@ impl Publisher {
                 // A desk that has only lost a page of new names has heard their streams listed, or will say so.
                 let lacked = self.catalog.topic_count().saturating_sub(lookup.first_topic) as usize;
                 if self.window.stream_count() <= SHORT_LIST || !(1..=SHORT_LIST).contains(&lacked) {
-                    self.heartbeat_timer.list_all();
+                    self.list_on_request();
                 }
                 self.replies.push_names(now, from, lookup.first_topic)
             }

@@ -9,7 +9,7 @@ use super::presence::forwarder;
 use super::snapshots::SHORTEST_SNAPSHOT_LIFE;
 use super::watchdog::Watchdog;
 use super::window;
-use crate::settings::{HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER, MANY_PUBLISHERS};
+use crate::settings::{CROWD, HEARTBEAT_INTERVAL, LEAST_CLOSE_LINGER, MANY_PUBLISHERS};
 use crate::time::ms;
 use crate::tuning::{LEAST_FEED, SMALL_BUS, STARVED_DELAY};
 use crate::wire::{self, Body, Digest, Heartbeat, Layout, List, Move, StreamState, Tag};
@@ -80,6 +80,16 @@ impl Publisher {
             && self.roster.takers(Group::CONTROL).is_empty()
     }
 
+    /// Whether its heartbeats are much of the work of desks that are short of CPU. One desk's trouble must not add to them then.
+    pub(super) fn spares_desks(&self) -> bool {
+        self.audience.do_most_nap() && self.skips_beats()
+    }
+
+    /// A desk has asked for the list of streams.
+    pub(super) fn list_on_request(&mut self) {
+        if self.spares_desks() { self.heartbeat_timer.list_sooner() } else { self.heartbeat_timer.list_all() }
+    }
+
     fn may_skip_list(&self, now: Instant) -> bool {
         self.heartbeat_timer.may_skip_list(now, self.window.stream_count(), self.map.group_range.publishers())
     }
@@ -133,7 +143,8 @@ impl Publisher {
         self.lanes.forget_old_packets(now, &self.window);
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
-        if self.request_pace.request_delay() > STARVED_DELAY {
+        let are_many_in_debt = self.audience.do_most_nap() && self.catch_up.askers >= CROWD / 4;
+        if self.request_pace.request_delay() > STARVED_DELAY || are_many_in_debt {
             self.map.starved_at = Some(now);
         }
         self.audience.take_census(now);
