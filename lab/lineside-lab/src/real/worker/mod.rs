@@ -70,7 +70,7 @@ pub fn main() -> anyhow::Result<()> {
     let orders: Orders = serde_json::from_str(&input.next().context("no orders")??)?;
     let plan = Arc::new(Plan::new(&Workload::parse(&orders.workload)?, orders.scale));
     if lineside_proto::trial!("x-nice") && matches!(orders.process, Process::Subscriber(_)) {
-        std::process::Command::new("renice").args(["-n", "10", "-p", &std::process::id().to_string()]).output()?;
+        std::process::Command::new("renice").args(["-n", &std::env::var("NICE").unwrap_or("10".into()), "-p", &std::process::id().to_string()]).output()?;
     }
     tell(orders.process, &Status::default())?;
 
