@@ -1,6 +1,6 @@
 # The tests that changed after 17fcd608
 
-A reader who wrote none of the changes read the diff of every test, judge, script and workload from 17fcd608 to LAST, and compared the 43 ported scripts with their originals.
+A reader who wrote none of the changes read the diff of every test, judge, script and workload from 17fcd608 to ef8267c9, and compared the 43 ported scripts with their originals.
 No test that existed at 17fcd608 was deleted, marked as a known bug, or given another seed or a looser numeric limit.
 
 ## What was undone
@@ -34,6 +34,7 @@ The other two deleted entries, on `unsubscribe` and on subscriptions that begin 
 - `the_end_of_a_run_that_nobody_finished_and_a_skipped_run_are_both_named` demands the same notices, once in place of twice.
 - The two tests of a lane's packets, the fabric's test, the dissector's NAK and the other ported scripts keep their scenes and limits. The state scripts' rig and the viewer's `guards` are stricter.
 - The checker adds a link's stalls to its round trip. No older workload has stalls.
+- Two publishers in the C interface's test linger for 1 s, and not 10, since the program had grown to its limit of 60 s. Its checks and that limit are the same.
 - The simulator now tells a publisher how long a request has waited, as the library does.
 - `forgeries_cannot_grow_a_process_past_its_bound` turned red, and the product was mended. It passes with 255 MiB of 256.
 
@@ -41,7 +42,7 @@ The other two deleted entries, on `unsubscribe` and on subscriptions that begin 
 
 - The test of three lists a second counted 16 in 3 s against a limit of 10, and its workload was changed so that the topic map stays still. A move of the map is still listed at once, so that limit holds only between moves.
 - Two tests, of chance losses in an opening and of a napping desk's repeated NAK, passed without their fixes. They were rewritten so that they fail.
-- The histories' simulated worlds gained a window of 20 s and a new fault. No rule was loosened.
+- The histories' simulated worlds gained a window of 20 s and a new fault. No rule was loosened. The 10,000 seeds that pass are those that found the last faults, so they are not fresh.
 - `slow_fetching_sends_a_desk_back_to_its_lanes_unless_it_still_waits_for_its_core` went with the change that it tested, which was taken back.
 - The browser's test of a disputed key no longer covers two publishers that come to agree. It covers one that stops.
 
