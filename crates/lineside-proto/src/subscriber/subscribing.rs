@@ -11,6 +11,14 @@ use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic
 /// An age errs old by a millisecond and the network's delay.
 const LEAST_MAX_AGE: Duration = ms(10);
 
+/// What a subscription takes of the topics that it selects.
+#[derive(Clone, Copy)]
+enum Terms {
+    All,
+    Within(Duration),
+    OnlyState,
+}
+
 impl Subscriber {
     /// Asks for everything published on matching topics from now on, and from `rewind` before that. What has left its
     /// publisher's window, or has gone with its publisher, is named in notices.
@@ -19,13 +27,19 @@ impl Subscriber {
     /// asks for are named in a notice instead, as [overtaken](crate::Cause::Overtaken).
     pub fn subscribe(&mut self, now: Instant, pattern: &str, rewind: Duration) -> Result<SubscriptionId, Error> {
         // The publisher measures it, by a clock that may run fast.
-        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind: rewind.saturating_add(rewind / 2000) }, None)
+        self.subscribe_from(
+            now,
+            pattern,
+            JoinPoint { since: now, rewind: rewind.saturating_add(rewind / 2000) },
+            Terms::All,
+        )
     }
 
     /// Joins the topics' lanes now, but is owed only what is published from `since` on. If that leaves time to find the
-    /// publishers, it begins with nothing to catch up on.
+    /// publishers, it begins with nothing to catch up on. It is for a watcher, so it takes plain topics only from the members
+    /// of feeds, whose numbers run through all their topics.
     pub fn subscribe_ahead(&mut self, now: Instant, pattern: &str, since: Instant) -> Result<SubscriptionId, Error> {
-        self.subscribe_from(now, pattern, JoinPoint { since: since.max(now), rewind: Duration::ZERO }, None)
+        self.subscribe_from(now, pattern, JoinPoint { since: since.max(now), rewind: Duration::ZERO }, Terms::OnlyState)
     }
 
     /// Asks for what is published from now on, and can be handed over within `max_age`. The rest is named as
@@ -39,7 +53,7 @@ impl Subscriber {
         if max_age < LEAST_MAX_AGE {
             return Err(Error::BadSetting { setting: "max_age", limit: "at least 10 ms" });
         }
-        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind: Duration::ZERO }, Some(max_age))
+        self.subscribe_from(now, pattern, JoinPoint { since: now, rewind: Duration::ZERO }, Terms::Within(max_age))
     }
 
     fn subscribe_from(
@@ -47,10 +61,12 @@ impl Subscriber {
         now: Instant,
         pattern: &str,
         join: JoinPoint,
-        max_age: Option<Duration>,
+        terms: Terms,
     ) -> Result<SubscriptionId, Error> {
         topic::check_pattern(pattern)?;
+        let max_age = if let Terms::Within(max_age) = terms { Some(max_age) } else { None };
         let id = self.desk.subscriptions.add(pattern, join, max_age);
+        self.desk.subscriptions.only_state.extend(matches!(terms, Terms::OnlyState).then_some(id));
         // A notice that the application has yet to be handed serves this subscription too.
         let Desk { told_since_subscribing, inbox, .. } = &mut self.desk;
         let is_waiting = |slot: &usize| inbox.lent == 0 && inbox.has_loss_of_unnamed(*slot);

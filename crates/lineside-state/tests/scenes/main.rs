@@ -225,6 +225,34 @@ fn a_publisher_that_closes_at_once_still_leaves_its_state_marked_out_of_date() {
 }
 
 #[test]
+fn a_watcher_is_not_sent_the_plain_topics_that_its_pattern_matches() {
+    let mut bus = Bus::new(1);
+    let (feed, desk) = (bus.start_feed("box"), bus.start_desk(Pace::Every));
+    let declare = |bus: &mut Bus, name| {
+        let now = bus.now();
+        bus.feed(feed).publisher.declare(now, name).unwrap()
+    };
+    let early = declare(&mut bus, "a.early");
+    bus.put(feed, "a.state", "key", "value");
+    bus.complete(feed);
+    bus.run(300);
+    let watch = bus.watch(desk, "a.*", &[]);
+    bus.run(300);
+    let late = declare(&mut bus, "a.late");
+    bus.run(1000);
+    let delivered = bus.desk(desk).subscriber.counters().messages_delivered;
+    for topic in [early, late] {
+        let now = bus.now();
+        bus.feed(feed).publisher.publish(now, topic, b"plain").unwrap();
+    }
+    bus.put(feed, "a.state", "key", "another");
+    bus.run(1000);
+    bus.assert_shows(desk, watch, feed, "a.state");
+    assert!(bus.synced(desk, watch).is_some());
+    assert_eq!(bus.desk(desk).subscriber.counters().messages_delivered, delivered + 1);
+}
+
+#[test]
 fn a_slow_screen_that_asks_gets_only_the_latest_value_and_never_a_key_that_came_and_went() {
     let (mut bus, feed, desk, watch) = mid_shift(Pace::Latest);
     bus.desk(desk).looks_every_ms = 5000;

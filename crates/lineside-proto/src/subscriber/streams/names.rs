@@ -152,6 +152,7 @@ impl Streams {
         self.name_for_ended(topic, &history.dropped, retired_at, clocks, sink);
         self.limit_ages(topic, &history.taken_over, clocks, subscriptions);
         if let Some(join) = history.join
+            && !self.is_of_no_use(topic, subscriptions)
             && retired_at.is_none_or(|at| self.is_member || join.reaches_back_to(at, clocks.contact))
         {
             self.name_scan.reconsider();

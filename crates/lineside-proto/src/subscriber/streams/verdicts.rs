@@ -22,7 +22,9 @@ impl Streams {
         let (mut resuming, has_changed) = (Vec::new(), !admitted.is_empty() || !refused.is_empty());
         for topic in admitted {
             let first = self.refusals.topics.remove(&topic).filter(|_| is_delivering);
-            if let Some(join) = subscriptions.join_point(self.directory.names(topic).0) {
+            if let Some(join) = subscriptions.join_point(self.directory.names(topic).0)
+                && !self.is_of_no_use(topic, subscriptions)
+            {
                 self.limit_ages(topic, &[], clocks, subscriptions);
                 resuming.extend(self.admit((topic, join), first, clocks, sink));
             }

@@ -8,7 +8,7 @@ use super::table::Streams;
 use crate::subscriber::presence::Contact;
 use crate::subscriber::streams::{Clocks, Hold, Interest, JoinPoint, Sink, Stream, Subscriptions};
 use crate::wire::Start;
-use crate::{Instant, StreamId, TopicId};
+use crate::{Instant, StreamId, TopicId, TopicKind};
 
 const MANY_ERRANDS: u32 = 4096;
 const REST_PER_ERRAND: Duration = Duration::from_micros(1);
@@ -30,6 +30,13 @@ impl Streams {
         !self.is_member && self.directory.retired_at(topic).is_some_and(|at| !join.reaches_back_to(at, contact))
     }
 
+    /// Whether the subscriptions that select a topic have no use for its messages.
+    pub fn is_of_no_use(&self, topic: TopicId, subscriptions: &Subscriptions) -> bool {
+        !self.is_member
+            && self.directory.kind(topic) == TopicKind::Plain
+            && subscriptions.want_only_state_of(self.directory.names(topic).0)
+    }
+
     /// A subscription with this pattern has begun.
     pub fn subscribe(
         &mut self,
@@ -45,7 +52,7 @@ impl Streams {
             self.streams[id.index()].finished_topics().into_iter().for_each(|topic| self.let_go(topic, hold));
         }
         for topic in topics {
-            if self.was_retired_before(topic, join, clocks.contact) {
+            if self.was_retired_before(topic, join, clocks.contact) || self.is_of_no_use(topic, subscriptions) {
                 continue;
             }
             self.limit_ages_from(topic, join.start(clocks.contact), subscriptions);
@@ -68,6 +75,7 @@ impl Streams {
         for topic in self.refusals.select(&self.directory, ">") {
             if let Some(join) = subscriptions.join_point(self.directory.names(topic).0).filter(|it| it.since >= after)
                 && !self.was_retired_before(topic, join, clocks.contact)
+                && !self.is_of_no_use(topic, subscriptions)
             {
                 let stream = self.take_up(topic, join, clocks);
                 self.streams[stream.index()].begin_again(join, join.start(clocks.contact));
