@@ -38,6 +38,7 @@ impl AgeClock {
 
     #[inline]
     pub(crate) fn now(&mut self) -> Instant {
+        if lineside_proto::off(b'K') { return now(); }
         let Some(cycles) = crate::sys::cycles() else { return now() };
         match self.reading {
             Some((read_at, time)) if cycles.wrapping_sub(read_at) < Self::CYCLES => time,

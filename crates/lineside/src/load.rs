@@ -142,6 +142,7 @@ impl Load {
 
     /// How long to let datagrams gather.
     pub(crate) fn nap(&self, now: Instant) -> Duration {
+        if lineside_proto::off(b'N') { return Duration::ZERO; }
         self.next_read - now
     }
 }

@@ -73,6 +73,7 @@ impl<'a> Record<'a> {
     /// The lengths of numbers vary from record to record, so a processor guesses them wrong. This has no branch on them.
     #[inline(always)]
     fn read_usual(reader: &mut Reader<'a>, previous: &mut Head) -> Option<Self> {
+        if crate::off(b'U') { return None; }
         let bytes = reader.0.first_chunk::<10>()?;
         let word = u64::from_le_bytes(*bytes.first_chunk()?);
         // How many bytes lie before the ends of the first three numbers, or 9 for one that ends beyond the word.

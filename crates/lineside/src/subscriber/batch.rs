@@ -108,7 +108,7 @@ impl<'a> Batch<'a> {
     #[doc(hidden)]
     #[inline(always)]
     pub fn next_message(&mut self) -> Option<(Message<'a>, Moment)> {
-        if self.lent.left() == 0 {
+        if self.lent.left() == 0 || lineside_proto::off(b'M') {
             return None;
         }
         let now = self.progress.clock.now();

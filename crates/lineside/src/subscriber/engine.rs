@@ -63,6 +63,8 @@ pub(crate) trait Waiter {
 
 impl Engine {
     pub(super) fn new(config: &Config, transport: Box<dyn Transport>) -> Result<Self> {
+        let off = std::env::var("OFF").unwrap_or_default().bytes().filter(u8::is_ascii_uppercase).fold(0, |all, it| all | 1 << (it - b'A'));
+        proto::OFF.store(off, std::sync::atomic::Ordering::Relaxed);
         let (mut link, mut settings) = Link::new(config, Role::Subscriber, transport)?;
         let allowance = (settings.held_bytes == DEFAULT_HELD_BYTES).then(Allowance::new);
         settings.held_bytes = allowance.as_ref().map_or(settings.held_bytes, Allowance::bytes);

@@ -72,7 +72,7 @@ impl Spool {
     ) -> io::Result<usize> {
         if self.is_empty() {
             let count = link.read_through_queue(&mut handle)?;
-            if count >= BATCH && !link.transport.has_room_to_spare() {
+            if count >= BATCH && (lineside_proto::off(b'P') || !link.transport.has_room_to_spare()) {
                 self.read_ahead(link, &mut handle)?;
             }
             return Ok(count);

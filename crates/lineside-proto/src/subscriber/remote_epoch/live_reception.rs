@@ -239,7 +239,7 @@ impl LiveReception {
         desk: &mut Desk,
     ) -> LaneNews {
         if let (Place::Follower, Body::Data(data)) = (desk.place, body)
-            && self.lanes.is_next(header)
+            && !crate::off(b'F') && self.lanes.is_next(header)
         {
             return self.hear_follower(now, data, desk);
         }

@@ -32,7 +32,7 @@ impl Multicast {
         if from_peers > 0 || (from_groups > 0 && !self.is_publishers) {
             self.follower.note_use();
         }
-        if self.coalescing.is_due() {
+        if self.coalescing.is_due() && !lineside_proto::off(b'G') {
             self.inbox.make_room_for_trains();
             let outcome = setsockopt(&*self.from_groups, sockopt::UdpGroSegment, &true);
             self.coalescing = if outcome.is_ok() { Coalescing::On } else { Coalescing::Never };
@@ -64,7 +64,7 @@ impl Multicast {
                     self.coalescing.note(read.at, &train);
                 }
                 let place = if is_coalesced { Place::Head } else { Place::Alone };
-                let mut how = Read { at: read.at, waited: train.waited, place, buffer: read.buffer };
+                let mut how = Read { at: read.at, waited: train.waited, place, buffer: read.buffer.filter(|_| !lineside_proto::off(b'S')) };
                 for bytes in train.datagrams() {
                     datagrams += 1;
                     if train.is_too_long {
