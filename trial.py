@@ -14,11 +14,6 @@ for f,rs in rows('c*.s'):
     for r in rs: by[r['publishers'],r['rate']//1000].append(f"{round(cpu(r))}/{g(r['p99_ms']) if r['p99_ms'] else g(r['delivered_percent'])+'%'}")
 print()
 for k,v in sorted(by.items()): print(*k,*v)
-for n in ('new','T'):
-    c=collections.Counter()
-    for l in open(f'/tmp/o/counters-{n}'):
-        if l.startswith('desk'): c.update({a:int(b) for a,b in re.findall(r'(packets_received|packets_missed|coalesced|naks_sent|overflow_drops)=(\d+)',l)})
-    print(n,*c.items(),[r['fabric_overflow'] for f,rs in rows(f'e{n}*.s') for r in rs])
 t=collections.defaultdict(list)
 for f,rs in rows('*.i'):
     for r in rs: t[r['rate']//1000,r['interface']].append(r.get('subscriber_ns') or 'x')
