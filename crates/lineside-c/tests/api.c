@@ -336,6 +336,7 @@ static void state_refuses_what_it_cannot_do(void) {
     bool is_live;
     OK(lineside_config_load(NULL, &config));
     OK(lineside_config_set(config, "state_bytes", "1KiB"));
+    OK(lineside_config_set(config, "close_linger", "1s"));
     OK(lineside_publisher_open(config, "box", &publisher));
     lineside_config_free(config);
     OK(lineside_declare_state(publisher, "state.north", &topic));
@@ -620,6 +621,7 @@ int main(void) {
     CHECK(lineside_config_load("/no/such/file", &config) == LINESIDE_BAD_SETTING && !config);
     OK(lineside_config_load(NULL, &config));
     CHECK(lineside_config_set(config, "windw", "1s") == LINESIDE_BAD_SETTING);
+    OK(lineside_config_set(config, "close_linger", "1s"));
     lineside_on_warning(note_loopback_warning, &warned);
     OK(lineside_subscriber_open(NULL, &subscriber));
     OK(lineside_publisher_open(config, "interlocking", &publisher));
