@@ -48,6 +48,17 @@ At 1.5 million the desk gave loss notices for 10.6 million messages in the two r
 The goals were set against profiles that left out the cost of waking, on a machine where that was small. Here a publisher's core is about 80% busy at any of these rates, with either system.
 Of Lineside's desk at 400,000 a second, while it still napped, a profile put 39% in the kernel's switch to it, and 24% in the library and the adapter.
 
+Lineside alone was also run on a machine with no other work, at the trial commit named below with nothing turned off. The card and the spine had a core each. There were three runs of 11 s, with 1 s to finish,
+and in one of them the host withheld much CPU.
+
+| Load | Runs in which all came | p99 in ms, or how much came |
+|---|---|---|
+| One publisher, no loss, 1.5 million a second | 2 | 172, 872, 93% |
+| … 2 million | 0 | 80%, 72%, 39% |
+| One publisher, 2,000 topics, 1% loss, a million | 2 | 10.5, 13.4, 20% |
+| … 1.25 million | 1 | 772, 61%, 35% |
+| Two publishers, 2,000 topics, 1% loss, 1.5 million | 0 | 63%, 40%, 27% |
+
 ## What each change gains by itself
 
 One desk, 50 topics, a million messages a second, a card and no loss. A trial build turns each change off by itself. The figures are the process's CPU for a message, with the load program's check, in seven runs of 3 s in shuffled order.
@@ -136,11 +147,23 @@ Unless a row says otherwise, offloads are off, and the load is 200,000 small mes
 `record` was the worst. It has a subscriber and a watcher with the same patterns, and a watcher received the plain topics that its pattern matched, only to pass them over. So `record` read every packet twice.
 A watcher now takes plain topics only from the members of feeds. The table is from before that. `record` and `sub --json` also write messages without serde, and `record` writes its file on a second thread.
 
+Afterwards, with a card and 240 B, in µs a message (medians of three runs):
+
+| Messages a second | Rust | C | Python | Java | Keyed state | Members | `sub --raw` | `record` |
+|---|---|---|---|---|---|---|---|---|
+| 200,000 | 0.76 | | | | | | 1.20 | 1.98 |
+| 500,000 | | 0.44 | 1.51 | 0.94 | 0.67 | 1.14 | | |
+| A million | 0.36 | | | | | | 0.67 | 2.66 |
+
+**`record` has not reached 0.7 of a Rust subscriber's rate.** It kept up with a million a second in all three runs, and with 1.5 million in one, where Rust did in all three. Its CPU, on two threads, is still several times Rust's. It was not profiled.
+
 ## Two LANs
 
 Four publishers sent one desk 423,000 messages a second on both LANs for 5 s, on eight quiet cores with offloads off. Before these changes and after, nothing was lost, the p99.9 was 1.3 to 2.5 ms,
 and the desk took 0.59 to 0.68 of a core, with the lab's checks (three runs each). On four cores at 17fcd608 the desk was 2.5 s behind at 0.74 of a core. There the publishers, which also do the switch's copying, had filled the other three.
 So the test bed may have caused the loss that was blamed on reading twice.
+
+With its faults, `workloads/two-lans/desk-a-fails.toml` now keeps every promise on six cores. In three runs nothing was lost, the desk took 0.54 to 0.62 of a core, and its p99.9 was 44 to 150 ms. The old code was not run on those cores.
 
 A second copy is about a fifth of the desk's work, and three quarters of that is the kernel's. Trains are the cure for that part, where a card makes them. **A duplicate is not nearly free without them.**
 Hashing only a datagram's ends would save 3%, and was rejected, since a datagram that differs in any byte must suppress nothing. Filtering one LAN in the kernel was rejected, since both must stay live.
