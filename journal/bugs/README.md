@@ -570,3 +570,4 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)
 - [With the wrong key, a watch calls itself complete, empty and fresh](wrong-key-passes-for-an-empty-bus.md)
 - [A desk with `peers` and the wrong key is told that there is no publisher](wrong-key-with-peers.md)
+- [A cut counts twice against the way back](a-cut-counts-twice-against-the-way-back.md)

@@ -58,6 +58,8 @@ struct Probe {
     heartbeats: u32,
     /// That those since the last backoff would all have been lost on a path with room.
     chance: f64,
+    /// The last of them went during an outage that has been counted already.
+    is_excused: bool,
 }
 
 #[derive(Debug, Default)]
@@ -119,12 +121,13 @@ impl WayBack {
 
     /// The path from the publisher loses this share, and the way back is allowed as much by nature.
     pub fn note_hello(&mut self, now: Instant, loss: f64) {
-        let first = Probe { began_at: now, spacing_before: self.spacing, heartbeats: 0, chance: 1.0 };
+        let first =
+            Probe { began_at: now, spacing_before: self.spacing, heartbeats: 0, chance: 1.0, is_excused: false };
         let loss = if self.queue > SHORTEST_QUEUE { 0.0 } else { loss };
         let in_flight = if self.base.is_some() { self.disorder * 2 } else { UNKNOWN_TRIP.max(self.disorder * 2) };
-        let again = |it: Probe| match now - it.began_at > in_flight {
+        let again = |it: Probe| match now - it.began_at > in_flight && !it.is_excused {
             true => Probe { chance: it.chance * loss.clamp(LEAST_LOSS, 0.5) * 2.0, ..it },
-            false => it,
+            false => Probe { is_excused: false, ..it },
         };
         (self.probe, self.probed_at) = (Some(self.probe.map_or(first, again)), now);
     }
@@ -165,6 +168,7 @@ impl WayBack {
         let unlikely = UNLIKELY[usize::from(self.is_rationed())];
         if let Some(probe) = self.probe.as_mut().filter(|it| it.chance < unlikely) {
             (probe.chance, self.spacing) = (1.0, (self.spacing * BACKOFF).max(LEAST_SPACING));
+            probe.is_excused = probe.heartbeats == 1;
         }
         self.space_by(self.spacing);
     }
@@ -244,6 +248,17 @@ mod tests {
         let mut line = Line::new(1000);
         assert!((ms(590)..=ms(600)).contains(&line.answer_after(ms(301))));
         assert!((0..3).any(|_| line.answer_after(ms(1)).is_zero()));
+    }
+
+    #[test]
+    fn the_last_hello_of_a_cut_does_not_count_against_the_path_again() {
+        let mut line = Line::new(1000);
+        for _ in 0..5 {
+            line.now += ms(100);
+            line.way_back.note_hello(line.now, 0.0);
+        }
+        line.beat();
+        assert_eq!(line.answer_after(ms(1)), LEAST_SPACING);
     }
 
     #[test]
