@@ -80,3 +80,14 @@ At half the rate the freezes are over the lab's limit of 250 ms. They were not t
 At the full rate, on a slightly earlier build, the cores are full: desks were seconds behind within 6 s, and one lost 29,963 messages (one run). Forty publishers then take 25 of the 32 cores, with the load program and the test network's copies.
 
 The switches for these trials, and the census, are at 67f38075.
+
+## The bus's own share of the gain
+
+9060f960 ran in turn with the bus of 17fcd608 in the same lab (777d28a0), for 20 s on fresh seeds, on 32 cores that ran nothing else. Nothing was lost in any run.
+
+| Worst desk's p99.9, ms | The bus of 17fcd608 | 9060f960 |
+|---|---|---|
+| A tenth of the rate | 4.5, 4.0, 5.3 | 4.6, 4.2, 5.6 |
+| A third | 345, 11, 53 | 10, 91, 6.7 |
+
+**At a tenth of the rate, all of the gain is the lab's.** The machine's CPU time fell by 4%. The two worst runs at a third were also those in which the cores waited longest for their host: 17 and 45 s in all, against 2 to 6.
