@@ -1,20 +1,20 @@
 //! The part of a recording or an archive that `replay` is asked for: between two times, and of some topics.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use lineside::{Event, Loss};
+use lineside::Event;
 use lineside_proto::topic;
+use lineside_recording::TopicFilter;
+use lineside_recording::archive::{self, Archive};
+use lineside_recording::recording::{Recorded, Recording};
 
-use crate::archive::{self, Archive};
-use crate::recording::{Recorded, Recording};
 use crate::wall_time::When;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const LOOK_AHEAD: Duration = Duration::from_secs(1);
-const MAX_STREAMS: usize = 1 << 18;
 
 /// What the operator has asked for.
 pub struct Wanted<'a> {
@@ -53,14 +53,6 @@ pub struct Lateness {
     /// The time of the first line after the end.
     first_after: Option<Duration>,
     was_behind: bool,
-}
-
-/// Leaves out the lines of other topics.
-#[derive(Default)]
-pub struct TopicFilter {
-    patterns: Vec<String>,
-    /// For each stream that has had a message, whether it has a topic of another name.
-    streams: HashMap<String, bool>,
 }
 
 impl Excerpt {
@@ -120,7 +112,7 @@ impl Excerpt {
             (_, Source::File(path, length_bytes)) => Recording::open(path, *length_bytes)?,
             (_, Source::Archive(reader)) => Recording::of_archive(reader.clone()),
         };
-        recording.filter = TopicFilter { patterns: self.patterns.clone(), ..TopicFilter::default() };
+        recording.filter = TopicFilter::new(self.patterns.clone());
         Ok(recording)
     }
 
@@ -171,35 +163,6 @@ impl Lateness {
 
     pub fn was_behind(&self) -> bool {
         self.was_behind || self.is_deaf || !self.behind.is_empty()
-    }
-}
-
-impl TopicFilter {
-    #[inline]
-    pub fn keeps(&mut self, recorded: Recorded<'_>) -> bool {
-        let wants = |name: &str| name == Loss::UNNAMED || self.patterns.iter().any(|it| topic::matches(it, name));
-        match recorded {
-            _ if self.patterns.is_empty() => true,
-            Recorded::State(line) => line.stream().is_none_or(|it| wants(&it.topic)),
-            Recorded::Event(Event::Message(it)) => {
-                let (is_wanted, has_room) = (wants(it.topic), self.streams.len() < MAX_STREAMS);
-                match self.streams.get_mut(it.stream) {
-                    Some(may_have) => *may_have |= it.stream != it.topic,
-                    None if has_room => _ = self.streams.insert(it.stream.to_owned(), it.stream != it.topic),
-                    None => {}
-                }
-                is_wanted
-            }
-            // A stream that has several topics, or has shown none, may have had a wanted one.
-            Recorded::Event(Event::Loss(it)) => {
-                it.topic.map_or_else(|| wants(it.stream) || self.streams.get(it.stream) != Some(&false), wants)
-            }
-            Recorded::Event(Event::Behind(it)) => wants(it.topic),
-            Recorded::Event(Event::Current(it)) => wants(it.topic),
-            Recorded::Event(Event::Retired(it)) => wants(it.topic),
-            Recorded::Event(Event::Disagreement(it)) => wants(it.topic),
-            Recorded::Event(_) => true,
-        }
     }
 }
 

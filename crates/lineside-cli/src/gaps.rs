@@ -5,8 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use lineside::{Epoch, Source};
 use lineside_proto::topic;
-
-use crate::state_output::{Cause, StateLine};
+use lineside_recording::state_output::{Cause, StateLine};
 
 /// A name that is used again after so many others were removed may pass for one that has missed changes.
 const MOST_REMOVED: usize = 1 << 18;

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result, bail};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use lineside_recording::event_output::NOTICES;
 use serde::Deserialize;
 
-use crate::event_output::NOTICES;
 use crate::role_options::Sign;
 
 /// JSON may take six characters for a byte, and a line has other fields.

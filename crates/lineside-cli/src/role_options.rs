@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, Role};
+use lineside_recording::lines::Line;
 
 use crate::commands::default_name;
-use crate::lines::Line;
 
 #[derive(clap::Args)]
 pub struct RoleOptions {

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
 
-use crate::state_output::{StateLine, harmless};
+use lineside_recording::state_output::{StateLine, harmless};
 
 /// The publishers of each topic.
 #[derive(Default)]

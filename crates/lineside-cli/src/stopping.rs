@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use lineside::{Subscriber, Watcher};
+use lineside_recording::state_output::Patterns;
 use signal_hook::consts::SIGHUP;
 
 use crate::interrupt::Interrupt;
-use crate::state_output::Patterns;
 
 /// How long a command that has been told to stop goes on, for what was published before that.
 pub const PATIENCE: Duration = Duration::from_secs(2);

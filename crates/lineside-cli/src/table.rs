@@ -3,7 +3,8 @@
 use std::fmt;
 use std::io::{self, Write};
 use std::net::SocketAddrV4;
-use std::time::Duration;
+
+pub use lineside_recording::span;
 
 /// A heading and rows. The first few columns hold names and are set left; the rest hold figures and are set right.
 pub struct Table {
@@ -53,17 +54,6 @@ pub fn short(figure: f64) -> String {
         }
         // An empty sum is minus zero.
         _ => format!("{:.0}", figure.abs()),
-    }
-}
-
-/// A time in its most natural unit.
-pub fn span(time: Duration) -> String {
-    match time.as_secs_f64() {
-        seconds if seconds < 1e-3 => format!("{:.0}µs", seconds * 1e6),
-        seconds if seconds < 1.0 => format!("{:.0}ms", seconds * 1e3),
-        seconds if seconds < 120.0 => format!("{seconds:.1}s"),
-        seconds if seconds < 7200.0 => format!("{:.0}min", seconds / 60.0),
-        seconds => format!("{:.0}h", seconds / 3600.0),
     }
 }
 

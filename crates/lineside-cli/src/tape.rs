@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lineside::Source;
+use lineside_recording::archive;
+use lineside_recording::recording::{self, Header, Recorded};
 
-use crate::archive;
-use crate::recording::{self, Header, Recorded};
 use crate::write_behind::WriteBehind;
 
 pub enum Tape {

@@ -9,8 +9,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use lineside::Config;
 use lineside_proto::DeskName;
+use lineside_recording::lines::Lines;
 
-use crate::lines::Lines;
 use crate::survey::{DeskState, Surveyor, tables};
 use crate::table::{json_lines, show};
 

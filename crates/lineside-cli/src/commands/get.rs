@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use lineside::{Config, Entry, Status, Update, Watcher};
+use lineside_recording::state_output::{Value, harmless, write_entry};
 use serde::Serialize;
 
-use crate::state_output::{Value, harmless, write_entry};
 use crate::vigil::ensure_none_left_out;
 
 #[derive(clap::Args)]

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_MESSAGE_BYTES, Publisher, TopicId};
 use lineside_proto::topic;
+use lineside_recording::lines::{Line, Lines};
 
 use crate::closing::{close_after, close_expecting};
 use crate::input::Input;
 use crate::interrupt::Interrupt;
 use crate::json_input::{self, Item};
-use crate::lines::{Line, Lines};
 use crate::role_options::{RoleOptions, Sign};
 use crate::table::show;
 

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_KEY_BYTES, MAX_MESSAGE_BYTES, Publisher, TopicId};
+use lineside_recording::lines::Lines;
 
 use super::publish::default_name;
 use crate::closing::close_after;
 use crate::input::Input;
 use crate::interrupt::Interrupt;
-use crate::lines::Lines;
 use crate::role_options::RoleOptions;
 
 #[derive(clap::Args)]

@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use lineside::{Config, Event};
+use lineside_recording::event_output::Format;
+use lineside_recording::picture::Picture;
+use lineside_recording::recording::{Cue, End, Hole, Recorded, Recording};
+use lineside_restaging::{Bus, Restaging};
 
 use crate::closing::close_after;
-use crate::event_output::Format;
 use crate::excerpt::{Excerpt, Lateness, Wanted, show};
 use crate::interrupt::Interrupt;
-use crate::picture::Picture;
-use crate::recording::{Cue, End, Hole, Recorded, Recording};
-use crate::restaging::{Bus, Restaging};
 use crate::shared_topics::{Disputes, Keepers};
 use crate::stopping::STOPPED_BEHIND;
 use crate::wall_time::When;
@@ -78,6 +78,10 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     if let Some(time) = excerpt.wall_time(from) {
         crate::say(format_args!("# playing from {}", show(time)));
     }
+    let sleep = |time| {
+        interrupt.sleep(time);
+        !interrupt.is_requested()
+    };
     let mut output = match arguments.onto {
         Some(bus) => {
             ensure!(
@@ -86,7 +90,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             );
             // Its publishers have whatever topics were recorded.
             let config = Config { bus, scope: Vec::new(), history_dir: None, ..config };
-            Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &interrupt)?, until, open)?))
+            Output::Onto(Box::new(Restaging::prepare(&config, Bus::new(config.clone(), &sleep)?, until, open)?))
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),
     };

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Answer, Caller, Config, MAX_REQUEST_BYTES};
+use lineside_recording::state_output::{Value, harmless};
 use serde::Serialize;
 
 use super::EXIT_LOSS;
 use crate::say;
-use crate::state_output::{Value, harmless};
 
 const EXIT_NOT_DELIVERED: u8 = 4;
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use lineside::{Config, Deafness, DurableSubscriber, Event, Start};
+use lineside_recording::event_output::Format;
+use lineside_recording::recording::Recorded;
 
-use crate::event_output::Format;
 use crate::interrupt::Interrupt;
-use crate::recording::Recorded;
 use crate::stopping::{Reader, STOPPED_BEHIND, Stopping};
 use crate::vigil::{CUT_OFF, Vigil, report_left_out};
 use crate::wall_time::When;

@@ -7,13 +7,13 @@ use std::process::{Child, Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, Request, Server};
+use lineside_recording::state_output::harmless;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::publish::default_name;
 use super::request::read_whole;
 use crate::interrupt::Interrupt;
 use crate::say;
-use crate::state_output::harmless;
 
 #[derive(clap::Args)]
 #[command(

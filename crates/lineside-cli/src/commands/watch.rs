@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lineside::{Config, LiveMap, Update, Watcher};
+use lineside_recording::state_output::{Patterns, StateLine};
 
 use crate::gaps::Gaps;
 use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
-use crate::state_output::{Patterns, StateLine};
 use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
 use crate::vigil::{CUT_OFF, Vigil, report_left_out};
 

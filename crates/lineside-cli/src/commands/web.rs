@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use lineside::{Config, Event};
+use lineside_recording::event_output::Json;
 use lineside_web::{Desk, Hub, Origins, Selection};
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::event_output::Json;
 use crate::interrupt::Interrupt;
 use crate::table::show;
 

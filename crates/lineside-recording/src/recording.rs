@@ -1,0 +1,375 @@
+//! The file that `record` writes and `replay` reads: JSON lines, so that `jq` and `grep` can read it too.
+//!
+//! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
+//! `watch --json` does, with `at_us`, the microseconds from the start to its delivery. The last is the event `end`,
+//! which says whether the recorder was `behind`. A file without one was cut short. The event `member` says that an epoch
+//! which an earlier line has named is a member of a feed.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use lineside_proto::{
+    Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Retired, Seq, Source,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::TopicFilter;
+use crate::archive;
+use crate::event_output::Json;
+use crate::lines::Lines;
+use crate::message_json;
+use crate::state_output::{self, StateLine};
+
+pub const FORMAT: &str = "lineside-recording-1";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Header {
+    pub format: String,
+    pub bus: String,
+    pub patterns: Vec<String>,
+    /// On the wall clock, in RFC 3339.
+    pub started: String,
+}
+
+/// What one line holds.
+#[derive(Clone, Copy)]
+pub enum Recorded<'a> {
+    Event(Event<'a>),
+    State(&'a StateLine),
+}
+
+impl<'a> Recorded<'a> {
+    /// Whether it says that something was, or may have been, missed for good.
+    pub fn is_loss(self) -> bool {
+        matches!(
+            self,
+            Self::Event(Event::Loss(_) | Event::OtherFormat(_))
+                | Self::State(StateLine::OutOfDate { cause: state_output::Cause::Loss, .. })
+        )
+    }
+
+    /// The life that it is of, if it is a change of state, a message or the end of a topic, or tells of a life's coming or going.
+    pub fn source(self) -> Option<Source<'a>> {
+        match self {
+            Self::Event(Event::Message(message)) => Some(message.source),
+            Self::Event(Event::Loss(loss)) => Some(loss.source),
+            Self::Event(Event::Retired(retired)) => Some(retired.source),
+            Self::Event(
+                Event::NewEpoch(it) | Event::Closed(it) | Event::Silent(it) | Event::Back(it) | Event::NameConflict(it),
+            ) => Some(it),
+            Self::Event(_) => None,
+            Self::State(line) => {
+                line.stream().and_then(|it| Some(Source { publisher: &it.publisher, epoch: it.epoch().ok()? }))
+            }
+        }
+    }
+}
+
+/// Where a line is in its recording. Many may have one time.
+#[derive(Clone, Copy, Default)]
+pub struct Cue {
+    pub at: Duration,
+    pub line: u64,
+    /// Present if the line is the [notice](Hole::notice) of one.
+    pub hole: Option<Hole>,
+}
+
+/// A time of which an archive has nothing: its recorder was not running, or that part is damaged or has been deleted.
+#[derive(Clone, Copy)]
+pub struct Hole {
+    pub from: SystemTime,
+    pub until: SystemTime,
+}
+
+impl Hole {
+    /// What stands for it among the lines.
+    pub fn notice() -> Recorded<'static> {
+        let source = Source { publisher: "archive", epoch: Epoch(0) };
+        Recorded::Event(Event::Loss(Loss::new(source, Loss::UNNAMED, Seq(1), None, Cause::Expired)))
+    }
+}
+
+pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::Result<()> {
+    #[derive(Serialize)]
+    struct Timed<T> {
+        at_us: u128,
+        #[serde(flatten)]
+        what: T,
+    }
+    let at_us = at.as_micros();
+    match recorded {
+        Recorded::Event(Event::Message(it)) => message_json::write(out, Some(at_us as u64), &it)?,
+        Recorded::Event(event) => serde_json::to_writer(&mut *out, &Timed { at_us, what: Json::of(event) })?,
+        Recorded::State(what) => serde_json::to_writer(&mut *out, &Timed { at_us, what })?,
+    }
+    out.write_all(b"\n")
+}
+
+pub fn write_member(out: &mut impl Write, at: Duration, Source { publisher, epoch }: Source<'_>) -> io::Result<()> {
+    let publisher = serde_json::to_string(publisher)?;
+    writeln!(out, r#"{{"at_us":{},"event":"member","publisher":{publisher},"epoch":"{epoch}"}}"#, at.as_micros())
+}
+
+pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_off: bool) -> io::Result<()> {
+    let cut = if was_cut_off { r#","cut_off":true"# } else { "" };
+    writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
+}
+
+/// How a recording ends, and when.
+pub enum End {
+    /// Or the reader stopped before it.
+    Whole(Duration),
+    Behind(Duration),
+    /// The recorder's host was off the network while it heard no publisher.
+    CutOff(Duration),
+    /// A replay onto a bus goes no further than this.
+    Hole(Duration, Hole),
+    CutShort,
+}
+
+impl End {
+    pub fn at(&self) -> Option<Duration> {
+        match *self {
+            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) | Self::Hole(at, _) => Some(at),
+            Self::CutShort => None,
+        }
+    }
+
+    pub fn moved_to(mut self, time: Duration) -> Self {
+        if let Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) = &mut self {
+            *at = time;
+        }
+        self
+    }
+}
+
+/// A recording, open at its next event.
+pub struct Recording {
+    pub header: Header,
+    /// The members of feeds among the lines that have been read, each with its first epoch.
+    pub members: BTreeMap<String, Epoch>,
+    pub filter: TopicFilter,
+    input: Input,
+}
+
+enum Input {
+    Lines(Lines<BufReader<Box<dyn Read>>>),
+    Archive(archive::Reader),
+}
+
+/// What a line has turned out to be.
+pub enum Parsed<T> {
+    /// An event or an update, and what its visitor said.
+    Visited(T),
+    Member(String, Epoch),
+    End(End),
+}
+
+impl Recording {
+    /// Only so many bytes are read, since the file may still be growing.
+    pub fn open(path: &Path, length_bytes: u64) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        let recording =
+            Self::read(file.take(length_bytes)).with_context(|| format!("cannot read {}", path.display()))?;
+        recording.with_context(|| format!("{} was not written by `lineside record`", path.display()))
+    }
+
+    /// Returns `None` unless it begins as a recording does.
+    pub fn read(input: impl Read + 'static) -> Result<Option<Self>> {
+        let mut lines = Lines::new(BufReader::new(Box::new(input) as Box<dyn Read>), usize::MAX);
+        while let Some(line) = lines.next()? {
+            if !lineside_seal::is_blank(line.bytes) {
+                let header = serde_json::from_slice::<Header>(line.bytes).ok();
+                return Ok(header
+                    .filter(|it| it.format == FORMAT)
+                    .map(|header| Self::new(header, Input::Lines(lines))));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn of_archive(reader: archive::Reader) -> Self {
+        Self::new(reader.header().clone(), Input::Archive(reader))
+    }
+
+    fn new(header: Header, input: Input) -> Self {
+        Self { header, members: BTreeMap::new(), filter: TopicFilter::default(), input }
+    }
+
+    /// Hands over each event and update, for as long as `visit` returns true.
+    pub fn each(&mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
+        let Self { members, filter, input, .. } = self;
+        let mut visit =
+            |cue, recorded: Recorded<'_>| if filter.keeps(recorded) { visit(cue, recorded) } else { Ok(true) };
+        let (lines, mut payload) = match input {
+            Input::Lines(lines) => (lines, Vec::new()),
+            Input::Archive(reader) => return reader.each(members, visit),
+        };
+        while let Some(text) = lines.next()? {
+            let cue = |at| Cue { at, line: text.number, hole: None };
+            let parsed = match parse(text.bytes, &mut payload, |at, recorded| (at, visit(cue(at), recorded))) {
+                Err(_) if lineside_seal::is_blank(text.bytes) => continue,
+                // A part of a last line is what a recorder leaves when it is killed.
+                Err(_) if !text.has_newline && serde_json::from_slice::<Line<'_>>(text.bytes).is_err() => break,
+                parsed => parsed.with_context(|| format!("line {} of the recording is damaged", text.number))?,
+            };
+            match parsed {
+                Parsed::Visited((at, goes_on)) => {
+                    if !goes_on? {
+                        return Ok(End::Whole(at));
+                    }
+                }
+                Parsed::Member(name, epoch) => _ = members.entry(name).or_insert(epoch),
+                Parsed::End(end) => {
+                    // What happened between two recordings is in neither, so they cannot be played as one.
+                    while let Some(more) = lines.next()? {
+                        ensure!(
+                            lineside_seal::is_blank(more.bytes),
+                            "line {} follows the end of the recording; play each recording by itself",
+                            more.number
+                        );
+                    }
+                    return Ok(end);
+                }
+            }
+        }
+        Ok(End::CutShort)
+    }
+}
+
+/// `payload` is room for a message's bytes.
+pub fn parse<T>(
+    text: &[u8],
+    payload: &mut Vec<u8>,
+    visit: impl FnOnce(Duration, Recorded<'_>) -> T,
+) -> Result<Parsed<T>> {
+    let line = serde_json::from_slice::<Line<'_>>(text)?;
+    let at = Duration::from_micros(line.at_us);
+    Ok(match line.event {
+        "end" if line.cut_off => Parsed::End(End::CutOff(at)),
+        "end" if line.behind => Parsed::End(End::Behind(at)),
+        "end" => Parsed::End(End::Whole(at)),
+        "member" => Parsed::Member(line.publisher.to_string(), line.epoch()?),
+        _ => Parsed::Visited(line.visit(text, payload, |recorded| visit(at, recorded))?),
+    })
+}
+
+#[derive(Deserialize)]
+struct Line<'a> {
+    at_us: u64,
+    event: &'a str,
+    #[serde(default, borrow)]
+    publisher: Cow<'a, str>,
+    #[serde(default)]
+    epoch: &'a str,
+    #[serde(default, borrow)]
+    topic: Cow<'a, str>,
+    #[serde(default, borrow)]
+    stream: Cow<'a, str>,
+    #[serde(default, borrow)]
+    payload: Cow<'a, str>,
+    payload_base64: Option<&'a str>,
+    #[serde(default, borrow)]
+    interface: Cow<'a, str>,
+    #[serde(default)]
+    host: &'a str,
+    #[serde(default, alias = "first")]
+    seq: Option<u64>,
+    #[serde(default, alias = "lag_us", alias = "length_us")]
+    age_us: u64,
+    last: Option<u64>,
+    cause: Option<&'a str>,
+    #[serde(default)]
+    behind: bool,
+    #[serde(default)]
+    cut_off: bool,
+}
+
+impl Line<'_> {
+    fn visit<T>(&self, text: &[u8], payload: &mut Vec<u8>, visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> {
+        Ok(if StateLine::EVENTS.contains(&self.event) {
+            visit(Recorded::State(&serde_json::from_slice(text)?))
+        } else {
+            visit(Recorded::Event(self.event(payload)?))
+        })
+    }
+
+    fn epoch(&self) -> Result<Epoch> {
+        Ok(Epoch(u64::from_str_radix(self.epoch, 16)?))
+    }
+
+    fn event<'a>(&'a self, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
+        let age = Duration::from_micros(self.age_us);
+        Ok(match (self.event, self.cause) {
+            ("behind", _) => Event::Behind(Behind::new(&self.topic, age)),
+            ("current", _) => Event::Current(Current::new(&self.topic)),
+            ("deaf", Some("other_key")) => Event::Deaf(Deafness::OtherKey),
+            ("deaf", _) => Event::Deaf(Deafness::NoPublisher),
+            ("blackout", _) => Event::Blackout(age),
+            ("hearing", _) => Event::Hearing,
+            _ => self.event_of_publisher(age, decoded)?,
+        })
+    }
+
+    fn event_of_publisher<'a>(&'a self, age: Duration, decoded: &'a mut Vec<u8>) -> Result<Event<'a>> {
+        let source = Source { publisher: &self.publisher, epoch: self.epoch()? };
+        let (stream, seq) = (&*self.stream, Seq(self.seq.unwrap_or(0)));
+        ensure!(seq.0 > 0 || !matches!(self.event, "message" | "loss"), "it has no message number");
+        let path = lineside_proto::Path { source, interface: &self.interface };
+        let loss = |cause| {
+            let mut loss = Loss::new(source, stream, seq, self.last.map(Seq), cause);
+            loss.topic = Some(&*self.topic).filter(|topic| !topic.is_empty());
+            Event::Loss(loss)
+        };
+        Ok(match (self.event, self.cause) {
+            ("message", _) => {
+                decoded.clear();
+                match self.payload_base64 {
+                    Some(text) => BASE64_STANDARD.decode_vec(text, decoded)?,
+                    None => decoded.extend(self.payload.as_bytes()),
+                }
+                let mut message = Message::new(source, &self.topic, stream, seq, decoded);
+                message.age = age;
+                Event::Message(message)
+            }
+            ("loss", Some("expired")) => loss(Cause::Expired),
+            ("loss", Some("publisher_gone")) => loss(Cause::PublisherGone),
+            ("loss", Some("overtaken")) => loss(Cause::Overtaken),
+            ("loss", Some("no_member")) => loss(Cause::NoMember),
+            ("loss", Some("refused")) => loss(Cause::Refused),
+            ("loss", Some("too_old")) => loss(Cause::TooOld),
+            ("loss", Some("unsubscribed")) => loss(Cause::Unsubscribed),
+            ("loss", Some("overdue")) => loss(Cause::Overdue),
+            ("loss", Some("overloaded")) => loss(Cause::Overloaded),
+            ("refused", _) => Event::Refused(lineside_proto::Offence::new(source, self.host, &self.topic)),
+            ("spare_lost", _) => Event::SpareLost(source),
+            ("spare_back", _) => Event::SpareBack(source),
+            ("disagreement", _) => Event::Disagreement(Disagreement::new(source, &self.topic, seq)),
+            ("retired", _) => {
+                let mut retired = Retired::new(source, &self.topic);
+                retired.seq = seq;
+                Event::Retired(retired)
+            }
+            ("new_epoch", _) => Event::NewEpoch(source),
+            ("silent", _) => Event::Silent(source),
+            ("back", _) => Event::Back(source),
+            ("closed", _) => Event::Closed(source),
+            ("name_conflict", _) => Event::NameConflict(source),
+            ("other_format", _) => Event::OtherFormat(source),
+            ("unicast", _) => Event::Unicast(source),
+            ("over_budget", _) => Event::OverBudget(source),
+            ("multicast", _) => Event::Multicast(source),
+            ("path_down", Some("inbound")) => Event::PathDown(path, PathFault::Inbound),
+            ("path_down", Some("outbound")) => Event::PathDown(path, PathFault::Outbound),
+            ("path_down", Some("lag")) => Event::PathDown(path, PathFault::Lag),
+            ("path_up", _) => Event::PathUp(path),
+            (unknown, _) => bail!("unknown event `{unknown}`"),
+        })
+    }
+}
