@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use ipnet::Ipv4Net;
 use lineside_proto::{Destination, Group};
 
 /// The organisation-local scope, 239.192.0.0/14 (RFC 2365, section 6.2).
@@ -53,6 +54,12 @@ impl Addresses {
     pub fn socket_address(&self, group: Group) -> SocketAddrV4 {
         SocketAddrV4::new(self.address(group), self.port)
     }
+}
+
+/// Parses a network such as `10.1.0.0/24`, or a single address.
+pub(crate) fn network(text: &str) -> Result<Ipv4Net, String> {
+    let net = text.parse().or_else(|_| text.parse::<Ipv4Addr>().map(Ipv4Net::from));
+    net.map_err(|_| format!("`{text}` is neither an IPv4 address nor a network such as 10.1.0.0/24"))
 }
 
 #[cfg(test)]

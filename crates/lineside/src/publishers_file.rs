@@ -1,16 +1,15 @@
 //! The file that says who may publish what: its format, and following it as it changes.
 
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ipnet::Ipv4Net;
 use lineside_proto::{Grant, Instant, Rights, Subscriber};
 use lineside_seal::without_keys;
 use serde::Deserialize;
 use toml::Spanned;
 
-use crate::config::at_line;
+use crate::addresses::network;
+use crate::config::text_file::{at_line, read_toml};
 use crate::link::TEND_INTERVAL;
 use crate::rereader::Rereader;
 use crate::{Error, Result, log};
@@ -124,7 +123,7 @@ fn read(path: &Path) -> Reading {
     if !path.metadata().map_err(|error| error.to_string())?.is_file() {
         return Err("it is not a regular file".to_owned());
     }
-    let text = crate::config::text_file::read_toml(path)?;
+    let text = read_toml(path)?;
     let rights = parse(&text).map_err(|problem| without_keys(&problem))?;
     Ok((text, Arc::new(rights)))
 }
@@ -148,13 +147,10 @@ fn parse(text: &str) -> Result<Rights, String> {
     Ok(rights)
 }
 
-pub(crate) fn network(text: &str) -> Result<Ipv4Net, String> {
-    let net = text.parse().or_else(|_| text.parse::<Ipv4Addr>().map(Ipv4Net::from));
-    net.map_err(|_| format!("`{text}` is neither an IPv4 address nor a network such as 10.1.0.0/24"))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
 
     const HOST: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);

@@ -9,6 +9,11 @@ pub(crate) fn read_toml(path: &Path) -> Result<String, String> {
     clean(&std::fs::read(path).map_err(|error| error.to_string())?)
 }
 
+/// Says where in a file a problem lies. The line is not quoted, since the file may be one of secrets, named by mistake.
+pub(crate) fn at_line(text: &str, offset: usize, problem: &str) -> String {
+    format!("line {}: {problem}", text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1)
+}
+
 fn clean(bytes: &[u8]) -> Result<String, String> {
     let mut lines = Vec::new();
     for (line, number) in bytes.split(|&byte| byte == b'\n').zip(1..) {
