@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use lineside::Receipt;
 
-use crate::commands::EXIT_LOSS;
+/// The exit code of a command that lost messages, or may have.
+pub const EXIT_LOSS: u8 = 3;
 
 /// Tells of a failure at once, and then closes. If that turns out to take a while, it says why.
 pub fn close_after(outcome: Result<ExitCode>, close: impl FnOnce() -> lineside::Result<Receipt>) -> Result<ExitCode> {

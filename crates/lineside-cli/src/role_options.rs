@@ -8,8 +8,6 @@ use anyhow::{Context, Result, ensure};
 use lineside::{Config, Publisher, Role};
 use lineside_recording::lines::Line;
 
-use crate::commands::default_name;
-
 #[derive(clap::Args)]
 pub struct RoleOptions {
     /// Be this member of the feed --name. Each line of input then begins with its number and a space. An empty line says
@@ -114,4 +112,12 @@ impl RoleOptions {
 
 fn parse(number: &[u8]) -> Option<u64> {
     str::from_utf8(number).ok()?.parse().ok()
+}
+
+/// The host's name and the process id, for a publisher that has no --name.
+pub fn default_name() -> Result<String> {
+    let host = nix::unistd::gethostname().context("cannot read the host's name; give --name")?;
+    let plain = |c: &char| c.is_ascii_alphanumeric() || *c == '-';
+    let host: String = host.to_string_lossy().chars().take_while(plain).take(32).collect();
+    Ok(format!("{host}-{}", std::process::id()))
 }

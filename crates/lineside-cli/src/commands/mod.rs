@@ -22,10 +22,8 @@ mod web;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-pub use self::publish::default_name;
 use crate::bus_options::BusOptions;
-
-pub const EXIT_LOSS: u8 = 3;
+use crate::closing::EXIT_LOSS;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -14,7 +14,7 @@ use crate::closing::{close_after, close_expecting};
 use crate::input::Input;
 use crate::interrupt::Interrupt;
 use crate::json_input::{self, Item};
-use crate::role_options::{RoleOptions, Sign};
+use crate::role_options::{RoleOptions, Sign, default_name};
 use crate::table::show;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
@@ -267,13 +267,6 @@ impl Feed<'_> {
         self.sent += 1;
         Ok(())
     }
-}
-
-pub fn default_name() -> Result<String> {
-    let host = nix::unistd::gethostname().context("cannot read the host's name; give --name")?;
-    let plain = |c: &char| c.is_ascii_alphanumeric() || *c == '-';
-    let host: String = host.to_string_lossy().chars().take_while(plain).take(32).collect();
-    Ok(format!("{host}-{}", std::process::id()))
 }
 
 fn interval_of_rate(text: &str) -> Result<Duration, &'static str> {

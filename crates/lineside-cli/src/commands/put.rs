@@ -12,11 +12,10 @@ use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_KEY_BYTES, MAX_MESSAGE_BYTES, Publisher, TopicId};
 use lineside_recording::lines::Lines;
 
-use super::publish::default_name;
 use crate::closing::close_after;
 use crate::input::Input;
 use crate::interrupt::Interrupt;
-use crate::role_options::RoleOptions;
+use crate::role_options::{RoleOptions, default_name};
 
 #[derive(clap::Args)]
 #[command(

@@ -10,9 +10,9 @@ use lineside::{Config, Publisher, Request, Server};
 use lineside_recording::state_output::harmless;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::publish::default_name;
 use super::request::read_whole;
 use crate::interrupt::Interrupt;
+use crate::role_options::default_name;
 use crate::say;
 
 #[derive(clap::Args)]

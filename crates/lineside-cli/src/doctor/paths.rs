@@ -7,7 +7,7 @@ use lineside::observer::{ListenerState, Observer, Sighting};
 use lineside_proto::lans::LABEL_BYTES;
 
 use super::{Check, Finding, lans, largest_packet, some_of};
-use crate::survey::leaves_desks_out;
+use crate::desk_counts::leaves_desks_out;
 use crate::table::desk_label;
 
 /// A desk that has stopped reporting says nothing about the present.

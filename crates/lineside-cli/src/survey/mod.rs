@@ -18,14 +18,12 @@ use serde::Serialize;
 
 pub use self::desk::{Desk, DeskState};
 use crate::bus_options::ensure_peers_answered;
+use crate::desk_counts::{leaves_desks_out, silent_desks};
 use crate::doctor::lans::Lan;
 use crate::doctor::{Finding, Verdict, neighbours, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
 const ACQUAINTANCE: Duration = Duration::from_millis(300);
-
-/// A publisher no longer counts a desk that has not reported for this long, though it still names it.
-const COUNTED_FOR: Duration = Duration::from_millis(3500);
 
 /// With that, time enough to find a publisher at any port of the `peers`.
 const FOUND_WITHIN: Duration = Duration::from_millis(700);
@@ -293,15 +291,6 @@ const MESSAGES_TO_SHOW_LOSS: u64 = 32;
 
 fn is_live(sighting: &Sighting) -> bool {
     !sighting.is_silent && !sighting.is_closed
-}
-
-fn silent_desks(sighting: &Sighting) -> usize {
-    sighting.worst_listeners.iter().filter(|it| it.unexplained_quiet() >= COUNTED_FOR).count()
-}
-
-/// A status names only as many as fit in a datagram.
-pub fn leaves_desks_out(sighting: &Sighting) -> bool {
-    sighting.figures.is_some_and(|it| it.listeners as usize > sighting.worst_listeners.len() - silent_desks(sighting))
 }
 
 impl Publisher {
