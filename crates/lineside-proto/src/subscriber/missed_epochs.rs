@@ -59,15 +59,17 @@ impl Subscriber {
         if let Some(life) = beat.sighting.filter(|life| is_new && may_seek(*life.address.ip())) {
             let epoch = Epoch(life.epoch.0);
             let is_known = self.knows_of(epoch);
+            let may_be_wanted =
+                || Scope::from_wire(beat.sighting_scope).overlaps_any(self.desk.subscriptions.patterns());
             // A publisher that wakes from a pause reads old heartbeats, and cannot tell those of a stranger from new ones.
             if !is_found(epoch, &self.slots, &self.feeds, (&self.forgotten, &self.desk.merger))
                 && (life.has_answered || !is_known)
-                && (self.peers.is_short(*life.address.ip())
-                    || Scope::from_wire(beat.sighting_scope).overlaps_any(self.desk.subscriptions.patterns()))
+                && (self.peers.is_short(*life.address.ip()) || may_be_wanted())
             {
-                // One that may have died before we began is looked for, but is owed no notice yet.
+                // One that may have died before we began is looked for, but is owed no notice yet. Nor is one of no concern.
                 let due_by = beat.uptime.saturating_sub(life.unheard_for) + HEARTBEAT_INTERVAL * 2;
-                let has_answered = life.has_answered && due_by >= feed.contact.uptime_at(self.desk.started_at);
+                let has_answered =
+                    life.has_answered && due_by >= feed.contact.uptime_at(self.desk.started_at) && may_be_wanted();
                 let life = wire::Sighting { has_answered, ..life };
                 self.hearsay.hear_of(now, (life, is_known), beat.window, self.desk.counters.publishers as usize);
             }

@@ -607,3 +607,27 @@ fn a_topic_whose_source_has_gone_stays_behind_after_a_close_until_there_is_a_suc
     bus.run(ms(1000));
     assert!(!bus.screen(desk).is_behind("a"));
 }
+
+/// The notices of the earlier subscription make the topic behind, and the new one is too young to be.
+#[test]
+fn a_topic_that_is_taken_up_again_is_not_called_current_while_its_publisher_is_silent() {
+    let (mut bus, feed, desk) = pair_by_name();
+    bus.set_away(desk, true);
+    bus.net.cut(desk);
+    bus.publish(feed, "a", 1);
+    bus.run(ms(11_000));
+    bus.net.heal();
+    bus.run(ms(500));
+    bus.pause(feed);
+    bus.run(ms(2000));
+    bus.unsubscribe(desk, lineside_proto::SubscriptionId(1));
+    bus.subscribe(desk, "a", NOW);
+    bus.slow_down(desk, ms(1));
+    bus.set_away(desk, false);
+    bus.run(ms(1000));
+    assert!(!bus.screen(desk).signs.contains(&current("a")), "{:?}", bus.screen(desk).signs);
+    assert!(bus.screen(desk).is_behind("a"));
+    bus.resume(feed);
+    bus.run(ms(200));
+    assert!(!bus.screen(desk).is_behind("a"));
+}

@@ -1,6 +1,6 @@
 //! A publisher that can have no wanted topic casts no doubt when it falls silent or dies.
 
-use lineside_proto::Error;
+use lineside_proto::{Error, Event};
 
 use crate::harness::{Bus, NOW, Node, ms, unnamed};
 use crate::rights::set_list;
@@ -170,4 +170,23 @@ fn the_silence_of_a_host_of_no_concern_adds_no_lag_unless_nobody_is_heard() {
     assert!(lag_after(&mut bus) < ms(100));
     bus.net.cut(desk);
     assert!(lag_after(&mut bus) > ms(1000), "a wanted publisher may have begun during the cut");
+}
+
+#[test]
+fn topics_that_were_retired_and_forgotten_bring_a_notice_only_within_the_scope() {
+    for (pattern, is_wanted) in [("signal.>", false), ("command.>", true)] {
+        let (mut bus, [_, commands], _) = scoped();
+        let (publisher, now) = bus.publisher(commands);
+        let topic = publisher.declare(now, "command.south").unwrap();
+        publisher.retire(now, topic).unwrap();
+        bus.run(ms(25_000));
+        bus.close(commands);
+        let desk = bus.start_subscriber("other");
+        bus.set_away(desk, true);
+        bus.subscribe(desk, pattern, ms(60_000));
+        bus.run(ms(2000));
+        let (subscriber, now) = bus.subscriber(desk);
+        let is_notice = |it: &Event<'_>| matches!(it, Event::Loss(loss) if loss.stream == ">");
+        assert_eq!(subscriber.events(now).filter(is_notice).count(), usize::from(is_wanted), "{pattern}");
+    }
 }

@@ -181,3 +181,30 @@ fn a_notice_that_is_still_unread_serves_a_rewind_too() {
     bus.run(ms(5000));
     assert_eq!(bus.account(desk, old, ">"), [unnamed(old)]);
 }
+
+#[test]
+fn dropping_another_topic_does_not_widen_the_notice_for_a_rewind_into_a_closed_epoch() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("b"));
+    let other = bus.subscribe(desk, "c", NOW);
+    ["a", "b", "c"].into_iter().for_each(|topic| bus.publish(feed, topic, 3));
+    bus.run(ms(2000));
+    bus.publish(feed, "a", 2);
+    bus.close(feed);
+    bus.run(ms(500));
+    bus.subscribe(desk, "a", ms(1000));
+    bus.unsubscribe(desk, other);
+    bus.run(ms(500));
+    assert_eq!(bus.account(desk, feed, "a"), [Gone(feed, 4..=5)]);
+}
+
+#[test]
+fn a_rewind_that_reaches_no_end_casts_no_doubt_though_an_earlier_one_did() {
+    let (mut bus, desk, _) = just_after_a_restart(false);
+    bus.subscribe(desk, "b", MINUTE);
+    bus.run(ms(5000));
+    let told = bus.screen(desk).signs.len();
+    bus.subscribe(desk, "c", ms(100));
+    bus.run(ms(1000));
+    assert_eq!(bus.screen(desk).signs[told..], []);
+}

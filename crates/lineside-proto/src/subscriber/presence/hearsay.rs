@@ -210,8 +210,10 @@ impl EndsRead {
 
     /// Whether an end that has yet to be read may lie between these uptimes.
     pub fn has_unread_between(&self, from: Duration, until: Duration) -> bool {
-        let has_unread = self.rewound_to.is_some() || (self.is_behind() && self.first_gone_by <= until);
-        has_unread && self.last_gone_by.is_some_and(|it| from <= it)
+        let reaches_an_end = |uptime| self.last_gone_by.is_some_and(|it| uptime <= it);
+        let has_unread =
+            self.rewound_to.is_some_and(reaches_an_end) || (self.is_behind() && self.first_gone_by <= until);
+        has_unread && reaches_an_end(from)
     }
 
     pub fn is_unread(&self, last: LastEnd<'_>) -> bool {

@@ -243,6 +243,7 @@ impl RemoteEpoch {
     pub(super) fn handle_catalog(&mut self, now: Instant, page: &Catalog<'_>, desk: &mut Desk) {
         desk.merger.member_mut(self.streams.slot).into_iter().for_each(|it| it.note_forgotten(page.forgotten_number.0));
         let known = self.directory().topic_count();
+        self.streams.is_of_no_concern = self.is_of_no_concern();
         let (subscriptions, topic_room, mut sink) = desk.for_names();
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         if self.contact.token().is_none() {

@@ -141,7 +141,11 @@ impl RemoteEpoch {
 
     /// A subscription with this pattern has ended.
     pub fn unsubscribe(&mut self, pattern: &str, ended: Ended, desk: &mut Desk) {
-        self.forgo_rewinds(desk);
+        if self.life.forgoes_at.is_some() && self.is_over() {
+            let closed_at = self.life.closed_at.unwrap_or(Duration::MAX);
+            self.streams.forgo_rewinds_of(pattern, closed_at, &mut desk.sink());
+            self.life.forgoes_at.take_if(|_| !self.streams.all().iter().any(|it| it.rewinds_to(closed_at)));
+        }
         let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
         let sent_until = (!self.is_over()).then(|| self.life.closed_at.unwrap_or(Duration::MAX));
         let (subscriptions, _, mut sink) = desk.for_names();

@@ -278,7 +278,8 @@ impl Streams {
     }
 
     fn hides_what_is_owed(&self, gap: Gap, clocks: Clocks<'_>, subscriptions: &Subscriptions) -> bool {
-        self.turnover.gap_told_at < Some(gap.retired_by)
+        !self.is_of_no_concern
+            && self.turnover.gap_told_at < Some(gap.retired_by)
             && subscriptions.spans().any(|(join, ended_at)| {
                 join.reaches_back_to(gap.retired_by, clocks.contact)
                     && ended_at.is_none_or(|at| clocks.owed_before(at).uptime() > self.declared_after())

@@ -123,6 +123,14 @@ impl Streams {
         }
     }
 
+    /// The same for those of the topics that match.
+    pub fn forgo_rewinds_of(&mut self, pattern: &str, closed_at: Duration, sink: &mut Sink<'_>) {
+        let outlet = &mut sink.outlet(&self.directory, self.slot);
+        for id in self.directory.topics_matching(pattern).into_iter().filter_map(|it| self.directory.stream_of(it)) {
+            self.streams[id.index()].forgo_rewind(closed_at, self.routes.is_final(id), outlet);
+        }
+    }
+
     /// The same for one of them, which the publisher has said begins there.
     pub fn forgo_rewind(&mut self, start: &Start, asked: JoinPoint, closed_at: Duration, sink: &mut Sink<'_>) {
         let (stream, is_exact) = (&mut self.streams[start.stream.index()], self.routes.is_final(start.stream));

@@ -33,6 +33,8 @@ pub struct Streams {
     pub slot: usize,
     /// The epoch is a member of a feed, whose merge says where each stream begins and gives every notice.
     pub is_member: bool,
+    /// As of the last page of names: its scope or rights rule out every topic that has been subscribed to.
+    pub is_of_no_concern: bool,
     /// It has been in that merge.
     pub was_merged: bool,
     /// The merge may need more of it than its streams are owed so far.
@@ -75,6 +77,7 @@ impl Streams {
         Self {
             slot,
             is_member: false,
+            is_of_no_concern: false,
             was_merged: false,
             awaits_merge: false,
             directory: Directory::default(),
