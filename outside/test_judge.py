@@ -38,7 +38,7 @@ class Story:
     def life(self, start: float, stop: float, how: str = "close") -> None:
         n, times = len(self.lives) + 1, [start + i / 10 for i in range(1, round((stop - start) * 10))]
         sent = [Event(t, MESSAGE, n, 0, seq, ns(t), ns(t)) for seq, t in enumerate(times, 1)]
-        done = (stop + WINDOW) * (how == "close")
+        done = stop + WINDOW if how == "close" else 0
         self.lives.append(self.write(f"p0.{n}", n, [start, start, stop, done], [Event(start, DECLARE), *sent]))
         self.tell(start + 0.01, NEW_EPOCH, n)
         self.events += [e._replace(t=e.t + 0.001) for e in sent] + [Event(stop + 0.01, CLOSED, n)] * bool(done)
@@ -279,6 +279,67 @@ def test_a_twin_that_was_taken_for_dead_owes_everything_once_it_is_back(s: Story
     s.alter(25, 25.1, lambda e: [e] * (e.epoch == 2))
     s.alter(27, 27.4, lambda e: [e._replace(t=27.4) if e.epoch == 1 else e])
     assert s.broken() >= {"gap", "healthy-late", "behind-untold"}
+
+
+@pytest.mark.parametrize(
+    ("is_slow", "has_paused", "told", "is_wrong"),
+    [
+        (True, True, [(8, 8)], False),
+        (False, True, [(8, 8)], True),
+        (True, False, [(8, 8)], True),
+        (True, True, [(8, 8.5)], True),
+        (True, True, [(8, 8), (8.5, 8.5)], True),
+        (True, True, [(5.5, 6), (8, 8)], True),
+    ],
+)
+def test_only_a_slow_application_hears_late_of_a_silence_and_only_once(
+    s: Story, is_slow: bool, has_paused: bool, told: list[tuple], is_wrong: bool
+) -> None:
+    s.life(0.5, 30)
+    if is_slow:
+        s.fault("d0", "slow", 4, 9)
+    if has_paused:
+        s.fault("p0", "stop", 5, 6)
+    for silent_at, back_at in told:
+        s.tell(silent_at, SILENT, 1)
+        s.tell(back_at, BACK, 1)
+    assert ("silent-false" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("has_multicast", "t", "is_wrong"), [(False, 8.45, False), (False, 9.5, True), (True, 8.45, True)]
+)
+def test_a_pause_hides_publishers_only_from_a_desk_that_needs_copies(
+    s: Story, has_multicast: bool, t: float, is_wrong: bool
+) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "stop", 4, 8)
+    if not has_multicast:
+        s.fault("d0", "nomc", 5, 40)
+    s.tell(t, SILENT, 1)
+    assert ("silent-false" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(("since", "has_star", "is_wrong"), [(5.5, True, False), (5.5, False, True), (4, True, True)])
+def test_the_notice_for_unknown_names_serves_only_a_subscription_after_the_crash(
+    s: Story, since: float, has_star: bool, is_wrong: bool
+) -> None:
+    s.events = [Event(since, SUB, topic=0, x=ns(since))]
+    s.life(0.5, 5, "crash")
+    s.skip(0, 5)
+    s.events[-1] = s.events[-1]._replace(t=5.8)  # its announcement
+    s.life(6, 30)
+    if has_star:
+        s.leave_open(6.005)
+    assert ("no-open-notice" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(("rewind", "is_wrong"), [(2.1, False), (1.9, False), (1.7, True), (0, True)])
+def test_a_rewind_may_be_told_of_a_crash_that_it_all_but_reaches(s: Story, rewind: float, is_wrong: bool) -> None:
+    s.life(-5, -1.9, "crash")
+    s.events = [Event(0.1, SUB, topic=ALL, x=ns(0.1), y=round(rewind * 1e9))]
+    s.leave_open(1)
+    assert ("recording-believed" in s.broken()) == is_wrong
 
 
 def test_a_twin_is_announced_once(s: Story) -> None:
