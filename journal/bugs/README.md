@@ -13,7 +13,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
-- [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
 - [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
@@ -284,6 +283,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
 - [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
 - [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
+- [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
 - [`doctor` with very many `groups` holds up its host](doctor-joins-without-bound.md)
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` and `ls` pass a desk that cannot reach one of its `peers`](doctor-passes-an-unreachable-peer.md)

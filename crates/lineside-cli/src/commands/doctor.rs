@@ -57,7 +57,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         if let Some(name) = lan.interface.as_ref().filter(|_| each_lan.len() > 1 && !arguments.json) {
             show(format_args!("On {name}:\n"))?;
         }
-        examine(lan, &arguments, &mut tell)?;
+        examine(lan, each_lan.len() == 1, &arguments, &mut tell)?;
     }
     if each_lan.len() > 1 {
         lans::compare(config)?.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
@@ -66,7 +66,12 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// The checks of one LAN. `tell` says whether a finding was short of a failure.
-fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding) -> Result<bool>) -> Result<()> {
+fn examine(
+    config: &Config,
+    is_only_lan: bool,
+    arguments: &Arguments,
+    mut tell: impl FnMut(Finding) -> Result<bool>,
+) -> Result<()> {
     let patience = |seconds| arguments.wait.unwrap_or(Duration::from_secs(seconds));
     let (finding, interface) = host::interface(config);
     tell(finding)?;
@@ -84,7 +89,7 @@ fn examine(config: &Config, arguments: &Arguments, mut tell: impl FnMut(Finding)
             let traffic = link::Traffic::read(&interface.name);
             let mut findings = match arguments.probe {
                 Some(peer) => probe::exchange(pinned, peer, patience(60))?,
-                None => neighbours::listen(pinned, patience(2))?,
+                None => neighbours::listen(pinned, is_only_lan, patience(2))?,
             };
             let table = arp::table(table);
             if table.verdict == Verdict::Failure {

@@ -8,7 +8,7 @@ use lineside::transport::LanCounters;
 use lineside::{Config, PathFault, counter_page};
 use serde::Serialize;
 
-use super::{Check, Finding, some_of};
+use super::{Check, Finding, paths, some_of};
 
 /// Any path that is dead has been found so by then.
 const TIME_TO_JUDGE: Duration = Duration::from_millis(1500);
@@ -54,6 +54,7 @@ pub fn compare(config: &Config) -> Result<Vec<Finding>> {
     if findings.is_empty() {
         findings.extend(of_local_desks(config));
     }
+    findings.extend(paths::unheard_hosts(&observer));
     let lans = Lan::all_between(config, Default::default(), observer.socket_counters().lans);
     let figures = Vec::from_iter(lans.iter().map(Lan::to_string)).join("; ");
     findings.push(if observer.paths().next().is_none() {

@@ -18,7 +18,8 @@ const TIME_TO_ANSWER: Duration = Duration::from_millis(250);
 /// A path that loses a fifth of its datagrams has most likely lost an answer by then.
 const TIME_TO_LOSE: Duration = Duration::from_secs(6);
 
-pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
+/// `is_only_lan` says that this host has no second LAN, on which it might hear the publishers that this one lacks.
+pub fn listen(config: &Config, is_only_lan: bool, patience: Duration) -> Result<Vec<Finding>> {
     let mut observer = match Observer::open(config) {
         Ok(observer) => observer,
         // The check on groups or on the key has given the cure.
@@ -81,6 +82,7 @@ pub fn listen(config: &Config, patience: Duration) -> Result<Vec<Finding>> {
             }
         }
         findings.extend(answering.into_iter().find_map(arp::large_audience));
+        findings.extend(paths::unheard_hosts(&observer).filter(|_| is_only_lan));
         findings.extend(paths::findings(config, &observer));
         return Ok(findings);
     }

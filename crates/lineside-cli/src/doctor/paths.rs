@@ -6,7 +6,7 @@ use lineside::Config;
 use lineside::observer::{ListenerState, Observer, Sighting};
 use lineside_proto::lans::LABEL_BYTES;
 
-use super::{Check, Finding, lans, largest_packet, some_of};
+use super::{Check, Finding, largest_packet, some_of};
 use crate::desk_counts::leaves_desks_out;
 use crate::table::desk_label;
 
@@ -19,7 +19,18 @@ const SUSPECT_LOSS_PPM: u32 = 120_000;
 pub const NO_MULTICAST: &str = "across routers, raise `ttl` at the publishers above their number, and check multicast \
                                 routing; `lineside doctor --probe` tests one path";
 
-/// Only what is wrong.
+fn unheard_cure() -> String {
+    format!("{NO_MULTICAST}. Behind a Linux router, use `sources`")
+}
+
+/// Hosts that publishers hear and this one does not. The observer must listen on all of this host's LANs, since
+/// publishers also name hosts that are on only one of them.
+pub fn unheard_hosts(observer: &Observer) -> Option<Finding> {
+    let detail = |who| format!("multicast from {who} reaches other publishers, but not this host");
+    some_of(observer.unheard_hosts(), false).map(|who| Check("multicast").failure(detail(who), unheard_cure()))
+}
+
+/// Whatever else is wrong.
 pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let live = || observer.publishers().filter(|it| !it.is_silent && !it.is_closed);
     let publishers = |is_so: &dyn Fn(&Sighting) -> bool, describe: &dyn Fn(&Sighting) -> String| {
@@ -50,7 +61,6 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
     let too_long = "lower `max_datagram` on every host to the path's MTU less 28";
     let too_narrow = "give the path an MTU of 1,280 or more, or lower `max_datagram` on every host to its MTU less 28";
     let starved = format!("raise `unicast_budget` there, or mend the desks' multicast: {NO_MULTICAST}");
-    let unheard = format!("{NO_MULTICAST}. Behind a Linux router, use `sources`");
     let findings = [
         observer.is_full().then(|| {
             let cure = "look for a publisher with far more topics than it should have";
@@ -60,15 +70,12 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             .map(|who| groups.failure(format!("`groups` is {} here, but {who}", config.groups), one_value)),
         desks(&|it| it.report.has_other_groups)
             .map(|who| groups.failure(format!("`groups` differs from the publishers' at {who}"), one_value)),
-        some_of(observer.unheard_hosts(), false).map(|who| {
-            multicast.failure(format!("multicast from {who} reaches other publishers, but not this host"), &unheard)
-        }),
         some_of(observer.unreached_peers(), false).map(|who| {
             let cure = "let UDP to its `unicast_ports` through every firewall, and the answers back; see that `peers` has those ports";
             Check("bus").failure(format!("other publishers hear one at {who}, but it does not answer this host"), cure)
         }),
         desks(&|it| it.report.unheard_hosts > 0)
-            .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), &unheard)),
+            .map(|who| multicast.failure(format!("some publishers' multicast does not reach {who}"), unheard_cure())),
         publishers(&|it| it.figures.is_some_and(|it| it.over_budget > 0), name)
             .map(|who| multicast.failure(format!("desks without multicast get nothing from {who}"), starved)),
         publishers(&|it| !it.has_multicast, &|it| format!("{} (ttl {})", it.name, it.ttl))
@@ -108,5 +115,5 @@ pub fn findings(config: &Config, observer: &Observer) -> Vec<Finding> {
             mtu.failure(format!("`max_datagram` is {} here, but {who}", config.max_datagram), cure)
         }),
     ];
-    findings.into_iter().flatten().chain(lans::findings(config, observer)).collect()
+    findings.into_iter().flatten().collect()
 }

@@ -19,7 +19,7 @@ use serde::Serialize;
 pub use self::desk::{Desk, DeskState};
 use crate::bus_options::ensure_peers_answered;
 use crate::desk_counts::{leaves_desks_out, silent_desks};
-use crate::doctor::lans::Lan;
+use crate::doctor::lans::{self, Lan};
 use crate::doctor::{Finding, Verdict, neighbours, paths};
 
 /// Time for a heartbeat, a greeting and a first answer, with a retry or two.
@@ -156,7 +156,9 @@ impl Surveyor {
     pub fn survey(&mut self) -> Survey {
         let mut sightings: Vec<_> = self.observer.publishers().cloned().collect();
         sightings.sort_by(|a, b| (&a.name, is_live(a)).cmp(&(&b.name, is_live(b))));
-        let mut findings = paths::findings(&self.config, &self.observer);
+        let mut findings = Vec::from_iter(paths::unheard_hosts(&self.observer));
+        findings.extend(paths::findings(&self.config, &self.observer));
+        findings.extend(lans::findings(&self.config, &self.observer));
         findings.extend(neighbours::dropped_groups(&self.config, &self.observer));
         let under_other_keys = self.under_other_keys();
         if std::mem::replace(&mut self.earlier_under_other_keys, under_other_keys) < under_other_keys {

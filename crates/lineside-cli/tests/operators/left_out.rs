@@ -3,7 +3,6 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use lineside_seeds::KnownBug;
 use lineside_testnet::{Direction, Link, Namespace, Network, Process};
 
 use crate::shell::{counter, eventually, finish, listening, parse_lines, run, start};
@@ -117,15 +116,24 @@ fn get_with_peers_waits_for_a_hosts_seventeenth_publisher() {
 
 #[test]
 fn doctor_passes_a_desk_on_two_lans_beside_publishers_on_one_and_on_two() {
-    let bug = KnownBug::new("`doctor` fails a sound desk on two LANs if some publishers use only one");
-    bug.breaks("a sound desk failed", 1).in_script(|| {
-        let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
-        let _spare = network.second_lan().unwrap();
-        let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
-        for _ in 0..10 {
-            let (code, out) = run(network.host(2), &format!("doctor {both}"));
-            assert!(code == 0, "a sound desk failed: {out}");
-        }
+    let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
+    let _spare = network.second_lan().unwrap();
+    let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
+    for _ in 0..10 {
+        let (code, out) = run(network.host(2), &format!("doctor {both}"));
+        assert!(code == 0, "a sound desk failed: {out}");
+    }
+}
+
+#[test]
+fn doctor_fails_a_desk_that_hears_a_publisher_on_neither_lan() {
+    let (network, both) = (Network::with_hosts(3).unwrap(), "--interface eth0,eth1");
+    let _spare = network.second_lan().unwrap();
+    network.drop_matching(Link::Host(2), Direction::Down, "ip saddr 10.201.0.2").unwrap();
+    let _boxes = [signal_box(network.host(0), 0, both), signal_box(network.host(1), 1, "--interface eth0")];
+    eventually("doctor names it", || {
+        let (code, out) = run(network.host(2), &format!("doctor {both}"));
+        (code == 1 && out.contains("multicast from 10.201.0.2 reaches other publishers")).then_some(())
     });
 }
 
