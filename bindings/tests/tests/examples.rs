@@ -1,5 +1,6 @@
 //! The examples, and the documents that quote them.
 
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,6 +20,14 @@ fn assert_quotes(document: &str, language: &str, examples: &str) {
     quotes.iter().for_each(|quote| assert!(examples.contains(quote.trim()), "{document}: no example has this:{quote}"));
 }
 
+fn rust(example: &str) -> Command {
+    mortal(in_repository("target/debug/examples").join(example))
+}
+
+fn script(example: &str) -> Command {
+    python(&format!("bindings/python/examples/{example}.py"))
+}
+
 #[test]
 fn the_documents_quote_examples_that_are_built() {
     assert_quotes("bindings/python/README.md", "python", "bindings/python/examples");
@@ -29,8 +38,6 @@ fn the_documents_quote_examples_that_are_built() {
 #[test]
 #[ignore = "needs what `make test-languages` builds"]
 fn each_subscribing_example_shows_what_one_in_another_language_publishes() {
-    let rust = |example| mortal(in_repository("target/debug/examples").join(example));
-    let script = |example| python(&format!("bindings/python/examples/{example}.py"));
     let pairs = [
         (rust("publish"), c("subscribe")),
         (c("publish"), script("subscribe")),
@@ -60,6 +67,50 @@ fn each_subscribing_example_shows_what_one_in_another_language_publishes() {
             });
         }
     });
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn each_serving_example_answers_the_calling_example_of_another_language() {
+    let pairs = [
+        (rust("serve_routes"), c("set_route")),
+        (c("serve_routes"), script("set_route")),
+        (script("serve_routes"), java("SetRoute")),
+        (java("ServeRoutes"), rust("set_route")),
+    ];
+    for (mut serve, mut call) in pairs {
+        let network = Network::with_hosts(2).unwrap();
+        let server = Program::start(network.host(0), &mut serve);
+        // The examples do not say when they are ready, and a call gives up after 2 s.
+        let mut answers = (0..30).map(|_| Program::start(network.host(1), &mut call).next_line());
+        assert!(answers.any(|it| it == "R17 is set"), "{server} never answered");
+    }
+}
+
+#[test]
+#[ignore = "needs what `make test-languages` builds"]
+fn each_resuming_example_gets_what_was_published_while_it_was_off() {
+    for mut resume in [rust("resume"), c("resume"), script("resume"), java("Resume")] {
+        let (network, folder) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+        let bindings = in_repository("target/bindings");
+        resume.current_dir(&folder).env("CLASSPATH", format!("{0}/java:{0}/lineside.jar", bindings.display()));
+        let history_dir = Some(folder.path().join("history"));
+        let config = lineside::Config { history_dir, close_linger: Some(Duration::ZERO), ..Default::default() };
+        let publisher = network.host(0).run(|| lineside::Publisher::open(&config, "timetable").unwrap());
+        let topic = publisher.declare("timetable.north").unwrap();
+
+        let first_run = Program::start(network.host(1), &mut resume);
+        let has_bookmark = (0..2000).any(|_| {
+            thread::sleep(Duration::from_millis(50));
+            folder.path().join("desk.bookmark").exists()
+        });
+        assert!(has_bookmark, "{first_run} saved no bookmark");
+        drop(first_run);
+
+        publisher.publish(topic, b"while it was off").unwrap();
+        let second_run = Program::start(network.host(1), &mut resume);
+        assert_eq!(second_run.next_line(), "timetable.north: while it was off", "{second_run}");
+    }
 }
 
 fn call_until(is_heard: &AtomicBool) {
