@@ -5,7 +5,7 @@ This is the list as it stood at that commit, with its figures. [docs/known-issue
 - **How likely** applies only under the conditions in the row. *Always* is every time, *Common* is about one time in five or more, and *Rare* is less often, or needs a coincidence. *Needs odd settings* was seen only away from the defaults. Most are estimates from a few runs.
 - **Worse** marks what is known to be worse than in the last release, f6e956b. Many other rows were never compared with it.
 - **Test:** a named test runs in `make test` and is expected to fail, so it turns red when its bug is mended. Scenes and probes run real processes, in [`outside/`](../outside/README.md).
-- *Room* is a link's speed over what the feed needs. A *cut* is a time without network. A desk *freezes* while it waits for a missing message. `>` is the pattern for all topics. [The guide](../docs/guide.md#six-words) explains desk, feed, lane, stream, epoch and window.
+- *Room* is a link's speed over what the feed needs. A *cut* is a time without network. A desk *freezes* while it waits for a missing message. `>` is the pattern for all topics. [The guide](../docs/guide.md#terms) explains desk, feed, lane, stream, epoch and window.
 
 ## Wrong answers, and gaps with no notice
 
