@@ -12,7 +12,7 @@ when it was written. [docs/architecture.md](../docs/architecture.md) describes t
   [listed peers](listed-peers.md) · [scopes](scopes.md) · [deaf publishers](a-deaf-publisher-is-always-named.md) · [ages that err old](ages-that-err-old.md) · [ages in recordings](ages-in-recordings.md)
 - **Security.** [False congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
 - **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md) · [state with members](state-with-members.md) · [where a feed's subscriptions begin and end](where-feed-subscriptions-begin-and-end.md) · [the oracle over the protocol](the-oracle-over-the-protocol.md) · [the split of `Feed`](remote-epoch.md)
-- **Beside the streams.** [Browsers, bridges and the list of desks](browsers-bridges-and-desks.md) · [Request and reply](request-and-reply.md) · [histories and bookmarks](history.md)
+- **Beside the streams.** [Browsers, bridges and the list of desks](browsers-bridges-and-desks.md) · [Request and reply](request-and-reply.md) · [histories and bookmarks](history.md) · [the desk's audit log](the-desks-audit-log.md)
 - **Checks.** [The old reproductions](promise-check-of-old-scripts.md) · [Exact expected failures](exact-expected-failures.md) · the tests that changed [after 72cf84a4](changed-tests-after-72cf84a4.md), [after 0d76491d](changed-tests-after-0d76491d.md) and [after 17fcd608](changed-tests-after-17fcd608.md) · [a check of the promises](promise-check-wire-format-10.md), and [another after the merge by position](promise-check-merge-by-position.md) · [a check of requests, histories and the new hot paths](promise-check-requests-and-histories.md)
 
 ## Ten to read first

@@ -60,6 +60,7 @@ impl Excerpt {
         wanted.patterns.iter().try_for_each(|it| topic::check_pattern(it))?;
         let metadata = path.metadata().with_context(|| format!("cannot open {}", path.display()))?;
         let (source, first, origin, beginning, [from, until]) = if metadata.is_dir() {
+            let path = &only_log_in(path)?;
             let archive = Archive::open(path).with_context(|| format!("cannot read {}", path.display()))?;
             let (beginning, times) = (archive.beginning(), wanted.times(archive.beginning(), archive.end())?);
             let reader = archive.read(times[0], times[1], wanted.is_restaged)?;
@@ -116,6 +117,14 @@ impl Excerpt {
         Ok(recording)
     }
 
+    /// Present if it is of a desk's audit log.
+    pub fn audit_log(&self) -> Option<&archive::Reader> {
+        match &self.source {
+            Source::Archive(reader) if reader.header().is_audit() => Some(reader),
+            _ => None,
+        }
+    }
+
     /// The wall clock at a cue, if the operator goes by that.
     pub fn wall_time(&self, at: Duration) -> Option<SystemTime> {
         self.origin?.checked_add(at)
@@ -164,6 +173,21 @@ impl Lateness {
     pub fn was_behind(&self) -> bool {
         self.was_behind || self.is_deaf || !self.behind.is_empty()
     }
+}
+
+/// The folder itself, unless it is an `audit_dir`, which has a folder for each log.
+fn only_log_in(folder: &Path) -> Result<PathBuf> {
+    let is_log = |it: &PathBuf| Archive::find(it).is_ok_and(|it| it.is_some_and(|it| it.header.is_audit()));
+    let entries = folder.read_dir().into_iter().flatten().flatten();
+    let mut logs = Vec::from_iter(
+        entries.filter(|it| it.file_type().is_ok_and(|it| it.is_dir())).map(|it| it.path()).filter(is_log),
+    );
+    if logs.is_empty() || !matches!(Archive::find(folder), Ok(None)) {
+        return Ok(folder.to_owned());
+    }
+    logs.sort();
+    ensure!(logs.len() == 1, "it has several audit logs, so give one of {logs:?}");
+    Ok(logs.remove(0))
 }
 
 /// In this host's zone, with the offset.

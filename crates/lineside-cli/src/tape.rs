@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use lineside::Source;
@@ -51,11 +51,11 @@ impl Tape {
         }
     }
 
-    /// Has everything so far written, without waiting for that.
-    pub fn hand_over(&mut self, at: Duration) -> Result<()> {
+    /// Has everything so far written, without waiting for that. At `at` the wall clock showed `wall`.
+    pub fn hand_over(&mut self, at: Duration, wall: SystemTime) -> Result<()> {
         match self {
             Self::File { file, .. } => Ok(file.hand_over()?),
-            Self::Archive(archive) => archive.hand_over(at),
+            Self::Archive(archive) => archive.hand_over(at, wall),
         }
     }
 

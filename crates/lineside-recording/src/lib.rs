@@ -1,7 +1,7 @@
 //! What a subscriber or a watcher was handed, as text, as JSON, and on disk.
 //!
 //! - [`event_output`] and [`state_output`] print events and updates. Their JSON is also what a [`recording`] holds.
-//! - An [`archive`] is a recording as a folder of compact segments.
+//! - An [`archive`] is a recording as a folder of compact segments. So is a desk's [`audit`] log.
 //! - A [`transcript`] chooses a recorder's lines, and a [`picture`] adds them up.
 //!
 //! This crate serves the library and the command. It is no part of the public API.
@@ -9,6 +9,7 @@
 #![allow(missing_docs)]
 
 pub mod archive;
+pub mod audit;
 pub mod event_output;
 pub mod lines;
 mod message_json;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use lineside_proto::topic;
+
 use crate::state_output::{StateLine, Stream, Value};
 
 #[derive(Clone, Default)]
@@ -88,6 +90,14 @@ impl Picture {
     /// Whether it is neither stale nor out of date.
     pub fn is_live(&self, stream: &Stream) -> bool {
         self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_none() && held.out_of_date.is_none())
+    }
+
+    /// Lines that take out whatever none of these patterns selects.
+    pub(crate) fn removals_beyond(&self, patterns: &[String]) -> Vec<StateLine> {
+        let streams = self.streams.values().filter_map(|it| it.name.clone());
+        let removed = streams.filter(|it| !patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
+        let unsynced = self.synced.keys().filter(|it| !patterns.contains(it)).cloned();
+        removed.map(StateLine::Removed).chain(unsynced.map(|pattern| StateLine::Unsynced { pattern })).collect()
     }
 
     /// Lines that add up to the same.

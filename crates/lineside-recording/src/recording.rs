@@ -35,6 +35,20 @@ pub struct Header {
     pub patterns: Vec<String>,
     /// On the wall clock, in RFC 3339.
     pub started: String,
+    /// For an audit log: it has left out notices or updates, so its segments no longer open with all that stood.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partial: bool,
+}
+
+impl Header {
+    pub fn new(format: &str, bus: &str, patterns: Vec<String>, started: SystemTime) -> Self {
+        let started = humantime::format_rfc3339_micros(started.max(SystemTime::UNIX_EPOCH)).to_string();
+        Self { format: format.to_owned(), bus: bus.to_owned(), patterns, started, is_partial: false }
+    }
+
+    pub fn is_audit(&self) -> bool {
+        self.format == crate::audit::FORMAT
+    }
 }
 
 /// What one line holds.
@@ -130,13 +144,15 @@ pub enum End {
     CutOff(Duration),
     /// A replay onto a bus goes no further than this.
     Hole(Duration, Hole),
+    /// See [`Header::is_partial`].
+    Partial(Duration),
     CutShort,
 }
 
 impl End {
     pub fn at(&self) -> Option<Duration> {
         match *self {
-            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) | Self::Hole(at, _) => Some(at),
+            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) | Self::Hole(at, _) | Self::Partial(at) => Some(at),
             Self::CutShort => None,
         }
     }

@@ -240,6 +240,18 @@ impl StateLine {
         self
     }
 
+    /// About how much memory it has besides its own size.
+    pub(crate) fn heap_bytes(&self) -> usize {
+        let names = self.stream().map_or(256, |it| it.publisher.len() + it.epoch.len() + it.topic.len());
+        names
+            + match self {
+                Self::Put { key, value: Value::Text(value) | Value::Binary(value), .. } => key.len() + value.len(),
+                Self::Delete { key, .. } => key.len(),
+                Self::Synced { publishers, .. } => publishers.iter().map(|it| size_of::<String>() + it.len()).sum(),
+                _ => 0,
+            }
+    }
+
     pub fn in_epoch(&self, epoch: Epoch) -> Self {
         let mut line = self.clone();
         if let Self::Put { stream, .. }

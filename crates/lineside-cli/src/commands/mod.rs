@@ -68,11 +68,13 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, bus: &BusOptions) -> anyhow::Result<ExitCode> {
+        // These are no desks, and must not write in the log of one that has the same settings.
+        let unaudited = || bus.config().map(|config| lineside::Config { audit_dir: None, ..config });
         match self {
             Self::Pub(arguments) => publish::run(&bus.config()?, arguments),
             Self::Sub(arguments) => subscribe::run(&bus.config()?, arguments),
             Self::Put(arguments) => put::run(&bus.config()?, arguments),
-            Self::Get(arguments) => get::run(&bus.config()?, arguments),
+            Self::Get(arguments) => get::run(&unaudited()?, arguments),
             Self::Watch(arguments) => watch::run(&bus.config()?, arguments),
             Self::Request(arguments) => request::run(&bus.config()?, arguments),
             Self::Serve(arguments) => serve::run(&bus.config()?, arguments),
@@ -80,9 +82,9 @@ impl Command {
             Self::Ls(arguments) => list::run(&bus.config()?, arguments),
             Self::Top(arguments) => top::run(&bus.config()?, arguments),
             Self::Desks(arguments) => desks::run(&bus.config()?, arguments),
-            Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),
+            Self::Doctor(arguments) => doctor::run(&unaudited()?, arguments),
             Self::Stat(arguments) => stat::run(arguments),
-            Self::Record(arguments) => record::run(&bus.config()?, arguments),
+            Self::Record(arguments) => record::run(&unaudited()?, arguments),
             Self::Replay(arguments) => replay::run(bus.config()?, arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Completions { shell } => manual::print_completions(shell),

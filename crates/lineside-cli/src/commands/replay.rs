@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use lineside::{Config, Event};
+use anyhow::{Result, bail, ensure};
+use lineside::{Config, Event, Message, TopicKind};
+use lineside_recording::audit::{Payloads, payload_bytes};
 use lineside_recording::event_output::Format;
 use lineside_recording::picture::Picture;
 use lineside_recording::recording::{Cue, End, Hole, Recorded, Recording};
@@ -30,6 +31,10 @@ includes a notice of a loss or of another wire format, or the end of a recording
 With --from it begins with the state as it was then. \
 It also gives 3 for each hole in an archive, and for a time by the clock that was not recorded.
 
+With --as it prints what one desk's application was handed, by that desk's audit log and clock, with payloads from the \
+recording. A payload that is not there is shown as missing, and gives 3. The audit log of a watcher needs no recording, and \
+can be given in its place.
+
 With --onto it publishes instead, for real desks to show. Each recorded epoch becomes a new epoch of the same publisher, \
 whose streams count from 1. Desks are told of its losses, its stale spells and its crash as of real ones. Each recorded \
 notice also becomes a message, in JSON, on the topic replay.notice.
@@ -37,6 +42,7 @@ notice also becomes a message, in JSON, on the topic replay.notice.
 Examples:
   lineside replay incident.jsonl --from 4min --until 5min
   lineside replay archive/ 'signal.>' --from 14:02 --until 14:05 --speed max
+  lineside replay archive/ --as audit/ --from 14:02 --until 14:05 --speed max
   lineside replay incident.jsonl --speed max --json | jq 'select(.event != \"message\")'
   lineside replay incident.jsonl --onto training --speed 0.5
   lineside replay incident.jsonl --onto training --from 5min --until 5min --hold"
@@ -59,6 +65,9 @@ pub struct Arguments {
     /// Print every event as one line of JSON
     #[arg(long)]
     json: bool,
+    /// Play what a desk was handed: its audit_dir, or one log in that folder
+    #[arg(long = "as", value_name = "AUDIT", conflicts_with = "onto")]
+    audit: Option<PathBuf>,
     /// Publish on the bus of this name, which must not be the one that was recorded
     #[arg(long, value_name = "BUS", conflicts_with = "json")]
     onto: Option<String>,
@@ -70,11 +79,20 @@ pub struct Arguments {
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     let Arguments { from, until, ref patterns, .. } = arguments;
-    let excerpt =
-        Excerpt::find(&arguments.file, &Wanted { from, until, patterns, is_restaged: arguments.onto.is_some() })?;
+    let excerpt = Excerpt::find(
+        arguments.audit.as_ref().unwrap_or(&arguments.file),
+        &Wanted { from, until, patterns, is_restaged: arguments.onto.is_some() },
+    )?;
     let open = || excerpt.open();
     let mut recording = open()?;
     let (from, until) = (excerpt.from.unwrap_or_default(), excerpt.until);
+    let log = excerpt.audit_log();
+    ensure!(log.is_none() || arguments.onto.is_none(), "an audit log cannot be played onto a bus");
+    let mut payloads = match (&arguments.audit, log) {
+        (Some(_), Some(log)) => Some(Payloads::new(&arguments.file, log.clone(), patterns, until)?),
+        (Some(path), None) => bail!("{} is not an audit log; give the folder of a desk's audit_dir", path.display()),
+        (None, _) => None,
+    };
     if let Some(time) = excerpt.wall_time(from) {
         crate::say(format_args!("# playing from {}", show(time)));
     }
@@ -129,9 +147,14 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
             return Ok(false);
         }
         saw_loss |= recorded.is_loss();
-        match cue.hole {
-            Some(hole) => output.show_hole(hole)?,
-            None => output.play(cue, recorded)?,
+        match (cue.hole, recorded) {
+            (Some(hole), _) => output.show_hole(hole)?,
+            (_, Recorded::Event(Event::Message(logged))) if log.is_some() && logged.kind == TopicKind::Plain => {
+                let payload = payloads.as_mut().map_or(Ok(None), |it| it.find(cue.at, &logged))?;
+                saw_loss |= payload.is_none();
+                output.play_logged(cue, logged, payload)?;
+            }
+            _ => output.play(cue, recorded)?,
         }
         Ok(true)
     });
@@ -154,6 +177,9 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let flaw = match outcome {
         Ok(End::Behind(at)) if at == until && lateness.is_some() => Some(WAS_BEHIND),
         Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
+        Ok(End::Partial(_)) => {
+            Some("LACKS notices or updates from an earlier hole, so more may have stood on the screen")
+        }
         Ok(End::CutOff(_)) => {
             Some("was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing")
         }
@@ -218,6 +244,30 @@ impl Output<'_> {
             Self::Printed(printer) => Ok(printer.print(recorded)?),
             Self::Onto(restaging) => restaging.play(cue, recorded),
         }
+    }
+
+    /// For a message of an audit log, which has only a fingerprint of its payload.
+    fn play_logged<'a>(&mut self, cue: Cue, mut logged: Message<'a>, payload: Option<&'a [u8]>) -> Result<()> {
+        if let Some(payload) = payload {
+            logged.payload = payload;
+            return self.play(cue, Recorded::Event(Event::Message(logged)));
+        }
+        let (Message { source, topic, stream, seq, age, .. }, bytes) = (logged, payload_bytes(&logged));
+        if let Self::Printed(printer) = self {
+            if printer.as_json {
+                let line = serde_json::json!({
+                    "event": "no_payload", "publisher": source.publisher, "epoch": source.epoch.to_string(), "topic": topic,
+                    "stream": stream, "seq": seq.0, "age_us": age.as_micros() as u64, "bytes": bytes,
+                });
+                return Ok(writeln!(printer.out, "{line}")?);
+            }
+            printer.out.flush()?;
+        }
+        crate::say(format_args!(
+            "# HOLE: the desk got message {} of {topic}, but no recording has its {bytes} bytes",
+            seq.0
+        ));
+        Ok(())
     }
 
     fn show_hole(&mut self, Hole { from, until }: Hole) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The operator's commands, on private networks where things are really broken.
 
 mod archives;
+mod audits;
 mod blackouts;
 mod desks;
 mod dissector;

@@ -9,6 +9,7 @@ mod standing;
 mod writing;
 
 pub use self::reading::{Archive, Reader};
+pub use self::standing::Standing;
 pub use self::writing::{Keeping, Recorder};
 
 fn time_of(time: std::time::SystemTime) -> lineside_history::format::Time {

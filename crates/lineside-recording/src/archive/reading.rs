@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use lineside_history::Folder;
 use lineside_history::format::{Block, Place, Record, Segment, Time, Unreadable};
-use lineside_proto::{Epoch, Event, Message, Seq, Source};
+use lineside_proto::{Epoch, Event, Message, Seq, Source, TopicKind};
 
 use super::standing::Standing;
 use super::{time_of, wall_time};
@@ -68,15 +68,21 @@ struct Pass<'a, V> {
 
 impl Archive {
     pub fn open(path: &Path) -> Result<Self> {
+        Self::find(path)?.context("it has no segment that can be read")
+    }
+
+    /// It is `None` if no segment can be read.
+    pub fn find(path: &Path) -> Result<Option<Self>> {
         let folder = Folder::open(path)?;
         let is_being_written = File::open(path)?.try_lock_shared().is_err();
         let numbers = Segment::numbers(&folder)?;
         let first = numbers.iter().find_map(|&it| load(&folder, it).transpose()).transpose()?;
         let last = numbers.iter().rev().find_map(|&it| load(&folder, it).transpose()).transpose()?;
-        let (first, last) = first.zip(last).context("it has no segment that can be read")?;
-        let header = serde_json::from_str::<Header>(&last.header.name).ok().filter(|it| it.format == recording::FORMAT);
-        let header = header.context("it is a publisher's history, and was not written by `lineside record`")?;
-        Ok(Self { header, folder, numbers, first, last, is_being_written })
+        let Some((first, last)) = first.zip(last) else { return Ok(None) };
+        let header =
+            header_of(&last).context("it is a publisher's history, and was not written by `lineside record`")?;
+        ensure!(header.format == recording::FORMAT || header.is_audit(), "a later release has written it");
+        Ok(Some(Self { header, folder, numbers, first, last, is_being_written }))
     }
 
     pub fn beginning(&self) -> SystemTime {
@@ -87,9 +93,13 @@ impl Archive {
         wall_time(self.last.footer.through.time)
     }
 
-    /// Finds the last segment that begins before `from`, by halving.
     pub fn read(self, from: Option<SystemTime>, until: Option<SystemTime>, stops_at_holes: bool) -> Result<Reader> {
         let (from, until) = (from.map_or(self.first.header.after.time, time_of), until.map_or(Time::MAX, time_of));
+        Ok(Reader { start: self.find_start(from)?, archive: Rc::new(self), from, until, stops_at_holes })
+    }
+
+    /// Finds the last segment that begins before `from`, by halving.
+    fn find_start(&self, from: Time) -> Result<(usize, Time)> {
         let first = self.numbers.partition_point(|&it| it < self.first.number);
         let (mut start, mut end) = ((first, self.first.header.after.time), self.numbers.len());
         while start.0 + 1 < end {
@@ -101,7 +111,7 @@ impl Archive {
                 _ => end = middle,
             }
         }
-        Ok(Reader { archive: Rc::new(self), start, from, until, stops_at_holes })
+        Ok(start)
     }
 
     fn segment(&self, index: usize) -> Result<Option<Segment>> {
@@ -111,6 +121,10 @@ impl Archive {
             number => load(&self.folder, number),
         }
     }
+}
+
+fn header_of(segment: &Segment) -> Option<Header> {
+    serde_json::from_str(&segment.header.name).ok()
 }
 
 /// One that is damaged, or has just been deleted, leaves a hole.
@@ -130,6 +144,11 @@ impl Reader {
     /// The time from which its cues count.
     pub fn origin(&self) -> SystemTime {
         wall_time(self.start.1)
+    }
+
+    /// The same part, from a later time.
+    pub fn skipped_to(&self, from: SystemTime) -> Result<Self> {
+        Ok(Self { start: self.archive.find_start(time_of(from))?, from: time_of(from), ..self.clone() })
     }
 
     pub fn each(
@@ -155,10 +174,12 @@ impl Reader {
             end,
             payload,
         };
-        let mut was_stalled = false;
+        let (mut was_stalled, mut is_partial) = (false, false);
         for index in self.start.0..archive.numbers.len() {
             let Some(segment) = archive.segment(index)? else { continue };
             let (run, mut frames) = (segment.header.epoch, segment.read_from(&archive.folder, |_| false)?);
+            is_partial |=
+                segment.header.after.time <= self.until && header_of(&segment).is_some_and(|it| it.is_partial);
             pass.begin_segment(run, segment.header.after)?;
             while !pass.has_stopped
                 && let Some(block) = frames.next_block()?
@@ -176,6 +197,9 @@ impl Reader {
         }
         let (at, was_stopped) = (pass.reached.map_or(0, |it| it.1.time).max(pass.time), pass.has_stopped);
         pass.tell_early_hole(self.from)?;
+        if is_partial {
+            return Ok(End::Partial(self.cue_time(at)));
+        }
         if was_stalled && !matches!(pass.end, Some(End::Hole(..))) {
             return Ok(End::Behind(self.cue_time(self.until)));
         }
@@ -225,7 +249,9 @@ impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
     }
 
     fn forget_standing(&mut self, time: Time) -> Result<()> {
-        std::mem::take(&mut self.standing).take_back(|recorded| self.give(time, recorded))
+        // An audit log must show nothing as told that the desk was not told.
+        let is_hidden = self.reader.archive.header.is_audit() && time >= self.reader.from;
+        std::mem::take(&mut self.standing).take_back(|it| if is_hidden { Ok(()) } else { self.give(time, it) })
     }
 
     #[inline]
@@ -263,6 +289,7 @@ impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
                 Record::Delivery { slot, step, seq, age_us, payload } => {
                     let (source, topic) = topics.get(slot as usize).context("a message has no topic")?;
                     let mut message = Message::new(*source, topic.name, topic.stream, Seq(seq), payload);
+                    message.kind = if topic.is_state { TopicKind::State } else { TopicKind::Plain };
                     (message.age, place) = (Duration::from_micros(age_us), place.after(step));
                     self.give(place.time, Recorded::Event(Event::Message(message)))?;
                 }

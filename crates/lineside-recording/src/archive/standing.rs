@@ -15,7 +15,7 @@ const MAX_LIVES: usize = 4096;
 
 #[derive(Default)]
 pub struct Standing {
-    picture: Picture,
+    pub(crate) picture: Picture,
     lives: BTreeMap<String, Life>,
     behind: BTreeMap<String, Duration>,
     deafness: Option<Deafness>,

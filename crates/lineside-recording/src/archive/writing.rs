@@ -7,14 +7,14 @@ use std::io;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use lineside_history::format::{
     BLOCK_BYTES, Block, BlockBuilder, Follows, Header, Place, Record, Segment, SegmentWriter, Time, Topic,
 };
 use lineside_history::{Disk, Folder};
-use lineside_proto::{Epoch, Event, Message, Source, TopicId};
+use lineside_proto::{Epoch, Event, Message, Source, TopicId, TopicKind};
 
 use super::standing::Standing;
 use super::{Archive, time_of};
@@ -35,6 +35,15 @@ pub struct Keeping {
     pub rotate_after: Duration,
     pub age: Duration,
     pub bytes: u64,
+    /// Takes what an operator should know.
+    pub warn: fn(String),
+}
+
+impl Keeping {
+    /// A segment then has a sixteenth of the age, and an hour at most.
+    pub fn new(age: Duration, bytes: u64, warn: fn(String)) -> Self {
+        Self { rotate_after: (age / 16).clamp(Duration::from_secs(1), Duration::from_secs(3600)), age, bytes, warn }
+    }
 }
 
 enum Job {
@@ -48,8 +57,8 @@ pub struct Recorder {
     slots: HashMap<(Epoch, TopicId), u32>,
     standing: Standing,
     line: Vec<u8>,
-    /// What the archive's clock showed at the recorder's start, and that moment.
-    clock: (Time, Instant),
+    /// What the archive's clock showed at the recorder's start.
+    clock: Time,
     has_warned_of_clock: bool,
     keeping: Keeping,
     segment_began_at: Time,
@@ -60,24 +69,25 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Makes the folder, or goes on in one that has an archive of the same topics.
+    /// Makes the folder, or goes on in one that has an archive of the same topics. It takes over `standing`, unless it fails.
     pub fn begin(
         path: &Path,
         header: &recording::Header,
-        started: (SystemTime, Instant),
+        started: SystemTime,
         keeping: Keeping,
+        standing: &mut Standing,
     ) -> Result<Self> {
-        let (folder, lock, started_at) = (Folder::create(path)?, lock(path)?, time_of(started.0));
+        let (folder, lock, started_at) = (Folder::create(path)?, lock(path)?, time_of(started));
         let numbers = Segment::numbers(&folder)?;
         let mut born_at = started_at;
-        if !numbers.is_empty() {
-            let earlier = Archive::open(path)?;
+        if let Some(earlier) = Archive::find(path)? {
+            ensure!(earlier.header.format == header.format, "an audit log and an archive cannot share a folder");
             let has_all = |one: &[String], other: &[String]| other.iter().all(|it| one.contains(it));
             let (bus, patterns) = (&earlier.header.bus, &earlier.header.patterns);
             let is_the_same =
                 *bus == header.bus && has_all(patterns, &header.patterns) && has_all(&header.patterns, patterns);
             ensure!(is_the_same, "it is an archive of {patterns:?} on the bus {bus:?}; give another folder");
-            let ahead = earlier.end().duration_since(started.0).unwrap_or_default();
+            let ahead = earlier.end().duration_since(started).unwrap_or_default();
             ensure!(ahead < 10 * CLOCK_SLACK, "it ends {ahead:.0?} from now; set the clock, or give another folder");
             born_at = born_at.max(time_of(earlier.end()) + 1);
         }
@@ -103,22 +113,34 @@ impl Recorder {
             kept: VecDeque::new(),
             kept_bytes: 0,
             current: None,
+            has_warned_of_size: false,
         };
         let thread =
             std::thread::Builder::new().name("lineside-write".to_owned()).spawn(move || scribe.work(waiting))?;
         let mut recorder = Self {
             builder: BlockBuilder::new(after),
             slots: HashMap::new(),
-            standing: Standing::default(),
+            standing: std::mem::take(standing),
             line: Vec::new(),
-            clock: (born_at, started.1),
+            clock: born_at,
             has_warned_of_clock: false,
             keeping,
             segment_began_at: born_at,
             segment_bytes: (0, 0),
             thread: Some((jobs, thread)),
         };
-        recorder.begin_segment().map(|()| recorder)
+        recorder.begin_segment().inspect_err(|_| *standing = std::mem::take(&mut recorder.standing))?;
+        Ok(recorder)
+    }
+
+    /// What all that it has been given adds up to, whether or not that could be written.
+    pub fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    /// The same, for another recorder to go on from.
+    pub fn into_standing(mut self) -> Standing {
+        std::mem::take(&mut self.standing)
     }
 
     #[inline]
@@ -137,17 +159,19 @@ impl Recorder {
         self.add_line(self.time(at), false, |line| recording::write_member(line, at, member))
     }
 
-    /// Has everything so far written, and so shows that the recorder was running until now.
-    pub fn hand_over(&mut self, at: Duration) -> Result<()> {
-        let (own, wall) = (self.clock.0 + self.clock.1.elapsed().as_nanos() as u64, time_of(SystemTime::now()));
+    /// Has everything so far written, and so shows that the recorder was running until `at`, when the wall clock showed `wall`.
+    pub fn hand_over(&mut self, at: Duration, wall: SystemTime) -> Result<()> {
+        let (own, wall) = (self.time(at), time_of(wall));
         let slack = CLOCK_SLACK.as_nanos() as u64;
         if own > wall + 10 * slack && !std::mem::replace(&mut self.has_warned_of_clock, true) {
-            crate::say("# the clock has been set BACK, and the archive's times go on from where they were");
+            (self.keeping.warn)(
+                "the clock has been set BACK, and the recorded times go on from where they were".to_owned(),
+            );
         }
         let (now, length) = (self.time(at), self.keeping.rotate_after.as_nanos());
         self.builder.reach(self.next_place(now));
         self.cut()?;
-        self.clock.0 += wall.checked_sub(own).filter(|&it| it > slack).unwrap_or(0);
+        self.clock += wall.checked_sub(own).filter(|&it| it > slack).unwrap_or(0);
         let is_due = u128::from(now.saturating_sub(self.segment_began_at)) >= length || self.is_segment_full();
         if is_due { self.begin_segment() } else { Ok(()) }
     }
@@ -159,7 +183,7 @@ impl Recorder {
     }
 
     fn time(&self, at: Duration) -> Time {
-        self.clock.0 + at.as_nanos() as u64
+        self.clock + at.as_nanos() as u64
     }
 
     fn next_place(&self, time: Time) -> Place {
@@ -170,11 +194,17 @@ impl Recorder {
     fn add_message(
         &mut self,
         time: Time,
-        Message { source, topic, topic_id, stream, seq, payload, age, .. }: Message<'_>,
+        Message { source, topic, topic_id, kind, stream, seq, payload, age, .. }: Message<'_>,
     ) {
         let slot = *self.slots.entry((source.epoch, topic_id)).or_insert_with(|| {
             self.builder.name_publisher(source.publisher, source.epoch.0);
-            self.builder.name(Topic { id: topic_id.0, name: topic, stream, is_state: false, last_seq: 0 })
+            self.builder.name(Topic {
+                id: topic_id.0,
+                name: topic,
+                stream,
+                is_state: kind != TopicKind::Plain,
+                last_seq: 0,
+            })
         });
         let age_us = age.as_micros().try_into().unwrap_or(u64::MAX);
         self.builder.add_record(self.next_place(time), |step| Record::Delivery {
@@ -224,7 +254,14 @@ impl Recorder {
     }
 
     fn begin_segment(&mut self) -> Result<()> {
-        let (after, standing) = (self.builder.block().through, std::mem::take(&mut self.standing));
+        let standing = std::mem::take(&mut self.standing);
+        let outcome = self.begin_segment_with(&standing);
+        self.standing = standing;
+        outcome
+    }
+
+    fn begin_segment_with(&mut self, standing: &Standing) -> Result<()> {
+        let after = self.builder.block().through;
         (self.segment_began_at, self.segment_bytes) = (after.time, (0, 0));
         self.send(Job::Begin(after))?;
         standing.tell(|recorded| {
@@ -235,7 +272,7 @@ impl Recorder {
             self.add_line(after.time, true, |line| recording::write_member(line, Duration::ZERO, member))?;
         }
         self.cut()?;
-        (self.standing, self.segment_bytes.1) = (standing, self.segment_bytes.0);
+        self.segment_bytes.1 = self.segment_bytes.0;
         Ok(())
     }
 
@@ -284,6 +321,7 @@ struct Scribe {
     kept: VecDeque<(u64, u64, Time)>,
     kept_bytes: u64,
     current: Option<SegmentWriter>,
+    has_warned_of_size: bool,
 }
 
 impl Scribe {
@@ -294,6 +332,8 @@ impl Scribe {
             let last_time = Segment::load(&self.folder, number).map_or(0, |it| it.footer.through.time);
             self.keep(number, self.folder.open(&Segment::file_name(number))?.size()?, last_time);
         }
+        // On a full disk, that makes room for the first segment.
+        self.expire()?;
         let mut blocks = Vec::new();
         while let Ok(first) = jobs.recv() {
             for job in [first].into_iter().chain(jobs.try_iter().take(MOST_WAITING)) {
@@ -330,13 +370,20 @@ impl Scribe {
     }
 
     fn expire(&mut self) -> io::Result<()> {
-        let Some(current) = self.current.as_ref().map(SegmentWriter::segment) else { return Ok(()) };
-        let is_old =
-            |time: Time| u128::from(current.footer.through.time.saturating_sub(time)) > self.keeping.age.as_nanos();
-        while let Some(&(number, size, _)) = self.kept.front()
-            && (self.kept_bytes + current.size > self.keeping.bytes
+        let current = self.current.as_ref().map(SegmentWriter::segment);
+        let (now, current_bytes) = current.map_or((self.header.born_at, 0), |it| (it.footer.through.time, it.size));
+        let is_old = |time: Time| u128::from(now.saturating_sub(time)) > self.keeping.age.as_nanos();
+        while let Some(&(number, size, time)) = self.kept.front()
+            && (self.kept_bytes + current_bytes > self.keeping.bytes
                 || self.kept.iter().find(|it| it.2 > 0).is_some_and(|it| is_old(it.2)))
         {
+            let is_early = time > 0 && !is_old(time) && self.keeping.age != Duration::MAX;
+            if is_early && !std::mem::replace(&mut self.has_warned_of_size, true) {
+                let age = humantime::format_duration(Duration::from_secs(now.saturating_sub(time) / 1_000_000_000));
+                (self.keeping.warn)(format!(
+                    "segments that are only {age} old are being deleted, to keep within the size that was set"
+                ));
+            }
             match self.folder.remove(&Segment::file_name(number)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => (_, self.kept_bytes) = (self.kept.pop_front(), self.kept_bytes - size),

@@ -81,7 +81,13 @@ impl Network {
         let mut watches = Watches::new(Pace::Every);
         let patterns = Patterns(vec![(watches.watch(now, &mut watcher, PATTERN, &[]).unwrap(), PATTERN.to_owned())]);
         let (format, bus, started) = (recording::FORMAT.to_owned(), String::new(), String::new());
-        let header = serde_json::to_string(&Header { format, bus, patterns: vec![PATTERN.to_owned()], started });
+        let header = serde_json::to_string(&Header {
+            format,
+            bus,
+            patterns: vec![PATTERN.to_owned()],
+            started,
+            is_partial: false,
+        });
         let (file, transcript) = ((header.unwrap() + "\n").into(), Transcript::default());
         self.recorder =
             Some(Recorder { started: self.time, subscriber, watcher: (watcher, watches), patterns, transcript, file });

@@ -103,6 +103,9 @@ impl Config {
             "close_linger" => self.close_linger = Some(duration()?),
             "behind_after" => self.behind_after = duration()?,
             "desk_name" => self.desk_name = Some(value.to_owned()),
+            "audit_dir" => self.audit_dir = Some(value.into()),
+            "audit_keep" => self.audit_keep = duration()?,
+            "audit_bytes" => self.audit_bytes = size()? as u64,
             "socket_buffer_bytes" => self.socket_buffer_bytes = size()?,
             _ => {
                 let nearest = nearest(key, Self::KEYS.iter().map(|&key| key.to_owned()));
@@ -210,6 +213,9 @@ mod tests {
             close_linger: Some(Duration::from_secs(2)),
             behind_after: Duration::from_millis(400),
             desk_name: Some("dispatch-17".into()),
+            audit_dir: Some("/var/log/yard".into()),
+            audit_keep: Duration::from_secs(900),
+            audit_bytes: 11 << 20,
             socket_buffer_bytes: 1 << 20,
         };
         let text = toml::to_string(&config).unwrap();

@@ -42,18 +42,20 @@ impl Config {
                 return Err(Error::bad_setting(key, dscp, "a DSCP is from 0 to 63, and a quarter of the TOS byte"));
             }
         }
-        if self.history_dir.as_ref().is_some_and(|it| it.as_os_str().is_empty()) {
-            return Err(Error::bad_setting("history_dir", "", "give the path of a folder"));
+        for (key, folder) in [("history_dir", &self.history_dir), ("audit_dir", &self.audit_dir)] {
+            if folder.as_ref().is_some_and(|it| it.as_os_str().is_empty()) {
+                return Err(Error::bad_setting(key, "", "give the path of a folder"));
+            }
         }
-        if self.history_age < Duration::from_secs(1) {
-            return Err(Error::bad_setting(
-                "history_age",
-                humantime::format_duration(self.history_age),
-                "it must be at least 1s",
-            ));
+        for (key, age) in [("history_age", self.history_age), ("audit_keep", self.audit_keep)] {
+            if age < Duration::from_secs(1) {
+                return Err(Error::bad_setting(key, humantime::format_duration(age), "it must be at least 1s"));
+            }
         }
-        if self.history_bytes < 1 << 20 {
-            return Err(Error::bad_setting("history_bytes", self.history_bytes, "it must be at least 1MiB"));
+        for (key, bytes) in [("history_bytes", self.history_bytes), ("audit_bytes", self.audit_bytes)] {
+            if bytes < 1 << 20 {
+                return Err(Error::bad_setting(key, bytes, "it must be at least 1MiB"));
+            }
         }
         if addresses.port == 0 {
             return Err(Error::bad_setting("port", 0, "every process on the bus must use the same, fixed port"));

@@ -10,9 +10,10 @@ use lineside_history::follow::{Clocks, Errand, Follower, Peer, Plan, Surrounding
 use lineside_proto::{Event, Instant};
 
 use super::errands::Errands;
+use crate::audit::Audit;
 use crate::error::Doing;
 use crate::sys::Birthplace;
-use crate::{Config, Error, Result, Subscriber, clock};
+use crate::{Config, Error, Result, Subscriber, clock, transport};
 
 /// While a history is being read, live events are taken in this often, and so many at a time.
 const PULL_EVERY: Duration = Duration::from_micros(500);
@@ -74,6 +75,7 @@ pub struct DurableSubscriber {
     boot: Option<u64>,
     tended_at: Instant,
     pulled_at: Instant,
+    audit: Option<Audit>,
 }
 
 struct Around {
@@ -86,7 +88,8 @@ struct Around {
 impl DurableSubscriber {
     /// Subscribes to these patterns. A bookmark must be of the same ones.
     pub fn open(config: &Config, patterns: &[&str], start: Start) -> Result<Self> {
-        let (mut live, boot) = (Subscriber::open(config)?, clock::boot_id());
+        let (mut live, boot) =
+            (Subscriber::unaudited(config, transport::open_for_subscriber(config)?)?, clock::boot_id());
         let (patterns, now) = (Vec::from_iter(patterns.iter().map(|&it| it.to_owned())), clocks(boot));
         if patterns.is_empty() {
             return Err(Error::BadBookmark { problem: "a bookmark needs at least one pattern".to_owned() });
@@ -107,8 +110,9 @@ impl DurableSubscriber {
             live.change(|now, protocol| protocol.subscribe(now, pattern, now - rewind_to))??;
         }
         let around = Around { live, errands: Errands::new(config)?, token: Arc::default() };
+        let audit = Audit::open(config, "durable")?;
         let (tended_at, pulled_at) = Default::default();
-        Ok(Self { follower, around, file: None, birthplace: Birthplace::here(), boot, tended_at, pulled_at })
+        Ok(Self { follower, around, file: None, birthplace: Birthplace::here(), boot, tended_at, pulled_at, audit })
     }
 
     /// Resumes from the bookmark in a file. If there is no such file, it begins at `first_start` and [saves](Self::save)
@@ -149,7 +153,9 @@ impl DurableSubscriber {
                 now = self.pulled_at;
             }
             if self.follower.advance(now, &mut self.around) {
-                return Ok(Some(self.follower.event(now)));
+                let event = self.follower.event(now);
+                self.audit.iter().for_each(|it| it.note_event(now, event));
+                return Ok(Some(event));
             }
             if is_last_look {
                 return Ok(None);

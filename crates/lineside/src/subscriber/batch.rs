@@ -7,6 +7,7 @@ use lineside_proto::{Cause, Event, Instant, Lent, Loss, Message};
 
 use super::standby::Shared;
 use crate::Moment;
+use crate::audit::Audit;
 use crate::clock::AgeClock;
 
 /// An application that is too slow gets longer batches each time, and draws nothing, not even `Behind`, until one ends.
@@ -30,6 +31,7 @@ pub struct Batch<'a> {
     pub(super) lent: Lent<'a>,
     pub(super) shared: &'a Shared,
     pub(super) progress: &'a mut Progress,
+    pub(super) audit: Option<&'a Audit>,
 }
 
 /// How far the last poll's events have been read. It outlasts a `Batch`, since other languages take each in a call of its own.
@@ -81,7 +83,8 @@ impl<'a> Batch<'a> {
         let events = (0..notices.len() + room.min(safe)).map(move |_| {
             let notice = notices.next();
             self.progress.unread_notices = notices.len();
-            notice.or_else(|| self.next_lent(now)).expect("it was counted")
+            let event = notice.or_else(|| self.next_lent(now)).expect("it was counted");
+            self.hand_over(event, now).0
         });
         (Moment::at(now), events)
     }
@@ -117,7 +120,7 @@ impl<'a> Batch<'a> {
         }
         let message = self.lent.next_message_at(now)?;
         self.note_taken();
-        Some((message, Moment::at(now)))
+        Some((message, self.hand_over(Event::Message(message), now).1))
     }
 
     #[cold]
@@ -127,7 +130,7 @@ impl<'a> Batch<'a> {
         }
         let now = self.progress.clock.now();
         let event = self.next_notice(now).or_else(|| if self.room_at(now) > 0 { self.next_lent(now) } else { None });
-        Some((event?, Moment::at(now)))
+        Some(self.hand_over(event?, now))
     }
 
     /// Whether no events are left.
@@ -147,7 +150,7 @@ impl<'a> Batch<'a> {
     #[doc(hidden)]
     pub fn overtaking(mut self) -> impl Iterator<Item = (Event<'a>, Moment)> {
         let now = self.progress.clock.now();
-        std::iter::from_fn(move || Some((self.next_notice(now)?, Moment::at(now))))
+        std::iter::from_fn(move || self.next_notice(now).map(|it| self.hand_over(it, now)))
     }
 
     /// For bindings: the rest, however long it has waited.
@@ -155,7 +158,7 @@ impl<'a> Batch<'a> {
     pub fn overtaken(mut self) -> impl Iterator<Item = (Event<'a>, Moment)> {
         std::iter::from_fn(move || {
             let now = self.progress.clock.now();
-            Some((self.next_lent(now)?, Moment::at(now)))
+            self.next_lent(now).map(|it| self.hand_over(it, now))
         })
     }
 
@@ -164,6 +167,15 @@ impl<'a> Batch<'a> {
         let has_begun = self.progress.taken > 0;
         let mut next = || self.lent.clone().next_at(self.progress.clock.now());
         has_begun && matches!(next(), Some(Event::Loss(Loss { cause: Cause::TooOld, .. })))
+    }
+
+    /// Every event passes here as the application takes it.
+    #[inline(always)]
+    fn hand_over(&self, event: Event<'a>, now: Instant) -> (Event<'a>, Moment) {
+        if let Some(audit) = self.audit {
+            audit.note_event(now, event);
+        }
+        (event, Moment::at(now))
     }
 
     #[inline]

@@ -24,6 +24,7 @@ pub use self::descriptor::Readiness;
 pub(crate) use self::engine::{Engine, MOST_LATE_READS};
 pub(crate) use self::standby::Attendance;
 use self::standby::Standby;
+use crate::audit::Audit;
 use crate::transport::{self, Transport};
 use crate::{Config, Result, SocketCounters, clock};
 
@@ -43,6 +44,7 @@ pub struct Subscriber {
     progress: Progress,
     has_had_max_age: bool,
     counters: SubscriberCounters,
+    audit: Option<Audit>,
 }
 
 impl Subscriber {
@@ -61,6 +63,12 @@ impl Subscriber {
 
     /// Joins a bus that runs over something other than the kernel's multicast.
     pub fn with_transport(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
+        let subscriber = Self::unaudited(config, transport)?;
+        Ok(Self { audit: Audit::open(config, "subscriber")?, ..subscriber })
+    }
+
+    /// For a layer that hands over events of its own.
+    pub(crate) fn unaudited(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
         let standby = Standby::start(Engine::new(config, transport.into())?)?;
         Ok(Self {
             standby,
@@ -68,6 +76,7 @@ impl Subscriber {
             progress: Progress::default(),
             has_had_max_age: false,
             counters: SubscriberCounters::default(),
+            audit: None,
         })
     }
 
@@ -118,7 +127,7 @@ impl Subscriber {
 
     /// Like [`poll`](Self::poll), but leaves any events beyond `limit` for the next call.
     pub fn poll_at_most(&mut self, limit: usize, timeout: Duration) -> Result<Batch<'_>> {
-        let Self { standby, loan, progress, counters, .. } = self;
+        let Self { standby, loan, progress, counters, audit, .. } = self;
         standby.attend(|engine, attendance| {
             let now = clock::now();
             let pause = progress.cut_at.map_or(Duration::ZERO, |at| now - at);
@@ -143,19 +152,19 @@ impl Subscriber {
             };
             Ok(())
         })?;
-        Ok(Batch { lent: loan.events(), shared: &standby.shared, progress })
+        Ok(Batch { lent: loan.events(), shared: &standby.shared, progress, audit: audit.as_ref() })
     }
 
     /// For bindings, which hand over each event in a call of its own: what is left of the last poll's batch.
     #[doc(hidden)]
     #[inline]
     pub fn rest(&mut self) -> Batch<'_> {
-        let Self { standby, loan, progress, has_had_max_age, .. } = self;
+        let Self { standby, loan, progress, has_had_max_age, audit, .. } = self;
         let goes_on = progress.unread_notices == 0 && standby.shared.is_here();
         if goes_on {
             loan.pass(progress.taken - std::mem::replace(&mut progress.passed, progress.taken));
         }
-        let mut batch = Batch { lent: loan.events(), shared: &standby.shared, progress };
+        let mut batch = Batch { lent: loan.events(), shared: &standby.shared, progress, audit: audit.as_ref() };
         if !goes_on || (*has_had_max_age && batch.has_spoilt()) {
             batch.progress.room = 0;
         }
