@@ -1,68 +1,79 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and what we got wrong. Each names files and gives figures as they were
-when it was written. [docs/architecture.md](../docs/architecture.md) describes the code as it is.
+Each file records one decision: the problem, the options with their numbers, and what we got wrong. It names files and gives figures as they were
+when it was written. [docs/architecture.md](../docs/architecture.md) describes the code as it is, and [translates the code's terms](../docs/architecture.md#terms-and-their-names-in-the-code), which these entries use.
+A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file each, and [to-do.md](to-do.md) says what is left.
 
-[Bugs](bugs/README.md) have a file each, mended or not.
+## The key decisions
 
-## Since 72cf84a4
+| Decision | Why it matters |
+|---|---|
+| [Two layers](two-layers.md) | Promises are kept on streams, so that multicast is free to be fast and to fail |
+| [A subscription begins at a time](join-point.md) | A lost first message is a gap like any other |
+| [Epochs without clocks](epochs-without-clocks.md) | A restart is told from a late packet |
+| [Freshness](freshness.md) and [overdue notices](overdue-notices.md) | An old screen cannot pass for a live one |
+| [Repair on request](quick-lanes.md) | The tail is short, though somebody loses nearly every packet |
+| [One catch-up rate for each desk](one-speed.md) | Recovery should not cause more loss |
+| [Linger steps](linger-steps.md) | One control law trades latency for CPU and bandwidth |
+| [The pace of requests](request-pacing.md) and [a start with few handshakes](openings.md) | A thousand desks do not flood a publisher |
+| [The merge by position](merge-by-position.md) | Redundant publishers need no clock or leader |
+| [Keyed state](keyed-state.md), [requests](request-and-reply.md) and [histories](history.md) | Each is a layer above the streams, with no broker |
+| [Optional sections on the wire](wire-sections.md) | A bus can be upgraded one host at a time |
+| [A thousand desks on many machines](a-thousand-desks.md), and [on one](a-thousand-desks-on-one-machine.md) | What still stands between Lineside and its goal |
 
-- **Load and latency.** [The receive path](the-receive-path.md) · [Where the time goes at full size](where-the-time-goes.md) · [a thousand desks on many machines](a-thousand-desks.md) · [repair with a thousand desks](repair-at-scale.md) · [and on one](a-thousand-desks-on-one-machine.md) · [thin lanes](thin-lanes.md) · [the collapse under load](collapse-under-load.md) · [linger steps](linger-steps.md) · [cheaper calm desks](calm-desks.md) · [the pace of requests](request-pacing.md) · [fewer and shorter heartbeats](fewer-heartbeats.md) · [a start with few handshakes](openings.md) · figures at [b69ed894](figures-at-b69ed894.md) and [67a4a29e](figures-at-67a4a29e.md) · [trying segmentation offload](trains-are-tried-with-filler.md) · [the send path](the-send-path.md)
-- **Answers that need evidence.** [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md) · [overdue notices](overdue-notices.md) · [rewinds that fall short](rewinds-that-fall-short.md) · [receipts at a close](close-receipts.md) ·
-  [listed peers](listed-peers.md) · [scopes](scopes.md) · [deaf publishers](a-deaf-publisher-is-always-named.md) · [ages that err old](ages-that-err-old.md) · [ages in recordings](ages-in-recordings.md)
-- **Security.** [False congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
-- **Structure.** [Optional sections on the wire](wire-sections.md) · [the merge by position](merge-by-position.md) · [state with members](state-with-members.md) · [where a feed's subscriptions begin and end](where-feed-subscriptions-begin-and-end.md) · [the oracle over the protocol](the-oracle-over-the-protocol.md) · [the split of `Feed`](remote-epoch.md)
-- **Beside the streams.** [Browsers, bridges and the list of desks](browsers-bridges-and-desks.md) · [Request and reply](request-and-reply.md) · [histories and bookmarks](history.md) · [the desk's audit log](the-desks-audit-log.md)
-- **Checks.** [The old reproductions](promise-check-of-old-scripts.md) · [Exact expected failures](exact-expected-failures.md) · the tests that changed [after 72cf84a4](changed-tests-after-72cf84a4.md), [after 0d76491d](changed-tests-after-0d76491d.md) and [after 17fcd608](changed-tests-after-17fcd608.md) · [a check of the promises](promise-check-wire-format-10.md), and [another after the merge by position](promise-check-merge-by-position.md) · [a check of requests, histories and the new hot paths](promise-check-requests-and-histories.md)
+## The rest of today's design
 
-## Ten to read first
+**Load and latency**
 
-1. [Two layers](two-layers.md): promises are kept on streams, so that lanes are free to be fast and to fail.
-2. [Parity by deadline](parity.md): why the tail is a millisecond when somebody loses nearly every packet.
-3. [One recovery design](one-recovery.md): five invariants, leases and shadows, in place of a mechanism for each failure.
-4. [Trunks and branches](topic-map.md): 2,000 topics on 1,024 groups, with nobody in charge. Trunks have since gone.
-5. [Backoff](backoff.md): desks wait before a NAK only when their losses are shared.
-6. [Epochs without clocks](epochs-without-clocks.md): how a restart is told from a straggler.
-7. [The join point](join-point.md): a subscription begins at a time, so a lost first message is a gap like any other.
-8. [Freshness](freshness.md): why an old screen cannot pass for a live one.
-9. [Scoring against physics](scoring.md): what counts as a good recovery, given the links and cores.
-10. [The audit](audit.md): the promises checked from outside, and what that found.
+- [The send path](the-send-path.md) · [the receive path](the-receive-path.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [segmentation offload](trains-are-tried-with-filler.md)
+- [The collapse under load](collapse-under-load.md) · [where the time goes](where-the-time-goes.md) · [repair with a thousand desks](repair-at-scale.md) · [low-rate lanes](thin-lanes.md) · [the pacer](pacer.md) · [the erasure code](erasure-codec.md)
+- [Many topics](control-plane.md) · [many desks](many-desks.md) · [cheaper calm desks](calm-desks.md) · [fewer heartbeats](fewer-heartbeats.md)
 
-## The rest
+**Catch-up and rate control**
 
-**Today's recovery.** [Where it stands](data-plane-status.md) · [why it was held back twice](judging-the-new-recovery.md) and [then taken](the-third-judgement.md) · [speeds that were never tried](unproven-speeds.md) · [the way back](way-back.md) · [publishers behind a policer](policed-publishers.md) ·
-[who gets the shadows](who-gets-the-shadows.md) · [many feeds, one speed](many-feeds-one-speed.md) · [many topics](control-plane.md) and [their end](retiring-topics.md) · [many desks](many-desks.md) · [on real processes](new-recovery-on-real-processes.md) ·
-[quick lanes](quick-lanes.md) · [two prices](two-prices.md) · [the pacer and the start](pacer.md) · [one speed](one-speed.md) ·
-[shadows or lanes](shadows-or-lanes.md) · [one datagram size](one-datagram-size.md) · [a wire format that can grow](growing-the-wire.md)
+- [Catch-up groups or lanes](shadows-or-lanes.md) · [who gets those groups](who-gets-the-shadows.md) · [many feeds at one rate](many-feeds-one-speed.md) · [rates that were never tried](unproven-speeds.md) · [a floor for catch-up](a-floor-for-catch-up.md)
+- [Jitter or a queue](jitter-or-queue.md) · [delay of others' making](delay-of-others-making.md) · [stalls and bad cables](stalls-and-bad-cables.md) · [the reverse path](way-back.md) · [policers](policed-publishers.md) · [desks behind one link](behind-one-link.md)
+- [What starves catch-up](what-starves-catch-up.md) · [a publisher's backlog](backlog-speed.md) · [giving up a backlog](giving-up-a-backlog.md)
 
-**Trusting the screen.** [Members that are level](level-members.md) · [the queue](the-queue.md) · [judging at hand-over](judging-at-hand-over.md) · [the publisher's own queue](own-queue.md) · [jitter or a queue](jitter-or-queue.md) · [replay onto a bus](restaging.md) · [the known issues before these](known-issues-at-696d5182.md) ·
-the tests that they changed, for [members](changed-tests-members-and-queue.md), [clients](changed-tests-clients-and-networks.md), [the simulator](changed-tests-simulator-and-judges.md) and [the rest](changed-tests-state-recovery-and-tools.md)
+**Notices and freshness**
 
-**The protocol.** [Desks behind one link](behind-one-link.md) · [the baseline](baseline.md) · [the erasure code](erasure-codec.md) · [herds](herds.md) · [unicast copies](unicast-copies.md) · [a small MTU](path-mtu.md) · [a saturated publisher](saturated-publisher.md) ·
-[restarts and dropped topics](restarts-and-dropped-topics.md) · [lives that were not seen whole](unseen-lives.md) · [the beacon](beacon.md) · [exactly what was asked for](exactly-what-was-asked-for.md) · [hostile networks](hostile-networks.md)
+- [Exactly what was asked for](exactly-what-was-asked-for.md) · [`unsubscribe`](unsubscribe-stops-at-the-call.md) · [rewinds that fall short](rewinds-that-fall-short.md) · [retiring topics](retiring-topics.md) · [receipts](close-receipts.md)
+- [Epochs that were not seen whole](unseen-lives.md) · [what a desk cannot know](what-a-desk-cannot-know.md) · [publishers that receive nothing](a-deaf-publisher-is-always-named.md) · [scopes](scopes.md) · [listed peers](listed-peers.md) · [two wire formats](two-formats.md)
+- [The queue of events](the-queue.md) · [judging at hand-over](judging-at-hand-over.md) · [young messages first](young-messages-first.md) · [`max_age`](max-age.md) · [ages that err old](ages-that-err-old.md)
 
-**The library.** [Keyed state](keyed-state.md) · [sockets](sockets.md) · [following the network](following-the-network.md) · [the neighbour table](neighbour-table.md) · [the publish call](publish-call.md) · [back-pressure](back-pressure.md) · [the host's own queue](own-queue.md) · [batching](batching.md) · [flushing](flushing.md) · [deaf hosts](deaf-hosts.md) ·
-[source-specific multicast](source-specific-multicast.md) · [forgotten groups](forgotten-groups.md) · [routers](routers.md) · [classes](classes.md) · [counters](counters-from-outside.md) ·
-[finding the bad desk](finding-the-bad-desk.md) · [bindings](bindings.md) · [state for clients](state-for-clients.md) · [shared topics](shared-topics.md) · [two formats](two-formats.md)
+**Redundancy and state**
 
-**The evidence.** [The checker](checker.md) · [the simulator](simulator.md) and [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [what the lab could not see](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) ·
-[real runs](real-runs.md) · [the fabric](fabric.md) · [stalls found by review](stalls-found-by-review.md) ·
-[the runs from outside](outside-runs.md) · [the audit's runs](audit-runs.md) and [its reviews](audit-reviews.md) · [the test that hung](hanging-test.md) ·
-[one judge of real processes](one-outside-judge.md) · [tests that changed](changed-tests.md) · [what a desk cannot know](what-a-desk-cannot-know.md) · [many machines](many-machines.md) ·
-[measurements up to `round-1`](first-measurements.md)
+- [Two LANs](two-lans.md) · [a member's publisher](a-members-publisher.md) · [where a feed's subscriptions begin and end](where-feed-subscriptions-begin-and-end.md)
+- [State with members](state-with-members.md) · [shared topics](shared-topics.md) · [state for clients](state-for-clients.md)
 
-**Later fixes.** [The soak, the fuzzers and the routers](long-checks.md) · [a second check of every promise](promise-check-9a082615.md) and [of changed tests](changed-tests-after-9a082615.md) ·
-[proving a member's lives](proving-lives.md) · [a floor for catch-up](a-floor-for-catch-up.md) · [young messages first](young-messages-first.md) · [recordings and slow clocks](recordings-and-slow-clocks.md) ·
-[the transport against the kernel](the-transport-against-the-kernel.md) · [unsteady tests](unsteady-tests.md) · [a check of every promise](promise-check-a3cc20fb.md) · [the tests that changed](changed-tests-after-a3cc20fb.md)
+**Networks and hosts**
 
-**Catch-up and rate control.** [Stalls and bad cables](stalls-and-bad-cables.md) · [what starves catch-up](what-starves-catch-up.md) · [giving up a backlog](giving-up-a-backlog.md)
+- [Sockets](sockets.md) · [one datagram size](one-datagram-size.md) · [unicast fallback](unicast-copies.md) · [routers](routers.md) · [source-specific multicast](source-specific-multicast.md) · [traffic classes](classes.md)
+- [Forgotten groups](forgotten-groups.md) · [rejoining together](deaf-hosts.md) · [the beacon](beacon.md) · [following the network](following-the-network.md) · [the neighbour table](neighbour-table.md)
+- [Back-pressure](back-pressure.md) · [the host's own queue](own-queue.md) · [a subscriber's background thread](standby-thread.md) · [limits of a host](host-limits.md)
 
-**The driver.** [A standby thread for each subscriber](standby-thread.md) · [what a host may do to a process](host-limits.md)
+**Security**
 
-**Availability.** [Two LANs](two-lans.md) · [feeds with members](merge-by-position.md), [their publishers](a-members-publisher.md), and [their first merge](members.md) · [`max_age`](max-age.md) · [who may publish what](who-may-publish.md)
+- [Hostile networks](hostile-networks.md) · [who may publish what](who-may-publish.md) · [false congestion reports](false-congestion-reports.md) · [fair shares of unicast](fair-shares-of-unicast.md)
 
-**The record.** [What the fixes cost](what-the-fixes-cost.md) · [what is left to do](to-do.md) · [runs at full size](full-size-runs.md) · [changes before the first release](before-the-first-release.md)
+**Tools, bindings and structure**
 
-**The recovery that was replaced.** [Catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) ·
-[the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) ·
-[fetching when hard pressed](hard-pressed.md)
+- [Counters](counters-from-outside.md) · [finding the bad desk](finding-the-bad-desk.md) · [browsers, bridges and the list of desks](browsers-bridges-and-desks.md)
+- [The desk's audit log](the-desks-audit-log.md) · [replay onto a bus](restaging.md) · [ages in recordings](ages-in-recordings.md) · [Python and Java](bindings.md) · [the split of `Feed`](remote-epoch.md)
+
+## How it is tested
+
+- **The lab.** [The checker](checker.md) · [scoring against physics](scoring.md) · [the simulator](simulator.md), [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [blind spots](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) · [the members' oracle](the-oracle-over-the-protocol.md)
+- **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the soak and fuzzers](long-checks.md)
+- **The tests themselves.** [Exact expected failures](exact-expected-failures.md) · [unsteady tests](unsteady-tests.md) · [the test that hung](hanging-test.md)
+- **Readings.** [A newcomer follows the guide](a-newcomer-follows-the-guide.md) · the transport [against the kernel](the-transport-against-the-kernel.md), and [again](transport-second-reading.md)
+- **Checks of the promises,** newest first: [requests and histories](promise-check-requests-and-histories.md) · [the old reproductions](promise-check-of-old-scripts.md) · [the merge by position](promise-check-merge-by-position.md) · [wire format 10](promise-check-wire-format-10.md) · [9a082615](promise-check-9a082615.md) · [a3cc20fb](promise-check-a3cc20fb.md)
+- **Checks of changed tests,** newest first: after [17fcd608](changed-tests-after-17fcd608.md), [0d76491d](changed-tests-after-0d76491d.md), [72cf84a4](changed-tests-after-72cf84a4.md), [9a082615](changed-tests-after-9a082615.md) and [a3cc20fb](changed-tests-after-a3cc20fb.md) · for [members](changed-tests-members-and-queue.md), [clients](changed-tests-clients-and-networks.md), [the simulator](changed-tests-simulator-and-judges.md) and [the rest](changed-tests-state-recovery-and-tools.md) · [the first list](changed-tests.md)
+
+## Earlier designs and measurements
+
+- **The first recovery.** [The baseline](baseline.md) · [parity by deadline](parity.md) · [backoff](backoff.md) · [trunks and branches](topic-map.md) · [catch-up](catch-up.md) and [its collapse](catch-up-collapse.md) · [the repair storm](repair-storm.md) · [the pace](pace.md) · [the rerun](rerun.md) · [the jam](jam.md) · [narrow links](narrow-links.md) · [the mass start](mass-start.md) · [thrift](thrift.md) · [hard-pressed desks](hard-pressed.md) · [herds](herds.md) · [a saturated publisher](saturated-publisher.md) · [stalls found by review](stalls-found-by-review.md)
+- **The second, and the move to today's.** [One recovery design](one-recovery.md) · [two prices](two-prices.md) · [where the third stood](data-plane-status.md) · [why it was held back](judging-the-new-recovery.md) and [then taken](the-third-judgement.md) · on [real processes](new-recovery-on-real-processes.md) and [many machines](many-machines.md)
+- **Other superseded designs.** [The first merge of members](members.md), [level members](level-members.md) and [proofs of their epochs](proving-lives.md) · [path MTU discovery](path-mtu.md) · [a first way to grow the wire](growing-the-wire.md) · [dropped topics](restarts-and-dropped-topics.md) · [recordings and slow clocks](recordings-and-slow-clocks.md) · [checksums in recordings](recording-checksums.md) · [the audit](audit.md), [its runs](audit-runs.md) and [reviews](audit-reviews.md)
+- **Old figures.** [The first](first-measurements.md) and [second](second-measurements.md) measurements · [the first shootout](first-shootout.md) · [against Aeron](against-aeron.md) · [runs at full size](full-size-runs.md) · [what the fixes cost](what-the-fixes-cost.md) · at [b69ed894](figures-at-b69ed894.md) and [67a4a29e](figures-at-67a4a29e.md)
+- **Old lists.** [Known issues at 696d5182](known-issues-at-696d5182.md) · [changes before the first release](before-the-first-release.md)

@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # The new design against Aeron
 
 [The figures](../docs/performance.md) are of the second of two sets of real runs, each of three runs in turn with f6e956b on 32 idle cores. The second's host withheld CPUs for 4 to 12 s in all in each pass, and the first's for up to 1.2 s.

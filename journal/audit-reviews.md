@@ -1,3 +1,5 @@
+> Superseded by [one judge of real processes](one-outside-judge.md). The judge described here has been deleted.
+
 # Changes to the judge, and to fault tests
 
 A fault test that fails is cured in the bus. If the test was wrong, its replacement must be as strict, and somebody who did not write it checks that.

@@ -1,3 +1,5 @@
+> Superseded by [the runs from outside](outside-runs.md).
+
 # The audit's runs
 
 Newest first, with the failures. [audit.md](audit.md) says what a run is, and what *excused* means.

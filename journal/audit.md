@@ -1,3 +1,5 @@
+> Superseded by [one judge of real processes](one-outside-judge.md). The crate described here has been deleted.
+
 # The audit, and what it found
 
 **The problem.** The lab's checker and the scenario tests were written beside the protocol, and share its authors'

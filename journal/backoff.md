@@ -1,6 +1,6 @@
-# A backoff that is zero unless it is needed
+> Partly superseded by [one recovery design](one-recovery.md): who may NAK, and how a NAK is answered, have changed. The backoff remains.
 
-> Partly replaced by [one recovery design](one-recovery.md): who may NAK, and how a NAK is answered, have changed. The backoff remains.
+# A backoff that is zero unless it is needed
 
 **The problem.** When all desks lose the same packet they must not all NAK. When each loses its own, waiting suppresses
 nothing and only adds to the tail. NORM and Aeron fix the backoff for the first case.

@@ -1,6 +1,6 @@
-# A crowd that falls behind together must not be served one by one
+> Superseded by [one recovery design](one-recovery.md): desks that lack the same messages now share sweeps on shadows, in place of convoys.
 
-> Replaced by [one recovery design](one-recovery.md): desks that lack the same messages now share sweeps on shadows, in place of convoys.
+# A crowd that falls behind together must not be served one by one
 
 ## The problem, and how we knew
 

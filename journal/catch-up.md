@@ -1,6 +1,6 @@
-# Catch-up is pulled, and shared only when it must be
+> Superseded by [one recovery design](one-recovery.md): fetches now carry a lease and an echo, and shadows took the place of the catch-up group.
 
-> Replaced by [one recovery design](one-recovery.md): fetches now carry a lease and an echo, and shadows took the place of the catch-up group.
+# Catch-up is pulled, and shared only when it must be
 
 **The problem.** A desk paused for 5 s is owed 500 MB. Multicast, that is a storm for 999 others. By unicast, a rack of 40
 back from a cut needs several cores of one publisher. And a desk behind a slow port is made worse by anything it is sent.

@@ -1,6 +1,6 @@
 # The cost of topics follows those that move
 
-This work is [kept with the new recovery](data-plane-status.md), and is not in the tree. The first map that waits is 8fb0a9ad.
+This work came into the tree [with the new recovery](data-plane-status.md). The first map that waits is 8fb0a9ad.
 
 ## The problems
 

@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md) and [known issues](../docs/known-issues.md).
+
 # Where the new recovery stands
 
 It is far better than f6e956b (*old* below) where the way back is thin, behind policers, and beside hopeless desks. It is now in the tree. On narrow links it loses about as much as old, and [real processes have a longer tail](new-recovery-on-real-processes.md).

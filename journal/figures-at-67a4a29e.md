@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # Figures: 72cf84a4 ("old") against 67a4a29e ("new"), with 13 subscribers
 
 The question was whether the new merge, control plane and catch-up had cost the loaded bus anything. No run shows that they had.

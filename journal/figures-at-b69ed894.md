@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # Figures: 72cf84a4 ("old") against b69ed894 ("new")
 
 Real, release builds, 32 cores of AMD EPYC, in turn (old 1, new 1, old 2, ...), the whole 20 s of workloads/peak.toml, `--net multicast`. Each run has its own random seed.

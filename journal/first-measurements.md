@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # Measurements up to `round-1`
 
 Every run that was reported up to 0323831, as it was written then. `round-1` and "the code that ships" mean that commit, and `baseline` means 0757000. Recovery has [since been replaced](one-recovery.md), and

@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # The first shootout: the full tables
 
 These are from before 0323831, and so of the earlier recovery.

@@ -1,3 +1,5 @@
+> Superseded by [optional sections](wire-sections.md).
+
 # A wire format that can grow
 
 Every change of format so far has meant upgrading a whole bus at once. Most packets end in a list, so nothing could be added at their ends, and an unknown kind counted as malformed.

@@ -1,6 +1,6 @@
-# Fetching when it is hard pressed
+> Superseded by [one recovery design](one-recovery.md): credit and echoes took the place of the fetch's pace and reach. The rules for the hold and for large messages remain.
 
-> Replaced by [one recovery design](one-recovery.md): credit and echoes took the place of the fetch's pace and reach. The rules for the hold and for large messages remain.
+# Fetching when it is hard pressed
 
 **The problem.** Three of a million swarm seeds failed, and the audit twice saw a desk with no trouble of its own wait far
 longer than 250 ms just after it started. All of them led to the fetch, which is meant to be the path that always works.

@@ -1,6 +1,6 @@
-# What every desk asks at once
+> Partly superseded by [one recovery design](one-recovery.md): echoes took the place of the allowance for delay, and leases that of the rate for history. The announcements remain.
 
-> Partly replaced by [one recovery design](one-recovery.md): echoes took the place of the allowance for delay, and leases that of the rate for history. The announcements remain.
+# What every desk asks at once
 
 **The problem.** The audit failed in `jam` with a key: a message took 348 ms where 250 are allowed. In that run the desks had started late, just as two
 publishers each declared a topic that all 72 wanted. We cut the scene down to its first 2.9 s, and 3 runs of 23 failed, so it was no accident. We had tuned

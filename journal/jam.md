@@ -1,6 +1,6 @@
-# A full link is the publisher's problem, and is counted in bytes
+> Superseded by [one recovery design](one-recovery.md): each desk now lowers its own lease when its path is congested, and the publisher keeps no ration.
 
-> Replaced by [one recovery design](one-recovery.md): each desk now lowers its own lease when its path is congested, and the publisher keeps no ration.
+# A full link is the publisher's problem, and is counted in bytes
 
 **The problem.** Three failures turned out to be one. On 200 machines, a stall of 0.1 s behind a busy relay set off 100,000 repairs a second, and
 left desks seconds behind. In the audit's `jam` scene, a link with 1.7 times the room that live traffic needs stayed full. And in the simulator, a

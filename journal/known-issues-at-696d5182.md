@@ -1,3 +1,5 @@
+> Superseded by [the present known issues](../docs/known-issues.md).
+
 # The known issues at 696d5182
 
 This is the list as it stood at that commit, with its figures. [docs/known-issues.md](../docs/known-issues.md) has the present one. [The journal](bugs/README.md) has every bug, mended or not. What no bus can do is stated in [promises.md](../docs/promises.md) and [security.md](../docs/security.md).

@@ -1,6 +1,6 @@
-# When may one member speak for another?
+> Superseded by [the merge by position](merge-by-position.md). The merge described here has been deleted.
 
-**Superseded** by [the merge by position](merge-by-position.md). The merge described here has been deleted.
+# When may one member speak for another?
 
 Outside tests found some forty faults in feeds with members. Most had one of three causes, so the merge was rewritten around three parts.
 

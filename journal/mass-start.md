@@ -1,6 +1,6 @@
-# When many desks start at once, history gives way
+> Superseded by [one recovery design](one-recovery.md): history has no rate of its own now, and is fetched under a lease like any other debt.
 
-> Replaced by [one recovery design](one-recovery.md): history has no rate of its own now, and is fetched under a lease like any other debt.
+# When many desks start at once, history gives way
 
 **The problem.** The audit's `jam` scene failed 5 runs of 6 even with [the ration](jam.md), always in its first two seconds. There 78 desks start
 within a second behind a link with under twice the room that it needs, and half of them rewind. Desks that had asked for no history were

@@ -1,6 +1,6 @@
-# One feed from several members
+> Superseded by [the merge by position](merge-by-position.md). The merge described here has been deleted.
 
-**Superseded** by [the merge by position](merge-by-position.md). The merge described here has been deleted.
+# One feed from several members
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# Telling a queue from a long path, and getting a crowd through a narrow one
+> Superseded by [one recovery design](one-recovery.md): each desk now tells a queue from a long path by whether cutting its lease helps.
 
-> Replaced by [one recovery design](one-recovery.md): each desk now tells a queue from a long path by whether cutting its lease helps.
+# Telling a queue from a long path, and getting a crowd through a narrow one
 
 **The problem.** The audit found that 20 desks lost messages when their path became 80 ms longer. [The jam](jam.md) took that for a queue, and held
 its ration at a quarter of the feed for good. We had patched one delay and left the others. So this time we first drew the whole map, on the fake clock: 24 desks,

@@ -1,3 +1,5 @@
+> Partly superseded by [one speed for each desk](one-speed.md) and [quick lanes](quick-lanes.md): leases, credits and block times have gone. Echoes and catch-up groups remain.
+
 # One recovery in place of a dozen
 
 Every figure here is simulated, unless it says otherwise. The results of the code that ships are in

@@ -1,6 +1,6 @@
-# Desks that share a link must all give way
+> Superseded by [one recovery design](one-recovery.md): a lease in bytes, with a credit, took the place of the pace.
 
-> Replaced by [one recovery design](one-recovery.md): a lease in bytes, with a credit, took the place of the pace.
+# Desks that share a link must all give way
 
 **The problem.** `churn.toml` at full size ran out of memory. The timeline showed it healthy until 120 supervisors in one rack changed
 their topics. Each owed itself the 10 ms that a join takes, and asked for it at 80,000 packets a second or more. Their uplink of 40 Gbit/s

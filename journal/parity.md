@@ -1,6 +1,6 @@
-# Parity by deadline
+> Superseded by [quick lanes](quick-lanes.md): parity is now sent on request, and ahead only when NAKs are too many or too slow.
 
-> Partly replaced by [one recovery design](one-recovery.md): blocks now lengthen by the median listener's pressure, and not by its count of groups. The rest remains.
+# Parity by deadline
 
 **The problem.** With 1,000 desks each losing its own 1%, somebody misses nearly every packet. Backoff has nothing to
 suppress, a publisher hears 40,000 NAKs a second, and it resends almost everything. A quiet lane is worse, because

@@ -1,3 +1,5 @@
+> Superseded by [one datagram size](one-datagram-size.md): packets are no longer split.
+
 # A small MTU is met with our own fragments
 
 **The problem.** Through a tunnel of 1,400 bytes, 273 of 179,995 messages arrived (real, one desk, 0323831). Full packets vanished, and so did the full replays that should have mended them.

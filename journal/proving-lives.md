@@ -1,3 +1,5 @@
+> Superseded by [the merge by position](merge-by-position.md). The merge described here has been deleted.
+
 # Placing a member's topic by proof
 
 The random worlds of `scenes/members/trains` broke a rule in 33 of 800 with overlapping faults, and in 17 of 400 with one fault at a time. All figures here are simulated, and each is one run.

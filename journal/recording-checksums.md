@@ -1,3 +1,5 @@
+> Withdrawn before any release. Recordings have no checksums, but [archives](history.md) do.
+
 # Each line of a recording has a checksum
 
 ## The problem

@@ -1,4 +1,4 @@
-Superseded by [a-deaf-publisher-is-always-named.md](a-deaf-publisher-is-always-named.md): only the boot clock now proves a recording.
+> Superseded by [a-deaf-publisher-is-always-named.md](a-deaf-publisher-is-always-named.md): only the boot clock now proves a recording.
 
 # An old recording brings no notice, and a slow clock seldom hides a crash
 

@@ -1,6 +1,6 @@
-# Multicast repair has a limit
+> Superseded by [one recovery design](one-recovery.md): NAKs are now answered with parity from an allowance that each lane earns, and the rest is fetched under a lease.
 
-> Replaced by [one recovery design](one-recovery.md): NAKs are now answered with parity from an allowance that each lane earns, and the rest is fetched under a lease.
+# Multicast repair has a limit
 
 **The problem.** `burst-loss.toml` at full size ran out of memory, and scaled down it passed. Totals could not say why, so the
 simulator got `--timeline`, and the fourth line of its output did. Desks that lose 2 ms at a time get nothing from parity, and among

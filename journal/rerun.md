@@ -1,6 +1,6 @@
-# When everybody is behind, the lanes go back
+> Superseded by [one recovery design](one-recovery.md): lanes never go back, and a crowd of any size catches up on shadows.
 
-> Replaced by [one recovery design](one-recovery.md): lanes never go back, and a crowd of any size catches up on shadows.
+# When everybody is behind, the lanes go back
 
 **The problem.** Cut all publishers off from all desks for a second, as a restart of the core switch would. Every desk leaves every
 lane, and nothing brings them back. Unicast would take 75 million packets a second where the publishers have 9. Forty convoys together

@@ -1,6 +1,6 @@
-# Restarts, and topics that are dropped
+> Partly superseded by [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md).
 
-In part superseded by [`unsubscribe` stops at the call](unsubscribe-stops-at-the-call.md).
+# Restarts, and topics that are dropped
 
 **The problem.** With publishers crashing in loops while desks swapped topics, some desks were neither given nor told of messages
 that they were owed. That was two faults: a restart could make a desk half a second late, and a late desk that dropped a topic

@@ -1,6 +1,6 @@
-# A publisher with no time to spare
+> Partly superseded by [one recovery design](one-recovery.md): leases now set the speed of catch-up, and a debt is urgent by its size alone. The shares of a busy publisher and the naps remain.
 
-> Partly replaced by [one recovery design](one-recovery.md): leases now set the speed of catch-up, and a debt is urgent by its size alone. The shares of a busy publisher and the naps remain.
+# A publisher with no time to spare
 
 **The problem.** The audit's `medley` failed in 8 runs of 12, and in all of 4 more on a quiet machine. Healthy desks were up to 2.5 s late for the busiest feed, and others lost
 messages that they had had 2 s to fetch. We had guessed at a convoy that trapped new desks. The counters in the kept records showed three other causes.

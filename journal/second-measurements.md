@@ -1,3 +1,5 @@
+> Superseded by [the present figures](../docs/performance.md).
+
 # Measurements of the second recovery
 
 These are of wire format 3, and "now" means that. The design has since been replaced: [docs/performance.md](../docs/performance.md) has the present figures.
@@ -35,7 +37,7 @@ lineside-lab sim workloads/peak.toml --seed N      # or any other file in worklo
 | `--large` | 4 of 20 stable; 14 of 47 faults in par | Seeds 500 to 515, at 730de3b: **4 of 16 stable,** 4 not, and 8 stopped by hand while they fell behind; 9 of 17 faults in par. `--commit 05bf26e`, ten worlds: two finished in 18 minutes, and **both collapsed.** In one, six loss notices were late |
 
 At 0323831, `peak` cost a desk 0.47 of a core and 1.96 bytes on the wire for each byte of payload, and a publisher 2.70 bytes. Shortly before, a publisher's
-output grew 1.12 times in bytes from 100 desks to 3,000 (`make growth`; [plots](performance/growth.html)).
+output grew 1.12 times in bytes from 100 desks to 3,000 (`make growth`; plots).
 
 ## Keyed state
 

@@ -1,6 +1,6 @@
-# Stalls that the simulator's checker let pass
+> Partly superseded. The pace and the catch-up group that these cures mended were replaced by the leases and shadows of [one recovery design](one-recovery.md).
 
-> The pace and the catch-up group that these cures mended were replaced by the leases and shadows of [one recovery design](one-recovery.md).
+# Stalls that the simulator's checker let pass
 
 The checker judges promises, and a notice that comes after the window breaks none. So a subscriber can lose messages
 that it could have had, or freeze, and still pass. These were found by reading the code for ways to get stuck and then

@@ -1,6 +1,6 @@
-# On a full link, the lanes make room
+> Superseded by [one recovery design](one-recovery.md): lanes now make room by a block time that follows the median listener.
 
-> Replaced by [one recovery design](one-recovery.md): lanes now make room by a block time that follows the median listener.
+# On a full link, the lanes make room
 
 **The problem.** [A crowd behind a narrow link](narrow-links.md) could fail to get over a cut for good. Four rules for which desks leave the lanes had each moved the trouble and none had
 removed it. All four took the lanes' cost as given. But a light feed of 8 Mbit/s takes 19 on its lanes, because parity and small packets buy a millisecond. Behind a queue

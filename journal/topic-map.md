@@ -1,3 +1,5 @@
+> Partly superseded: trunks have gone, and [each stream is on one lane](../docs/protocol/lanes.md#routes).
+
 # Trunks and branches
 
 **The problem.** Switches track 1,024 groups and there are 2,000 topics. At the `baseline` tag a fixed hash sent each desk

@@ -1,4 +1,6 @@
-# Two prices and one latch (superseded by [linger steps](linger-steps.md), except for full links)
+> Superseded by [linger steps](linger-steps.md), except for what it says of full links.
+
+# Two prices and one latch
 
 Everything here is simulated, in one draw. *Old* is f6e956b.
 
