@@ -9,6 +9,7 @@ use super::presence::{RESERVED_NAMES, SILENT_AFTER, Standing};
 use super::remote_epoch::RemoteEpoch;
 
 use super::{changeover, impostors, members, succession, unseen_freeze};
+use crate::settings::HEARTBEAT_INTERVAL;
 use crate::tuning::STEP;
 use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, Source, topic};
@@ -79,7 +80,9 @@ impl Subscriber {
         let (mut proven, mut unproven): (Vec<_>, Vec<_>) =
             self.feeds.iter_mut().flatten().partition(|feed| feed.contact.token().is_some());
         unproven.retain(|feed| {
-            feed.liveness.has_closed() && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk, &[])
+            // A newborn's thread may have yet to run, and to say that it has closed.
+            let may_linger = feed.liveness.has_closed() || feed.liveness.beat_uptime < HEARTBEAT_INTERVAL;
+            may_linger && !feed.liveness.is_silent() && feed.needs_a_turn(now, &self.desk, &[])
         });
         for feed in proven.iter_mut().filter(|feed| feed.life.standing == Standing::Pending) {
             let born_by = feed.contact.born_by();

@@ -2070,3 +2070,27 @@ fn await_deadline_of_heard_life(bus: &mut Bus, desk: Node, life: Node, away_ms: 
         bus.run(bus.settings.window - ms(away_ms));
     }
 }
+
+/// `open` sends the first heartbeat itself. All else waits for a thread, which busy cores may start late.
+#[test]
+fn short_epochs_come_in_order_though_the_thread_of_one_starts_late() {
+    for late_ms in [5, 40, 130, 300] {
+        let mut bus = Bus::new();
+        let desk = bus.start_subscriber("a");
+        bus.run(ms(1000));
+        let lives = [false, true, false, false].map(|is_late| {
+            let life = bus.start_publisher("feed");
+            bus.run(ms(1) / 100);
+            is_late.then(|| bus.pause(life));
+            bus.publish(life, "a", 1);
+            bus.close(life);
+            bus.run(ms(1));
+            life
+        });
+        bus.run(ms(late_ms));
+        bus.resume(lives[1]);
+        bus.run(ms(1000));
+        let in_order = lives.map(|life| [NewEpoch(life), Got(life, 1..=1), Closed(life)]).concat();
+        assert_eq!(bus.story(desk), in_order, "{late_ms} ms late");
+    }
+}
