@@ -176,8 +176,18 @@ fn notices_that_the_first_release_lacked_are_replayed_as_recorded() {
 
 #[test]
 fn a_recording_of_the_second_release_with_every_kind_of_line_opens_whole_and_plays_onto_a_bus() {
-    let (host, recording) = (Namespace::new().unwrap(), include_str!("../stored/recording-6b633558.jsonl"));
-    let directory = tempfile::tempdir().unwrap();
+    assert_opens_whole_and_plays(include_str!("../stored/recording-6b633558.jsonl"), "box");
+}
+
+/// It has a feed with two members, which that release merged by timing, and a publisher that is paused and then killed.
+#[test]
+fn a_recording_of_release_72cf84a4_opens_whole_and_plays_onto_a_bus() {
+    assert_opens_whole_and_plays(include_str!("../stored/recording-72cf84a4.jsonl"), "south");
+}
+
+/// The recording has a loss, and ends with `S1=caution` on `signal.south`, from the publisher `keeper`.
+fn assert_opens_whole_and_plays(recording: &str, keeper: &str) {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = save(directory.path(), "recording", recording);
     let mut lines = parse_lines(recording).split_off(1);
     lines.iter_mut().for_each(|line| _ = line.as_object_mut().unwrap().remove("at_us"));
@@ -185,13 +195,20 @@ fn a_recording_of_the_second_release_with_every_kind_of_line_opens_whole_and_pla
     let (code, text) = run(&host, &format!("replay {file} --speed max --json"));
     assert_eq!((code, parse_lines(&text)), (3, lines));
     let _replay = start(&host, &format!("replay {file} --speed max --onto training --hold --interface lo"));
-    let get = || run(&host, "get signal.south --expect box --bus training --interface lo");
+    let get = || run(&host, &format!("get signal.south --expect {keeper} --bus training --interface lo"));
     eventually("it has the last state", || (get() == (0, "signal.south S1=caution\n".into())).then_some(()));
 }
 
 #[test]
 fn a_key_file_of_the_second_release_opens_whole() {
     let (directory, keys) = (tempfile::tempdir().unwrap(), include_str!("../stored/bus-6b633558.key"));
+    let file = save(directory.path(), "keys", keys);
+    assert_eq!(*lineside_seal::Keyring::read(file.as_ref()).unwrap().to_secret_text(), keys);
+}
+
+#[test]
+fn a_key_file_of_release_72cf84a4_opens_whole() {
+    let (directory, keys) = (tempfile::tempdir().unwrap(), include_str!("../stored/bus-72cf84a4.key"));
     let file = save(directory.path(), "keys", keys);
     assert_eq!(*lineside_seal::Keyring::read(file.as_ref()).unwrap().to_secret_text(), keys);
 }

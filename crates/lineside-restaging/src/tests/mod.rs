@@ -44,7 +44,7 @@ fn a_replay_of_publishers_that_did_not_answer_gives_desks_what_the_recorder_got(
 /// That release merged members by timing. It recorded these in its own run of the histories.
 #[test]
 fn a_whole_replay_of_a_feed_that_release_72cf84a4_recorded_gives_desks_what_the_recorder_got() {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/feeds-72cf84a4");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../lineside-cli/tests/stored/feeds-72cf84a4");
     for_each_seed(1..7, |seed| {
         let recorded = std::fs::read_to_string(format!("{folder}/{seed}.jsonl")).unwrap();
         assert!(recorded.contains(r#""publisher":"line/a""#) && recorded.contains(r#""publisher":"line""#));
