@@ -18,7 +18,7 @@ int main(void) {
         if (event.kind == LINESIDE_MESSAGE)
             printf("%.*s: %.*s\n", TEXT(event.topic), (int)event.payload_size, event.payload);
         else
-            fprintf(stderr, "%s %.*s\n", lineside_kind_name(event.kind), TEXT(event.publisher));
+            fprintf(stderr, "%s %.*s %.*s\n", lineside_kind_name(event.kind), TEXT(event.publisher), TEXT(event.topic));
         fflush(stdout);
         /* This waits for the disk, so a busy desk should save only a few times a second. */
         status = lineside_durable_save(desk);
