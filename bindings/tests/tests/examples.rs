@@ -72,17 +72,17 @@ fn each_subscribing_example_shows_what_one_in_another_language_publishes() {
 #[test]
 #[ignore = "needs what `make test-languages` builds"]
 fn each_serving_example_answers_the_calling_example_of_another_language() {
-    let pairs = [
-        (rust("serve_routes"), c("set_route")),
-        (c("serve_routes"), script("set_route")),
-        (script("serve_routes"), java("SetRoute")),
-        (java("ServeRoutes"), rust("set_route")),
+    let pairs: [(Command, fn() -> Command); 4] = [
+        (rust("serve_routes"), || c("set_route")),
+        (c("serve_routes"), || script("set_route")),
+        (script("serve_routes"), || java("SetRoute")),
+        (java("ServeRoutes"), || rust("set_route")),
     ];
-    for (mut serve, mut call) in pairs {
+    for (mut serve, call) in pairs {
         let network = Network::with_hosts(2).unwrap();
         let server = Program::start(network.host(0), &mut serve);
         // The examples do not say when they are ready, and a call gives up after 2 s.
-        let mut answers = (0..30).map(|_| Program::start(network.host(1), &mut call).next_line());
+        let mut answers = (0..30).map(|_| Program::start(network.host(1), &mut call()).next_line());
         assert!(answers.any(|it| it == "R17 is set"), "{server} never answered");
     }
 }
@@ -90,16 +90,17 @@ fn each_serving_example_answers_the_calling_example_of_another_language() {
 #[test]
 #[ignore = "needs what `make test-languages` builds"]
 fn each_resuming_example_gets_what_was_published_while_it_was_off() {
-    for mut resume in [rust("resume"), c("resume"), script("resume"), java("Resume")] {
+    let examples: [fn() -> Command; 4] = [|| rust("resume"), || c("resume"), || script("resume"), || java("Resume")];
+    let class_path = format!("{0}/java:{0}/lineside.jar", in_repository("target/bindings").display());
+    for example in examples {
         let (network, folder) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
-        let bindings = in_repository("target/bindings");
-        resume.current_dir(&folder).env("CLASSPATH", format!("{0}/java:{0}/lineside.jar", bindings.display()));
+        let resume = || Program::start(network.host(1), example().current_dir(&folder).env("CLASSPATH", &class_path));
         let history_dir = Some(folder.path().join("history"));
         let config = lineside::Config { history_dir, close_linger: Some(Duration::ZERO), ..Default::default() };
         let publisher = network.host(0).run(|| lineside::Publisher::open(&config, "timetable").unwrap());
         let topic = publisher.declare("timetable.north").unwrap();
 
-        let first_run = Program::start(network.host(1), &mut resume);
+        let first_run = resume();
         let has_bookmark = (0..2000).any(|_| {
             thread::sleep(Duration::from_millis(50));
             folder.path().join("desk.bookmark").exists()
@@ -108,7 +109,7 @@ fn each_resuming_example_gets_what_was_published_while_it_was_off() {
         drop(first_run);
 
         publisher.publish(topic, b"while it was off").unwrap();
-        let second_run = Program::start(network.host(1), &mut resume);
+        let second_run = resume();
         assert_eq!(second_run.next_line(), "timetable.north: while it was off", "{second_run}");
     }
 }
