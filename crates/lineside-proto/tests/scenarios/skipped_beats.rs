@@ -296,3 +296,15 @@ fn a_forgotten_lane_is_found_at_a_third_of_the_beats() {
     bus.run(ms(3000));
     assert!(bus.subscriber(desk).0.counters().silent_lanes > 0);
 }
+
+#[test]
+fn a_publisher_of_few_topics_skips_beats_among_others_of_many() {
+    let (mut bus, _, desk) = crowded_bus();
+    let small = bus.start_publisher("small");
+    bus.declare(small, "t.small", &["t.small"]);
+    bus.run(ms(8000));
+    assert!((20..=26).contains(&beats_of(&mut bus, &[small], desk)[0]));
+    bus.publish(small, "t.small", 3);
+    bus.run(ms(200));
+    bus.assert_got_all(desk, small, "t.small");
+}
