@@ -12,6 +12,7 @@ use super::path_notices::PathNotices;
 use super::presence::Urgency;
 use super::remote_epoch::RemoteEpoch;
 use crate::lans::Lans;
+use crate::settings::OPENING;
 use crate::time::ms;
 use crate::wire::Service;
 use crate::{Instant, ListedPeer, Membership};
@@ -118,12 +119,20 @@ impl Subscriber {
     /// [standby group](crate::Settings::standby_group) first, and leaves that last. With no sources named, it listens for [beacons](crate::Group::BEACON).
     pub fn mind_control_group(&mut self, now: Instant) {
         let doubt = match (self.desk.counters.publishers, self.desk.counters.without_multicast) {
+            _ if self.is_meeting_publishers(now) => Doubt::None,
             (publishers, missing) if missing >= publishers => Doubt::Deaf,
             (_, 0) if self.desk.counters.unheard_hosts == 0 => Doubt::None,
             _ => Doubt::MissesSome,
         };
         self.desk.groups.listen_for_beacons();
         self.standby.review(now, doubt, &mut self.desk.groups);
+    }
+
+    /// Whether a new desk hears heartbeats by multicast, and only their proof is still to come, which takes seconds in a
+    /// crowd. It must not leave the control group to report it again: the join would queue behind everyone else's.
+    pub(super) fn is_meeting_publishers(&self, now: Instant) -> bool {
+        let is_heard = |it: &RemoteEpoch| it.path.reception.has_had_multicast() && !it.liveness.is_silent();
+        now - self.desk.started_at < OPENING && self.desk.counters.publishers == 0 && self.active_feeds().any(is_heard)
     }
 
     pub(super) fn review_paths(&mut self, now: Instant) {
@@ -189,5 +198,42 @@ impl Subscriber {
         counters.without_multicast = count(|path| path.needs().lacks_multicast);
         counters.unicast_feeds = count(|path| path.service() == Service::Unicast);
         counters.over_budget = count(|path| path.service() == Service::OverBudget);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Group, Publisher, Settings};
+
+    /// In each second of a desk whose hellos go unanswered, how often it leaves the control group or reports it again.
+    fn doubts_of_control(hears_heartbeats: bool) -> Vec<usize> {
+        let (start, buffer) = (Instant::default(), &mut [0; 1472]);
+        let mut publisher = Publisher::new(Settings::default(), "feed", [1; 32], start).unwrap();
+        let mut subscriber = Subscriber::new(Settings::default(), [2; 32], start).unwrap();
+        subscriber.subscribe(start, ">", Duration::ZERO).unwrap();
+        let mut counts = vec![0; 8];
+        for millis in 0..8000 {
+            let now = start + ms(millis);
+            while let Some(sent) = publisher.poll_transmit(now, buffer).filter(|_| hears_heartbeats) {
+                subscriber.handle_datagram(now, "192.0.2.1:1000".parse().unwrap(), &buffer[..sent.len]);
+            }
+            subscriber.note_drained(now);
+            while subscriber.poll_transmit(now, buffer).is_some() {}
+            subscriber.mind_control_group(now);
+            let is_doubt = |it: &Membership| {
+                matches!(*it, Membership::Remind(Group::CONTROL, _) | Membership::Leave(Group::CONTROL))
+            };
+            counts[millis as usize / 1000] +=
+                std::iter::from_fn(|| subscriber.poll_membership()).filter(is_doubt).count();
+        }
+        counts
+    }
+
+    #[test]
+    fn a_new_desk_stays_in_the_control_group_while_it_waits_for_proof_of_the_publishers_that_it_hears() {
+        let [hearing, deaf] = [true, false].map(doubts_of_control);
+        assert_eq!(hearing[..5], [0; 5]);
+        assert!(hearing[5..].iter().chain(&deaf).all(|&it| it > 0), "{hearing:?} {deaf:?}");
     }
 }
