@@ -306,18 +306,19 @@ def test_only_a_slow_application_hears_late_of_a_silence_and_only_once(
     assert ("silent-false" in s.broken()) == is_wrong
 
 
+@pytest.mark.parametrize(("t", "is_soon"), [(8.45, True), (9.5, False)])
 @pytest.mark.parametrize(
-    ("has_multicast", "t", "is_wrong"), [(False, 8.45, False), (False, 9.5, True), (True, 8.45, True)]
+    ("fault", "hides"),
+    [(("nomc", 5, 40), True), (("flap", 5, 6), True), (("flap", 2, 3), False), (("cut", 5, 6), False)],
 )
-def test_a_pause_hides_publishers_only_from_a_desk_that_needs_copies(
-    s: Story, has_multicast: bool, t: float, is_wrong: bool
+def test_a_pause_hides_publishers_only_from_a_desk_that_has_lost_its_groups(
+    s: Story, fault: tuple, hides: bool, t: float, is_soon: bool
 ) -> None:
     s.life(0.5, 30)
     s.fault("d0", "stop", 4, 8)
-    if not has_multicast:
-        s.fault("d0", "nomc", 5, 40)
+    s.fault("d0", *fault)
     s.tell(t, SILENT, 1)
-    assert ("silent-false" in s.broken()) == is_wrong
+    assert ("silent-false" in s.broken()) != (hides and is_soon)
 
 
 @pytest.mark.parametrize(("since", "has_star", "is_wrong"), [(5.5, True, False), (5.5, False, True), (4, True, True)])
