@@ -263,9 +263,8 @@ impl Screen<'_> {
         };
         let mut pins = Vec::with_capacity(topics.len());
         let shown = topics.into_iter().filter_map(|topic| names.shown_as(topic));
-        for (name, join) in shown.filter_map(|name| Some((name, self.subscriptions.join_point(name)?))) {
+        for name in shown.filter(|name| self.subscriptions.join_point(name).is_some()) {
             let (pin, is_news) = self.monitor.pin(name, names.age(self.now, date), notices);
-            self.monitor.keep_while_new(&pin, join.since - join.rewind);
             *self.behind_notices += u64::from(is_news);
             pins.push(pin);
         }
