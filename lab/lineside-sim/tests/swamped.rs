@@ -88,6 +88,46 @@ fn a_desk_that_is_a_whole_window_behind_delivers_most_of_what_it_reads() {
     }
 }
 
+/// It has a fifth of a core, in slices, and so can take 21,000 messages a second. Heartbeats come through the other socket.
+/// They used to name the replays that waited as lost, and to have them sent again.
+#[test]
+fn a_desk_that_is_a_whole_window_behind_reads_next_to_nothing_in_vain() {
+    let text = r#"
+        duration_s = 12
+        window_s = 3
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 24, rate = 50000 }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 24 }]
+        fault = [{ kind = "pause", on = "desks", at_s = 0.1, for_s = 0.032, repeat = 300, every_s = 0.04 }]
+    "#;
+    for seed in 1..=3 {
+        let mut counts = Vec::new();
+        let note = |moment: Moment| counts.push((moment.at, moment.delivered()));
+        let report = judged_with_socket(4096, (seed, RECEIVE_NS), text, note);
+        let [first, last] = [8, 11].map(|second| counts.iter().find(|it| it.0 >= second * SECOND).unwrap().1);
+        assert!((last - first) / 3 > 19_000, "it delivered {} a second", (last - first) / 3);
+        assert!(report.kept_promises(), "{report}");
+    }
+}
+
+/// Its socket overflows during the pause. Its own queue used to delay the fetch for that, and then to slow it to a crawl.
+#[test]
+fn a_busy_desk_fills_the_gap_of_a_pause_though_it_has_a_queue_of_its_own() {
+    let text = r#"
+        duration_s = 4
+        feed = [{ name = "position", publishers = 2, racks = [0, 0], topics = 200, rate = 40000 }]
+        desks = [{ name = "desk", count = 1, racks = [1, 1], topics = 200 }]
+        fault = [{ kind = "link", on = "desks", loss = 0.01 }, { kind = "pause", on = "desks", at_s = 1, for_s = 0.6 }]
+    "#;
+    for seed in 1..=4 {
+        let mut counts = Vec::new();
+        let note = |moment: Moment| counts.push((moment.at, moment.delivered()));
+        let report = judged_with_socket(4096, (seed, RECEIVE_NS * 2.0), text, note);
+        assert!(report.kept_promises() && report.notices == 0, "{report}");
+        let delivered = counts.iter().find(|it| it.0 >= 3 * SECOND).unwrap().1;
+        assert!(delivered > 85_000, "it had delivered {delivered} of 120,000 after 3 s");
+    }
+}
+
 /// The overload lasts for three windows, so the desk falls a whole window behind. Then the feed slows to a quarter.
 #[test]
 fn a_desk_that_is_overloaded_for_longer_than_the_window_names_what_it_cannot_take_and_recovers() {

@@ -70,6 +70,12 @@ class Tally(Node):
         return max((int(it[5]) for it in self.lines("got") if first <= float(it[0]) < last), default=0)
 
 
+def pin(process: subprocess.Popen, cores: list[int], nice: int = 0) -> None:
+    for thread in map(int, os.listdir(f"/proc/{process.pid}/task")):
+        os.sched_setaffinity(thread, cores)
+        os.setpriority(os.PRIO_PROCESS, thread, nice)
+
+
 def begin_in(seconds):
     program("tally")
     Tally.origin = now() + int(seconds * 1e6)

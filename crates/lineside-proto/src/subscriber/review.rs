@@ -10,7 +10,7 @@ use super::presence::{Listened, Standing, Urgency};
 use super::remote_epoch::RemoteEpoch;
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
 use crate::time::ms;
-use crate::tuning::STEP;
+use crate::tuning::{SMALL_DEBT, STANDING_QUEUE, STEP};
 use crate::{Deafness, Instant, Transmit};
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
@@ -19,6 +19,11 @@ const LONGEST_LISTEN: Duration = ms(200);
 /// One that has had no message for so long is idle, and may let about so many heartbeats gather.
 const IDLE_AFTER: Duration = ms(2000);
 const HEARTBEATS_IN_A_BATCH: u32 = 20;
+
+/// All that comes while a gap is open must be held, which costs more than filling the gap does. So a desk that is short of
+/// CPU still fetches at this speed, unless over so many desks ask, which together could fill a link or the publisher's core.
+const BUSY_SPEED: f64 = 1.0;
+const FEW_ASKERS: u16 = 2;
 
 /// About two seconds of them.
 const UNREACHABLE_AFTER_HELLOS: u32 = 20;
@@ -120,9 +125,11 @@ impl Subscriber {
         signs.queue = catch_up::Queue::of_desk(self.awake_feeds().filter_map(RemoteEpoch::queue));
         // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
         let own_queue = self.desk.unread.review();
-        if !self.desk.controller.has_just_stopped() {
-            let is_at_edge = self.desk.swamp.is_at_edge(now, self.desk.counters.messages_lost);
-            signs.queue = signs.queue.max(if is_at_edge { own_queue.wait } else { own_queue.if_lasting() });
+        if !self.desk.controller.has_just_stopped() && !self.desk.swamp.keeps_off_lanes() {
+            if self.desk.swamp.is_short_of_time(now, own_queue) && self.is_held_up_by_gaps(&signs) {
+                signs.floor = signs.floor.max(BUSY_SPEED);
+            }
+            signs.queue = signs.queue.max(own_queue.if_lasting());
         }
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);
@@ -260,18 +267,38 @@ impl Subscriber {
         self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
     }
 
+    /// Whether much waits behind gaps, and nothing but the desk's own queue speaks against fetching those quickly.
+    fn is_held_up_by_gaps(&self, signs: &Signs) -> bool {
+        signs.is_fetching
+            && signs.askers <= FEW_ASKERS
+            && signs.queue <= self.desk.unread.last_wait() + STANDING_QUEUE
+            && self.desk.hold.bytes() as f64 > self.wanted_rate() * SMALL_DEBT.as_secs_f64()
+    }
+
+    /// In bytes a second, of all epochs together.
+    fn wanted_rate(&self) -> f64 {
+        self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum()
+    }
+
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
         if self.desk.controller.has_just_stopped() {
             self.desk.swamp.note_stop();
         }
-        if let Some(room) = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt) {
-            let unit =
-                self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
-            match room {
-                Room::AtLeast(rate) => self.desk.controller.begin_at(now, rate / unit),
-                Room::AtMost(rate) => self.desk.controller.ease_towards(rate / unit),
-            }
+        if self.desk.swamp.keeps_off_lanes() {
+            let debt = self.dormancy.active(&self.feeds).map(|it| it.recovery.backlog_bytes()).sum::<f64>();
+            self.desk.swamp.note_debt(now, debt / self.wanted_rate());
         }
+        let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
+        if room.is_none() && !self.desk.swamp.keeps_off_lanes() {
+            return self.desk.controller.most_speed = f64::INFINITY;
+        }
+        let unit = self.wanted_rate() / signs.divisor.max(1.0);
+        match room {
+            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / unit),
+            Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit),
+            None => {}
+        }
+        self.desk.controller.most_speed = self.desk.swamp.most_fetched().map_or(f64::INFINITY, |rate| rate / unit);
     }
 
     fn review_width(&mut self, now: Instant, elapsed: Duration, rest: Duration, read: Listened) {

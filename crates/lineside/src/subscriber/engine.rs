@@ -5,9 +5,10 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use lineside_proto::lans::Role;
-use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Received, Sockets};
+use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Read, Received, Sockets};
 
 use super::allowance::Allowance;
+use super::precedence::Precedence;
 use super::spool::Spool;
 use crate::config::DEFAULT_HELD_BYTES;
 use crate::counter_page::{CounterPage, Owner};
@@ -45,6 +46,9 @@ pub(crate) struct Engine {
     first_came_at: Instant,
     /// Whether the last read emptied the sockets.
     is_drained: bool,
+    precedence: Precedence,
+    /// The last turn left the application to catch up, and only spooled what came.
+    gives_way: bool,
     hears_other_format: bool,
     path_notices: PathNotices,
     bus: String,
@@ -95,6 +99,8 @@ impl Engine {
             read_at: now,
             first_came_at: now,
             is_drained: true,
+            precedence: Precedence::default(),
+            gives_way: false,
             hears_other_format: false,
             path_notices: PathNotices::new([0, 1].map(|lan| config.interfaces.get(lan).map_or("", String::as_str))),
             bus: config.bus.clone(),
@@ -143,7 +149,8 @@ impl Engine {
         // On a crowded machine, requests wait for the end of a nap too.
         let timers_at =
             self.protocol.next_turn().max(self.load.yields_until().min(self.protocol.freshness_holds_until()));
-        timers_at.min(next_read).min(now + TEND_INTERVAL)
+        let turn_at = timers_at.min(next_read).min(now + TEND_INTERVAL);
+        if self.gives_way && self.waiting() > 0 { turn_at.max(self.read_at + READ_EVERY) } else { turn_at }
     }
 
     /// The end of a nap that is for the sake of other processes, or else a time long past.
@@ -153,7 +160,7 @@ impl Engine {
 
     /// How long to let datagrams gather.
     pub(super) fn nap(&self, now: Instant) -> Duration {
-        self.load.nap(now)
+        if self.gives_way { READ_EVERY } else { self.load.nap(now) }
     }
 
     /// Takes turns until an event waits, the time is up or a signal comes, and returns the time. If events wait already, it
@@ -164,7 +171,7 @@ impl Engine {
             let mut is_due = now - self.read_at >= READ_EVERY;
             while is_due {
                 now = self.take_turn(now, now)?;
-                is_due = !self.is_drained && now - start < READ_FOR && self.protocol.has_room();
+                is_due = !self.is_drained && !self.gives_way && now - start < READ_FOR && self.protocol.has_room();
             }
             self.protocol.check_freshness(now);
             self.update_page(now);
@@ -227,12 +234,19 @@ impl Engine {
         let spare_bytes = self.held_bytes.saturating_sub(self.protocol.held_bytes());
         let spare_bytes = if self.protocol.should_read_ahead() { spare_bytes } else { 0 };
         self.protocol.set_held_bytes(self.spool.share(self.held_bytes, spare_bytes));
+        let is_behind = !self.is_drained || self.protocol.has_deferred_deliveries();
+        // With nowhere to put datagrams, it may leave them in its sockets only if it is sent no more than it asks for.
+        self.gives_way =
+            self.precedence.is_applications(began_at, self.protocol.events_taken(), self.waiting(), is_behind)
+                && (self.spool.has_room(began_at) || !self.protocol.should_read_ahead());
         let mut turn = Turn::new(&mut self.link, &mut self.spool, began_at, looked_at);
+        turn.gives_way = self.gives_way;
         self.protocol.take_turn(&mut turn).doing("receive")?;
         self.first_came_at = turn.first_came_at;
         self.load.note_followers(turn.followers);
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
+        self.precedence.end_turn(now, self.protocol.events_taken());
         self.load.note_round(self.protocol.usual_round());
         self.load.note_read(now, received, self.protocol.is_hurried());
         self.protocol.note_naps(self.load.is_crowded());
@@ -287,6 +301,7 @@ struct Turn<'a> {
     spool: &'a mut Spool,
     now: Instant,
     looked_at: Instant,
+    gives_way: bool,
     received: usize,
     /// How many of those came in a train behind another.
     followers: usize,
@@ -302,6 +317,7 @@ impl<'a> Turn<'a> {
             spool,
             now,
             looked_at,
+            gives_way: false,
             received: 0,
             followers: 0,
             first_came_at: Instant::NEVER,
@@ -334,12 +350,16 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        self.received = self.spool.receive(self.link, |read, from, bytes| {
+        let mut handle = |read: &Read<'_>, from, bytes: &[u8]| {
             self.first_came_at = self.first_came_at.min(read.at - read.waited);
             self.followers += usize::from(read.place == Place::Follower);
             protocol.handle_read_datagram(read, from, bytes);
             protocol.has_room()
-        })?;
+        };
+        self.received = match self.gives_way {
+            true => self.spool.read_ahead(self.link, &mut handle).map(|_| BATCH)?,
+            false => self.spool.receive(self.link, handle)?,
+        };
         if self.link.under_other_keys() > under_other_keys {
             protocol.note_other_key();
         }
@@ -359,6 +379,10 @@ impl Sockets for Turn<'_> {
     fn change(&mut self, membership: Membership) {
         self.has_changed_groups |= !matches!(membership, Membership::Remind(..));
         self.failure = self.failure.take().or(self.link.change_soon(membership).err());
+    }
+
+    fn gives_way(&self) -> bool {
+        self.gives_way
     }
 
     fn shares_memberships(&self) -> bool {

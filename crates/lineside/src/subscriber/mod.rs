@@ -7,6 +7,7 @@ mod allowance;
 mod batch;
 mod descriptor;
 mod engine;
+mod precedence;
 mod spool;
 mod standby;
 

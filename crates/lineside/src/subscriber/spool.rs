@@ -97,8 +97,8 @@ impl Spool {
         Ok(if are_sockets_empty && self.is_empty() { count.min(BATCH - 1) } else { BATCH })
     }
 
-    /// Says whether it emptied the sockets.
-    fn read_ahead(
+    /// Hands over only the answers among what it reads. Says whether it emptied the sockets.
+    pub(super) fn read_ahead(
         &mut self,
         link: &mut Link,
         handle: &mut impl FnMut(&Read<'_>, SocketAddrV4, &[u8]) -> bool,
@@ -118,7 +118,7 @@ impl Spool {
         Ok(false)
     }
 
-    fn has_room(&self, now: Instant) -> bool {
+    pub(super) fn has_room(&self, now: Instant) -> bool {
         self.bytes() + self.read_bytes <= self.limit_bytes
             && self.entries.front().is_none_or(|oldest| now - oldest.came_at < Spooling::LONGEST_WAIT)
     }

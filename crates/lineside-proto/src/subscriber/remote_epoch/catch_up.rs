@@ -201,8 +201,9 @@ impl RemoteEpoch {
         // Where any packet may be held up, a second try is better than a wait for the first.
         let patience =
             answer_time + self.live.lanes.longest_backoff().filter(|_| !self.live.backoff.reorders).unwrap_or_default();
-        // A repair that was multicast may be waiting behind other datagrams.
-        let patience = patience + desk.unread.wait() + self.contact.pace.spacing();
+        // A repair that was multicast may be waiting behind other datagrams, but only for a gap that its lane still awaits.
+        let patience =
+            patience + desk.unread.wait().min(self.live.lanes.longest_wait(now)) + self.contact.pace.spacing();
         let was_fetching = self.recovery.catch_up.is_fetching();
         let was_answered = self.recovery.catch_up.unanswered_since().is_none_or(|at| at > self.recovery.fetched_at);
         let mut lacking = self.recovery.catch_up.poll(
@@ -255,6 +256,7 @@ impl RemoteEpoch {
         if fetch.is_on_shadows && desk.unread.may_be_any() {
             fetch.echo = fetch.echo.min(self.live.multicast_echo);
         }
+        fetch.echo = self.recovery.catch_up.limit_echo(fetch.echo, desk.unread_replays());
         fetch.is_congested |= self.live.is_cheapest() && self.live.calm.has_had_queue(now, true);
         fetch.is_congested &= self.recovery.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {

@@ -43,7 +43,7 @@ impl Recovery {
         }
     }
 
-    pub(super) fn backlog_bytes(&self) -> f64 {
+    pub fn backlog_bytes(&self) -> f64 {
         self.backlog as f64 * self.message_bytes
     }
 
