@@ -40,6 +40,8 @@ pub enum Doubt {
     MembersDiffer,
     /// Not the recorder's: the replay is beginning, and has yet to order the changes of keys that others have too.
     Unordered,
+    /// Another publisher of one of its topics is older than the recording, and the replay has yet to give it its state.
+    RivalIsLoading,
     /// A publisher that has ended had a later value for one of its keys, and the replay could not play them in that order.
     Overtaken,
 }
@@ -143,6 +145,10 @@ impl Role {
 
     pub fn is_stalled(&self) -> bool {
         !self.doubts.is_empty()
+    }
+
+    pub fn has_doubt(&self, doubt: Doubt) -> bool {
+        self.doubts.iter().any(|it| it.0 == doubt)
     }
 
     pub fn set_overtaken(&mut self, topic: &str, key: &str, holds: bool) {

@@ -179,12 +179,20 @@ impl Director {
             Direction::Declare { topic, kind } => self.declare(id, &topic, kind),
             Direction::Early(line) => self.direct_state(cue, Some(id), &line)?,
             Direction::Complete => {
-                self.with(id, Role::complete);
+                let awaits_rival = self.has_loading_rival(id);
+                self.with(id, |role| {
+                    role.set_doubt(Doubt::RivalIsLoading, "", awaits_rival);
+                    role.complete();
+                });
                 self.await_fetches_if_shared(id);
+                self.stop_awaiting_rivals();
                 let parts = &self.script.parts;
                 self.roles.retain(|&other, role| role.ending.is_none() || parts[other].name != parts[id].name);
             }
-            Direction::End(ending) => self.end(id, ending),
+            Direction::End(ending) => {
+                self.end(id, ending);
+                self.stop_awaiting_rivals();
+            }
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use super::Director;
 use crate::contests::Change;
-use crate::step::Step;
+use crate::role::Doubt;
+use crate::step::{PartId, Step};
 
 impl Director {
     /// Does so for each misordered key whose publishers have their state and are not stalled.
@@ -44,6 +45,21 @@ impl Director {
                     changes.for_each(|it| self.change(&it, it.3.clone()));
                 }
             }
+        }
+    }
+
+    /// The recorder had no key of a topic live while it fetched another publisher's. Desks see that one as still loading.
+    pub(super) fn has_loading_rival(&self, id: PartId) -> bool {
+        let part = &self.script.parts[id];
+        let loading = self.roles.iter().filter(|it| !it.1.is_complete).map(|it| &self.script.parts[*it.0]);
+        let mut rivals = loading.filter(|it| it.was_running && it.name != part.name);
+        rivals.any(|it| it.first_sums.keys().any(|topic| part.first_sums.contains_key(topic)))
+    }
+
+    pub(super) fn stop_awaiting_rivals(&mut self) {
+        let waiting = self.roles.iter().filter(|it| it.1.has_doubt(Doubt::RivalIsLoading)).map(|it| *it.0);
+        for id in Vec::from_iter(waiting.filter(|&id| !self.has_loading_rival(id))) {
+            self.with(id, |role| role.set_doubt(Doubt::RivalIsLoading, "", false));
         }
     }
 

@@ -35,6 +35,8 @@ pub struct Network {
     recorder: Option<Recorder>,
     /// That of the next member to open.
     pub run: u64,
+    /// Each key and value that the recorder has ever had live.
+    pub ever_live: BTreeSet<(String, Vec<u8>)>,
 }
 
 #[derive(Default)]
@@ -67,8 +69,16 @@ struct Recorder {
 
 impl Network {
     pub fn new(seed: u64) -> Self {
-        let (time, nodes, feeds, recorder) = Default::default();
-        Self { time, dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)), nodes, feeds, recorder, run: 0 }
+        let (time, nodes, feeds, recorder, ever_live) = Default::default();
+        Self {
+            time,
+            dice: fastrand::Rng::with_seed(lineside_seeds::drawn(seed)),
+            nodes,
+            feeds,
+            recorder,
+            run: 0,
+            ever_live,
+        }
     }
 
     pub fn start_recorder(&mut self) {
@@ -231,6 +241,9 @@ impl Stage for Network {
         let end = self.time + time;
         while self.time < end {
             self.tick();
+            let Some(Recorder { watcher: (subscriber, watches), .. }) = &self.recorder else { continue };
+            let live = watches.entries(self.instant(), subscriber, super::standbys::TOPIC).filter(|it| it.is_live);
+            self.ever_live.extend(live.map(|it| (it.key.to_owned(), it.value.to_vec())));
         }
         true
     }

@@ -6,7 +6,7 @@ use super::network::{Network, WATCHER, WINDOW};
 use crate::prompter::Stage;
 use crate::step::{Ending, Kind, Step};
 
-const TOPIC: &str = "rail.signals";
+pub const TOPIC: &str = "rail.signals";
 const KEYS: [&str; 4] = ["N1", "N2", "N3", "N4"];
 
 fn start(network: &mut Network, part: usize) {
@@ -132,6 +132,44 @@ fn puts_from_before_a_recording_that_has_no_ages_stay_disputed() {
         assert!(recorded.contains("age_us"));
         assert_the_older_value_is_not_live(&recorded.replace("age_us", "unknown"));
     }
+}
+
+/// Every value is put once, so one that is live at any moment of the replay can be looked for at the recorder.
+#[test]
+fn a_recording_that_has_no_ages_makes_no_value_live_that_the_recorder_never_had_live() {
+    let failures = Vec::from_iter(super::seeds().filter_map(|seed| {
+        let (mut network, mut dice) = (Network::new(seed), fastrand::Rng::with_seed(seed));
+        let mut parts = Vec::from_iter(0..dice.usize(2..=3));
+        parts.iter().for_each(|&part| start(&mut network, part));
+        for value in 0..12 {
+            change(&mut network, dice.usize(..parts.len()), KEYS[dice.usize(..4)], Some(&value.to_string()));
+        }
+        let late = network.now() + Duration::from_millis(dice.choice([0, 400]).unwrap());
+        network.nodes.get_mut(&dice.usize(..parts.len())).unwrap().cut_until = late;
+        network.start_recorder();
+        network.wait(Duration::from_secs(2));
+        for _ in 0..3 {
+            let (index, millis) = (dice.usize(..parts.len()), dice.choice([300, 1500, 3000]).unwrap());
+            if parts.len() > 1 && dice.u8(..4) == 0 {
+                let ending = if dice.bool() { Ending::Close } else { Ending::Crash };
+                network.perform(parts.remove(index), &Step::End(ending)).unwrap();
+            } else {
+                network.nodes.get_mut(&parts[index]).unwrap().cut_until = network.now() + Duration::from_millis(millis);
+            }
+            network.wait(Duration::from_millis(dice.u64(..4000)));
+        }
+        network.wait(2 * WINDOW);
+        let from = if dice.bool() { Duration::ZERO } else { network.now().mul_f64(dice.f64()) };
+        let speed = if dice.bool() { 1.0 } else { f64::INFINITY };
+        let recorded = network.stop_recorder().replace("age_us", "unknown");
+        let replay = super::hold(seed, &recorded, &(from..=Duration::MAX), speed).unwrap();
+        if std::env::var_os("SHOW").is_some() {
+            println!("{recorded}");
+        }
+        let wrong = Vec::from_iter(replay.ever_live.difference(&network.ever_live));
+        (!wrong.is_empty()).then(|| format!("seed {seed} from {from:?} at speed {speed}: {wrong:?}"))
+    }));
+    assert!(failures.is_empty(), "{} histories failed:\n{}", failures.len(), failures.join("\n"));
 }
 
 #[test]
