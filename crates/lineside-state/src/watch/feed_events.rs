@@ -301,6 +301,7 @@ impl Watches {
         let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
         let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
         let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
+        topic.declared_at = if is_declared { now } else { topic.declared_at };
         if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, None);

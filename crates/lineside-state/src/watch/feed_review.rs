@@ -248,17 +248,17 @@ impl Watches {
                 }
             }
             // A topic with no keys and no event is shown for as long as some member has declared it.
-            Some(stream)
-                if !topic.has_changed
-                    && stream.replica.values().is_empty()
-                    && !live.is_empty()
-                    && !topic.is_declared(now, feed, members, true) =>
-            {
-                self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
-                self.remove_topics_stream(now, topic, None);
+            Some(stream) if !topic.has_changed && stream.replica.values().is_empty() => {
+                if topic.is_declared(now, feed, members, true) {
+                    topic.declared_at = now;
+                } else if topic.is_gone(now, feed, live) {
+                    self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
+                    self.remove_topics_stream(now, topic, None);
+                }
             }
             None if topic.audit.may_ask(now) && topic.is_declared(now, feed, members, false) => {
-                _ = self.show(now, names, topic)
+                topic.declared_at = now;
+                self.show(now, names, topic);
             }
             _ => {}
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use indexmap::IndexMap;
+use lineside_proto::member::SKEW;
 use lineside_proto::{Epoch, Instant, MergedFeed, StateSource, TopicId};
 
 use super::audit::Audit;
@@ -104,6 +105,8 @@ pub(super) struct FeedTopic {
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
     pub calm_until: Instant,
+    /// When it was last found to be [declared](Self::is_declared), while it had no keys.
+    pub declared_at: Instant,
     /// When its stream's `true_until` was last worked out.
     pub dated_at: Instant,
     /// How many members in a row have been given up on, and how many of those were too slow.
@@ -124,6 +127,7 @@ impl FeedTopic {
             audit: Audit::default(),
             fetch: None,
             calm_until: Instant::default(),
+            declared_at: Instant::default(),
             dated_at: Instant::default(),
             tries: 0,
             times_stuck: 0,
@@ -147,6 +151,13 @@ impl FeedTopic {
         let known = members.iter().filter(|it| is_shown || !it.lacks_names());
         let mut holders = known.filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
         holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
+    }
+
+    /// For one that is shown with no keys: whether the feed has been without it since it was last declared. That takes a
+    /// live member whose names are all known, and a cursor that is later still, so that no change of it is yet to come.
+    pub fn is_gone(&self, now: Instant, feed: MergedFeed<'_>, live: &[StateSource<'_>]) -> bool {
+        let lag = feed.cursor(self.id).and_then(|cursor| feed.lag_at(now, cursor));
+        lag.is_some_and(|lag| now - lag >= self.declared_at + SKEW) && live.iter().any(|it| !it.lacks_names())
     }
 
     pub fn bytes_to_join(&self) -> usize {
