@@ -24,6 +24,8 @@ pub struct Account {
     /// For an application that is not told of starts: the latest right start of the subscriptions that have ended while
     /// another kept the name.
     pub inherited_start: Option<Position>,
+    /// The source had passed this position before all its subscriptions, as a member has said of this name alone.
+    not_owed_through: Position,
     /// The end of its last delivery or notice.
     pub told: Position,
     /// The end of the last notice that included it as an unnamed topic, unless a later subscription has asked again.
@@ -154,13 +156,19 @@ impl Accounts {
         self.subscriptions[self.index(id)].request.pattern
     }
 
+    /// No rewind goes into a run that has closed, or below what was told of a topic that has been dropped.
+    fn floor(&self) -> Position {
+        let run_floor = if self.is_closed { Position::end_of(self.run) } else { Position::start_of(self.run) };
+        run_floor.max(self.dropped_through)
+    }
+
     fn lowest_start(&self, name: Name) -> Option<Position> {
         self.wanting(name).filter_map(|it| it.start).min()
     }
 
     /// The first event of this name in a range that has been neither delivered nor named.
     pub fn first_unsettled(&self, source: &Source, name: Name, after: Position, through: Position) -> Option<Position> {
-        let events = source.indexes(name, after, through);
+        let events = source.indexes(name, after.max(self.names[name].not_owed_through), through);
         let gap = (!events.is_empty()).then(|| self.names[name].settled.gaps(&events).next()).flatten();
         gap.map(|gap| source.position(name, gap.start))
     }
@@ -198,13 +206,13 @@ impl Accounts {
         match (about, cause) {
             (About::Topic(name), Cause::Overtaken) => {
                 let account = &self.names[name];
-                require!(through <= account.told.max(account.withdrawn), FalseOvertaken, item);
-                require!(account.owed_from.is_none_or(|from| through <= from), FalseOvertaken, item);
+                require!(through <= account.told.max(account.withdrawn).max(self.floor()), FalseOvertaken, item);
+                let from = account.owed_from.map(|from| from.max(account.not_owed_through));
+                require!(from.is_none_or(|from| through <= from), FalseOvertaken, item);
             }
             (About::Pattern(_), Cause::Overtaken) => {
-                let run_floor = if self.is_closed { Position::end_of(self.run) } else { Position::start_of(self.run) };
                 let is_first = self.run == 0 && through.number == Position::END;
-                require!(is_first || through <= run_floor.max(self.dropped_through), FalseOvertaken, item);
+                require!(is_first || through <= self.floor(), FalseOvertaken, item);
             }
             (About::Topic(_), _) => {
                 require!(is_in_run, RunsMixed, item);
@@ -225,8 +233,7 @@ impl Accounts {
                 require!(self.is_closed && after == Position::end_of(self.run), RunsMixed, item);
             }
             (About::Unknown(_), Cause::Overtaken) => {
-                let run_floor = if self.is_closed { Position::end_of(self.run) } else { Position::start_of(self.run) };
-                let told = self.names.iter().map(|it| it.told.max(it.withdrawn)).fold(run_floor, Position::max);
+                let told = self.names.iter().map(|it| it.told.max(it.withdrawn)).fold(self.floor(), Position::max);
                 require!(self.run == 0 || through <= told, FalseOvertaken, item);
             }
             (About::Unknown(_), _) => {
@@ -234,8 +241,7 @@ impl Accounts {
             }
             (About::Pattern(_), _) => {}
         }
-        let is_of_all = about == About::Unknown(None) && cause == Cause::Overtaken;
-        for name in self.names_of(if is_of_all { About::Feed } else { about }) {
+        for name in self.names_of(about) {
             self.settle(source, name, after, through);
         }
         Ok(())
@@ -254,6 +260,7 @@ impl Accounts {
         for name in self.scale.matching(request.pattern) {
             let account = &mut self.names[name];
             account.owed_from = Some(account.owed_from.map_or(start, |from| from.min(start)));
+            account.not_owed_through = account.not_owed_through.min(source.top_at(request.since));
             account.told_unnamed = Position::ORIGIN;
             let out_of_reach = account.told.max(Position::start_of(self.run));
             if account.stops_unread == 0 {
@@ -272,9 +279,14 @@ impl Accounts {
             subscription.start = subscription.start.max(Some(through));
         }
         for name in self.names_of(about) {
+            let started = self.wanting(name).filter(|it| it.start.is_some());
+            let latest = started.map(|it| source.top_at(it.request.since)).min();
             let (start, account) = (self.lowest_start(name), &mut self.names[name]);
-            require!(about != About::Topic(name) || Some(through) <= start, LateStart, name, through);
             account.owed_from = account.owed_from.max(start.min(Some(through)));
+            if about == About::Topic(name) {
+                require!(Some(through) <= latest, LateStart, name, through);
+                account.not_owed_through = account.not_owed_through.max(through);
+            }
         }
         Ok(())
     }

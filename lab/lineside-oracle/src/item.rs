@@ -21,7 +21,7 @@ pub enum About {
     Pattern(SubscriptionId),
     Feed,
     /// A subscription's notice as an application sees it, which is not told whose it is. It is about this name, or
-    /// else about any. A topic that the application knows to exist has notices of its own, unless for a rewind.
+    /// else about any. A topic that the application knows to exist has notices of its own.
     Unknown(Option<Name>),
 }
 

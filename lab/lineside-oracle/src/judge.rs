@@ -88,6 +88,11 @@ impl Judge {
         }
     }
 
+    /// Whether the name has had an open notice, and has not been shown to be current since.
+    pub fn is_doubted(&self, name: Name) -> bool {
+        self.doubted[name].is_some()
+    }
+
     /// Judges an item as the merge gives it. `is_forbidden` says whether its member lacks the right to its topic.
     pub fn queued(&mut self, item: Item, is_forbidden: bool) -> Verdict {
         require!(!is_forbidden, Forbidden, item);

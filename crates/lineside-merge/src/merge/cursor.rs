@@ -11,8 +11,6 @@ pub(super) struct Cursor {
     pub at: Position,
     /// Every event above this position, up to the cursor, has been delivered.
     pub unbroken_from: Position,
-    /// An open notice has been given here, for a gap that only an absent member could fill.
-    doubted_at: Option<Position>,
 }
 
 /// Gives one open notice for each spell in which a cursor is a window or more behind.
@@ -20,6 +18,8 @@ pub(super) struct Cursor {
 pub(super) struct StallAlarm {
     pub wanted_since: Duration,
     pub has_fired: bool,
+    /// Where it has fired early, for a gap that only an absent member could fill.
+    doubted_at: Option<Position>,
 }
 
 /// The positions against which one review judges every cursor.
@@ -52,7 +52,7 @@ pub(super) struct Gap {
 
 impl Cursor {
     pub fn new(at: Position) -> Self {
-        Self { at, unbroken_from: at, doubted_at: None }
+        Self { at, unbroken_from: at }
     }
 
     /// The furthest that one member's range takes this cursor. `progress` says how far a member has been read.
@@ -87,17 +87,11 @@ impl Cursor {
             })
         };
         let may_fill = members.iter().filter(is_heard).filter(is_awaited).any(|it| offer(it) == Some(self.at));
-        // What has left one member's window has left an absent one's too. Nor does that hold up a later run.
-        let awaits_absentee = deadlines.has_absentee && !was_read && through < Position::end_of(self.at.run);
+        // What has left one member's window has left an absent one's too.
+        // Nor does it hold up the next run of a feed that has had no member at all for a window.
+        let may_wait = through < Position::end_of(self.at.run) || self.at > deadlines.window_old;
+        let awaits_absentee = deadlines.has_absentee && !was_read && may_wait;
         Some(Gap { through, may_fill, awaits_absentee, cause })
-    }
-
-    /// A member that has been unheard for a window is probably dead, so a gap that only it could fill has an open notice.
-    pub fn doubt(&mut self, subject: Subject, gap: Gap, deadlines: &Deadlines, sink: &mut impl Sink) {
-        let is_doubtful = !gap.may_fill && gap.through <= deadlines.patience_old;
-        if is_doubtful && self.doubted_at.replace(self.at) != Some(self.at) {
-            sink.push(Event::OpenLoss { subject, after: self.at, cause: Cause::Stalled });
-        }
     }
 
     /// Passes over a gap, or the part of it in this cursor's run, with a notice for exactly the positions passed.
@@ -117,13 +111,22 @@ impl Gap {
 
 impl StallAlarm {
     pub fn new(wanted_since: Duration) -> Self {
-        Self { wanted_since, has_fired: false }
+        Self { wanted_since, has_fired: false, doubted_at: None }
+    }
+
+    /// A member that has been unheard for a window is probably dead, so a gap that only it could fill has an open notice.
+    pub fn doubt(&mut self, subject: Subject, at: Position, gap: Gap, deadlines: &Deadlines, sink: &mut impl Sink) {
+        if !self.has_fired && !gap.may_fill && gap.through <= deadlines.patience_old {
+            (self.has_fired, self.doubted_at) = (true, Some(at));
+            sink.push(Event::OpenLoss { subject, after: at, cause: Cause::Stalled });
+        }
     }
 
     #[inline]
     pub fn check(&mut self, subject: Subject, at: Position, deadlines: &Deadlines, sink: &mut impl Sink) {
         if deadlines.within_window.is_some_and(|due| at >= due) {
-            self.has_fired = false;
+            self.doubted_at.take_if(|it| *it != at);
+            self.has_fired &= self.doubted_at.is_some();
         } else if !self.has_fired && deadlines.now >= self.wanted_since + deadlines.window {
             self.has_fired = true;
             sink.push(Event::OpenLoss { subject, after: at, cause: Cause::Stalled });

@@ -8,8 +8,9 @@ use std::time::Duration;
 use super::cursor::Gap;
 use super::member::{Catalog, Member, Progress};
 use super::state::{Alignment, align, empty_from};
+use super::subscription::Subscription;
 use super::topic::{Topic, Track, held_cost};
-use super::{LimitReached, Merge, NotTaken, Rights, matching, max_age_of};
+use super::{Config, LimitReached, Merge, NotTaken, Rights, matching, max_age_of, wanted_since};
 use crate::{Basis, Cause, Event, Kind, MemberId, Pledge, Position, Record, Sink, Subject, TopicKey};
 
 impl Merge {
@@ -48,6 +49,7 @@ impl Merge {
     pub fn set_rights(&mut self, id: MemberId, rights: Rights) {
         let Some(member) = self.member_mut(id) else { return };
         (member.rights, member.catalog) = (rights, Catalog::Stale);
+        self.subscriptions.iter_mut().for_each(|subscription| subscription.forget_answer(id));
         if rights == Rights::Partial {
             self.freshness.withdraw(id);
         }
@@ -119,6 +121,7 @@ impl Merge {
                 None => topic.tracks.push(Track { member: id, progress: None, retired_by: None }),
             }
         }
+        key.filter(|_| self.has_partial_answers()).into_iter().for_each(|key| self.begin_later(key, sink));
         Ok(key)
     }
 
@@ -255,6 +258,12 @@ impl Merge {
             progress.through = progress.through.max(record.number - 1);
         }
         let position = member.position(record.number);
+        if topic.is_untold
+            && position > topic.cursor.at
+            && may_be_unasked(&self.subscriptions, &self.config, topic, id, record)
+        {
+            return Err(NotTaken::Full);
+        }
         if topic.would_hold(position, record.after, &self.delivery) {
             if member.speaks_for_feed() {
                 self.freshness.announce(now, position);
@@ -308,10 +317,8 @@ impl Merge {
         let at = unnamed.cursor.at;
         let key = self.topics.insert_with(name, kind, |key| Topic::new(key, name, kind, at, subscription.alarm));
         let topic = &mut self.topics[key];
-        for (subscription, unnamed) in started {
-            topic.owed_from = topic.owed_from.min(unnamed.start);
-            topic.alarm.wanted_since = topic.alarm.wanted_since.min(subscription.alarm.wanted_since);
-        }
+        topic.owed_from = started.map(|it| it.1.asked).fold(at, Position::min);
+        topic.alarm.wanted_since = wanted_since(&self.subscriptions, &self.config, name);
         topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
         sink.push(Event::Opened { topic: key, name, kind });
         if kind == Kind::State && unnamed.is_empty {
@@ -319,4 +326,13 @@ impl Merge {
         }
         Ok(Some(key))
     }
+}
+
+/// Whether a record seems older than all its topic's subscriptions, and its member has yet to say where they begin. A
+/// stamp errs early, so it is a reason to wait for that answer, and never to pass over the record.
+#[cold]
+fn may_be_unasked(all: &[Subscription], config: &Config, topic: &Topic, member: MemberId, record: &Record<'_>) -> bool {
+    let wanting = || matching(all, config, &topic.name);
+    wanting().all(|it| record.published_at < it.since)
+        && (wanting().any(|it| it.has_question_for(member)) || wanting().all(|it| it.unnamed().is_none()))
 }

@@ -58,7 +58,7 @@ pub struct Config {
 pub enum Rights {
     /// Everything that the feed may.
     WholeFeed,
-    /// Less. It counts only for the topics that are declared for it, and never for starts, runs or freshness.
+    /// Less. It counts only for the topics that are declared for it, and never for runs or freshness.
     Partial,
 }
 
@@ -76,8 +76,8 @@ pub enum LimitReached {
 /// Why a record was not taken. The member's stream must not count it as read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum NotTaken {
-    /// It must wait for its turn, and there is no room. Offer it again after a review.
-    #[error("the reorder buffer is full")]
+    /// It must wait for its turn and there is no room, or for its member's answer. Offer it again after a review.
+    #[error("the record must be offered again later")]
     Full,
     /// The topic is not declared for this member, or is no longer wanted.
     #[error("the topic is not followed from this member")]
@@ -101,6 +101,8 @@ pub struct Merge {
     is_run_closed: bool,
     /// The highest position told on any topic that has been dropped. No rewind goes below it, or it might repeat one.
     dropped_through: Position,
+    /// Topics whose earliest subscription has ended since the last review, and left nothing to the others.
+    unowed: Vec<TopicKey>,
     freshness: Freshness,
     /// The runs of the members that have left, and may have published what no other has.
     absent_runs: SmallVec<[u64; 2]>,
@@ -117,6 +119,7 @@ impl Merge {
             delivery: Delivery { run: 0, held_bytes: 0, digests: Digests::new(config.compared_events) },
             is_run_closed: false,
             dropped_through: Position::ORIGIN,
+            unowed: Vec::new(),
             freshness: Freshness::new(config.behind_after),
             absent_runs: SmallVec::new(),
         }
@@ -146,13 +149,14 @@ impl Merge {
             phase,
             since,
             answered_by: SmallVec::new(),
+            partial_answers: Vec::new(),
             is_settled: false,
         });
     }
 
     /// The subscriptions for which this member should be asked how far it had read, each with the time to ask about.
     pub fn questions(&self, member: MemberId) -> impl Iterator<Item = (SubscriptionId, Duration)> {
-        let may_answer = self.member(member).is_some_and(Member::speaks_for_feed);
+        let may_answer = self.member(member).is_some();
         let open = self.subscriptions.iter().filter(move |it| may_answer && it.has_question_for(member));
         open.map(|it| (it.id, it.since))
     }
@@ -167,13 +171,17 @@ impl Merge {
         answer: Option<Located>,
         sink: &mut impl Sink,
     ) {
-        let Some(member) = self.members.iter().find(|it| it.id == member && it.speaks_for_feed()) else { return };
+        let Some(member) = self.members.iter().find(|it| it.id == member) else { return };
         let Some(index) = self.subscriptions.iter().position(|it| it.id == id) else { return };
         let (subscription, reached) = (&mut self.subscriptions[index], answer.map(|it| member.position(it.through)));
         if !subscription.has_question_for(member.id) {
             return;
         }
         subscription.answered_by.push(member.id);
+        if !member.speaks_for_feed() {
+            subscription.partial_answers.extend(reached.map(|reached| (member.id, reached)));
+            return self.begin_topics_later(index, sink);
+        }
         subscription.is_settled |= answer.is_some_and(|it| it.was_level);
         match &mut subscription.phase {
             Phase::Locating(locating) => locating.hear(now, reached),
@@ -192,7 +200,7 @@ impl Merge {
                 Phase::Started(unnamed) => Some(unnamed.cursor.at),
             };
             subscription.phase = Phase::Locating(locating);
-            (subscription.answered_by, subscription.is_settled) = Default::default();
+            (subscription.answered_by, subscription.partial_answers, subscription.is_settled) = Default::default();
         }
     }
 
@@ -207,6 +215,7 @@ impl Merge {
         let notice = |(subject, after)| {
             due.is_none_or(|due| after < due).then_some(Event::OpenLoss { subject, after, cause: Cause::Unsubscribed })
         };
+        let (subject, mut told) = ended.told();
         for topic in self.topics.iter_mut().filter(|it| it.is_wanted) {
             if !(self.config.matches)(&ended.pattern, &topic.name) {
                 continue;
@@ -214,17 +223,28 @@ impl Merge {
             if matching(&self.subscriptions, &self.config, &topic.name).next().is_some() {
                 topic.note_ending(self.freshness.announced(now, Duration::ZERO));
                 topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
+                // The others take its backlog over, unless nobody has confirmed that this is from after its time.
+                if topic.is_untold && ended.unnamed().is_some() {
+                    let fresh_at = self.freshness.lag(now, topic.cursor.at).map(|lag| now.saturating_sub(lag));
+                    topic.is_untold = !ended.is_settled && fresh_at < Some(ended.since);
+                    if topic.is_untold {
+                        notice((Subject::Topic(topic.key), topic.cursor.at)).into_iter().for_each(|it| sink.push(it));
+                        self.unowed.push(topic.key);
+                    }
+                }
             } else {
                 let handed = sink.unread_after(topic.key).unwrap_or(topic.cursor.at);
                 sink.withdraw(topic.key);
                 topic.stop(handed, &mut self.delivery);
                 // A subscription that never started gets one notice for its whole pattern.
-                if let Some(event) = ended.unnamed().and(notice((Subject::Topic(topic.key), handed))) {
+                if ended.unnamed().is_none() {
+                    told = told.min(handed);
+                } else if let Some(event) = notice((Subject::Topic(topic.key), handed)) {
                     sink.push(event);
                 }
             }
         }
-        if let Some(event) = notice(ended.told()) {
+        if let Some(event) = notice((subject, told)) {
             sink.push(event);
         }
     }
@@ -333,12 +353,26 @@ impl Merge {
             (unnamed.cursor, unnamed.is_empty) = (Cursor::new(reached), false);
         }
         sink.push(Event::NotOwed { subject: Subject::Unnamed(subscription.id), through: reached });
+        self.begin_topics_later(index, sink);
+    }
+
+    /// Moves the topics of a subscription past what answers show to be before all of theirs.
+    fn begin_topics_later(&mut self, index: usize, sink: &mut impl Sink) {
         let pattern = &self.subscriptions[index].pattern;
-        for topic in self.topics.iter_mut().filter(|it| it.is_wanted && (self.config.matches)(pattern, &it.name)) {
-            let starts = matching(&self.subscriptions, &self.config, &topic.name).filter_map(Subscription::unnamed);
-            let start = starts.map(|it| it.start).min().unwrap_or_default();
-            topic.begin_later(start, &mut self.delivery, sink);
+        let topics = self.topics.iter().filter(|it| it.is_untold && (self.config.matches)(pattern, &it.name));
+        Vec::from_iter(topics.map(|it| it.key)).into_iter().for_each(|key| self.begin_later(key, sink));
+    }
+
+    fn begin_later(&mut self, key: TopicKey, sink: &mut impl Sink) {
+        if let Some(topic) = self.topics.get_mut(key).filter(|it| it.is_wanted && it.is_untold) {
+            let subscriptions = matching(&self.subscriptions, &self.config, &topic.name);
+            let start = subscriptions.filter_map(|it| it.start_on(topic, self.delivery.run)).min();
+            topic.begin_later(start.unwrap_or_default(), &mut self.delivery, sink);
         }
+    }
+
+    fn has_partial_answers(&self) -> bool {
+        self.subscriptions.iter().any(|it| !it.partial_answers.is_empty())
     }
 
     /// Starts a subscription at `asked`, or as near to it as order allows.
@@ -361,27 +395,37 @@ impl Merge {
         if asked < wished && run > 1 {
             sink.push(Event::Loss { subject, after: asked, through: wished, cause: Cause::Unobserved });
         }
-        // The notice for a pattern that is one known name leaves out what that topic has been told.
-        let named = Vec::from_iter(self.topics.iter().filter(|it| it.name == self.subscriptions[index].pattern));
-        let overtaken = if let [topic] = named[..] { topic.unaccounted(wished, start) } else { vec![(wished, start)] };
-        for (after, through) in overtaken {
+        let mut tell_overtaken = |subject, (after, through): (Position, Position)| {
             let is_between_runs =
                 after.number == Position::END && through == Position::start_of(after.run.saturating_add(1));
             if after < through && !is_between_runs {
                 sink.push(Event::Loss { subject, after, through, cause: Cause::Overtaken });
             }
+        };
+        // A topic that the application knows of gets notices of its own, which leave out what it has been told.
+        let pattern = &self.subscriptions[index].pattern;
+        if let [topic] = Vec::from_iter(self.topics.iter().filter(|it| it.name == pattern))[..] {
+            topic.unaccounted(wished, start).into_iter().for_each(|range| tell_overtaken(subject, range));
+        } else if wished < start {
+            let from = wished.max(Position::start_of(delivery.run));
+            for topic in self.topics.iter().filter(|it| it.may_be_known() && (self.config.matches)(pattern, &it.name)) {
+                topic.unaccounted(from, start).into_iter().for_each(|it| tell_overtaken(Subject::Topic(topic.key), it));
+            }
+            tell_overtaken(subject, (wished, start));
         }
         let unnamed = Unnamed { asked, start, cursor: Cursor::new(start), is_empty: false };
         self.subscriptions[index].phase = Phase::Started(unnamed);
         let subscription = &self.subscriptions[index];
         for topic in self.topics.iter_mut().filter(|it| (self.config.matches)(&subscription.pattern, &it.name)) {
-            let since = subscription.alarm.wanted_since;
+            let since = wanted_since(&self.subscriptions, &self.config, &topic.name);
             topic.alarm.wanted_since = if topic.is_wanted { since.min(topic.alarm.wanted_since) } else { since };
             topic.begin_at(start, delivery, sink);
+            topic.account_from(asked);
             topic.max_age = max_age_of(&self.subscriptions, &self.config, topic);
         }
         self.members.iter_mut().for_each(|member| member.catalog = Catalog::Stale);
         sink.push(Event::Started { subscription: id, after: asked });
+        self.begin_topics_later(index, sink);
     }
 }
 
@@ -391,6 +435,10 @@ fn matching<'a>(
     name: &'a str,
 ) -> impl Iterator<Item = &'a Subscription> + Clone {
     subscriptions.iter().filter(move |subscription| (config.matches)(&subscription.pattern, name))
+}
+
+fn wanted_since(subscriptions: &[Subscription], config: &Config, name: &str) -> Duration {
+    matching(subscriptions, config, name).map(|it| it.alarm.wanted_since).min().unwrap_or_default()
 }
 
 /// The most patient subscription decides. Changes to state are never too old.

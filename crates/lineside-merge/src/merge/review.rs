@@ -21,6 +21,7 @@ impl Merge {
     }
 
     fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
+        std::mem::take(&mut self.unowed).into_iter().for_each(|key| self.begin_later(key, sink));
         // One that started first could deliver what follows the start of an earlier one, which would then need a notice.
         let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(now, self.config.patience));
         let waits_from = awaited.map(|it| it.since).min().unwrap_or(Duration::MAX);
@@ -34,9 +35,6 @@ impl Merge {
             }
         }
         let window = self.config.window;
-        for subscription in self.subscriptions.iter_mut().filter(|it| it.unnamed().is_some()) {
-            subscription.is_settled |= now >= subscription.alarm.wanted_since + window;
-        }
         self.freshness.trim(now, window);
         let deadlines = Deadlines {
             now,
@@ -122,6 +120,9 @@ impl Merge {
             if unnamed.cursor.at < start {
                 (unnamed.cursor, unnamed.is_empty) = (Cursor::new(start), false);
             }
+        }
+        if self.has_partial_answers() {
+            (0..self.subscriptions.len()).for_each(|index| self.begin_topics_later(index, sink));
         }
         true
     }

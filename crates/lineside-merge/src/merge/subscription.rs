@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use super::cursor::{Cursor, Deadlines, StallAlarm};
 use super::member::Member;
 use super::state::empty_at;
+use super::topic::Topic;
 use crate::{MemberId, Position, Sink, Subject, SubscriptionId};
 
 #[derive(Debug, Clone, Hash)]
@@ -20,7 +21,9 @@ pub(super) struct Subscription {
     /// The time that members are asked about, and those that have answered.
     pub since: Duration,
     pub answered_by: SmallVec<[MemberId; 2]>,
-    /// A member that was level has answered, or that time has left every window. Until then its start may be too early.
+    /// The answers of members with fewer rights. Each counts only for the topics that its member has declared.
+    pub partial_answers: Vec<(MemberId, Position)>,
+    /// A member that was level has answered. Until then its start may be too early.
     pub is_settled: bool,
 }
 
@@ -61,6 +64,12 @@ impl Locating {
         self.first_answer_at.get_or_insert(now);
         self.highest = self.highest.max(reached);
     }
+
+    /// Where it would begin if no better answer came.
+    fn start(&self, known: Option<Position>) -> Position {
+        let highest = self.highest.max(known).unwrap_or(Position::ORIGIN);
+        highest.min(self.at_most.unwrap_or(highest))
+    }
 }
 
 impl Subscription {
@@ -73,8 +82,7 @@ impl Subscription {
     ) -> Option<Position> {
         let Phase::Locating(locating) = &self.phase else { return None };
         let is_decided = self.is_settled || now >= locating.first_answer_at? + patience;
-        let highest = is_decided.then(|| locating.highest.max(known()).unwrap_or(Position::ORIGIN))?;
-        Some(highest.min(locating.at_most.unwrap_or(highest)))
+        is_decided.then(|| locating.start(known()))
     }
 
     pub fn has_question_for(&self, member: MemberId) -> bool {
@@ -89,28 +97,35 @@ impl Subscription {
         if let Phase::Started(unnamed) = &mut self.phase { Some(unnamed) } else { None }
     }
 
+    /// Where it begins on a topic, if it has started. A member with fewer rights cannot take that into another run.
+    pub fn start_on(&self, topic: &Topic, run: u64) -> Option<Position> {
+        let answers = self.partial_answers.iter().filter(|it| it.1.run == run && topic.track(it.0).is_some());
+        Some(answers.map(|it| it.1).fold(self.unnamed()?.asked, Position::max))
+    }
+
     /// Whether it has had an answer, and waits only for a better one.
     pub fn is_about_to_start(&self, now: Duration, patience: Duration) -> bool {
         matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && self.decide(now, patience, || None).is_none())
     }
 
-    /// The member has left. Its answer still counts.
+    /// The member has left, or its rights have changed. What it has said for the whole feed still counts.
     pub fn forget_answer(&mut self, member: MemberId) {
         self.answered_by.retain(|it| *it != member);
+        self.partial_answers.retain(|it| it.0 != member);
     }
 
-    /// The subject of an open notice, and how far it has been told.
+    /// The subject of an open notice, and how far it has been told or is owed nothing.
     pub fn told(&self) -> (Subject, Position) {
-        match self.unnamed() {
-            Some(unnamed) => (Subject::Unnamed(self.id), unnamed.cursor.at),
-            None => (Subject::Pattern(self.id), Position::ORIGIN),
+        match &self.phase {
+            Phase::Started(unnamed) => (Subject::Unnamed(self.id), unnamed.cursor.at),
+            Phase::Locating(locating) => (Subject::Pattern(self.id), locating.start(None)),
         }
     }
 
     /// Moves the cursor through members' ranges in this run, and over gaps that have lasted too long.
     pub fn advance(&mut self, run: u64, members: &[Member], deadlines: &Deadlines, sink: &mut impl Sink) {
         let subject = Subject::Unnamed(self.id);
-        let Some(Unnamed { cursor, is_empty, .. }) = self.unnamed_mut() else { return };
+        let Phase::Started(Unnamed { cursor, is_empty, .. }) = &mut self.phase else { return };
         while cursor.at.run == run && cursor.at < Position::end_of(run) {
             if let Some(end) = cursor.range_end(members, Member::unlisted) {
                 cursor.at = end;
@@ -118,7 +133,7 @@ impl Subscription {
             }
             let Some(gap) = cursor.gap(members, Member::unlisted, None, deadlines) else { break };
             if !gap.is_overdue(deadlines) {
-                cursor.doubt(subject, gap, deadlines, sink);
+                self.alarm.doubt(subject, cursor.at, gap, deadlines, sink);
                 break;
             }
             cursor.give_up(subject, gap, sink);

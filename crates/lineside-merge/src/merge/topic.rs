@@ -111,6 +111,11 @@ impl Topic {
         if self.alignment.is_some() { Kind::State } else { Kind::Messages }
     }
 
+    /// The last thing told was a message, a change or a notice.
+    pub fn may_be_known(&self) -> bool {
+        self.is_live || (self.last_told > Position::ORIGIN && self.last_told == self.cursor.unbroken_from)
+    }
+
     pub fn track(&self, member: MemberId) -> Option<&Track> {
         self.tracks.iter().find(|track| track.member == member)
     }
@@ -187,7 +192,7 @@ impl Topic {
             _ if gap.is_overdue(deadlines) => gap,
             Some(max_age) if held_after.is_some() && is_urgent(max_age) => Gap { cause: Cause::TooOld, ..gap },
             _ => {
-                self.cursor.doubt(Subject::Topic(self.key), gap, deadlines, sink);
+                self.alarm.doubt(Subject::Topic(self.key), self.cursor.at, gap, deadlines, sink);
                 return false;
             }
         };
@@ -201,7 +206,6 @@ impl Topic {
     pub fn note_ending(&mut self, announced: Position) {
         let max_age = self.max_age_at_cursor();
         self.endings.get_or_insert_default().max_age = (announced, max_age);
-        self.is_untold = false;
     }
 
     /// The most patient counts of the subscriptions that are owed the next position.
@@ -270,10 +274,15 @@ impl Topic {
         }
     }
 
-    /// Its subscriptions have all turned out to begin at `start` or later. The cursor goes there unless that would leave
-    /// a gap after something that they have been told.
+    /// Notices have named all that it lacks from this position up to its cursor.
+    pub fn account_from(&mut self, position: Position) {
+        self.owed_from = self.owed_from.min(position);
+        self.endings.iter_mut().for_each(|it| it.served.retain(|range| range.0 < self.owed_from));
+    }
+
+    /// Its subscriptions have been told nothing, and have all turned out to begin at `start` or later.
     pub fn begin_later(&mut self, start: Position, delivery: &mut Delivery, sink: &mut impl Sink) {
-        if start > self.cursor.at && self.is_untold {
+        if start > self.cursor.at {
             sink.push(Event::NotOwed { subject: Subject::Topic(self.key), through: start });
             let alarm = self.alarm;
             self.is_wanted = false;

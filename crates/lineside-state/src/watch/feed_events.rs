@@ -295,12 +295,15 @@ impl Watches {
         }
         let summary = whole.map(|it| it.1);
         let are_all_new = changes.lay_over(if has_snapshot { snapshot } else { Join::new((topic.run, 0)) });
+        let had_changed = topic.has_changed;
         (topic.progress, topic.number, topic.has_changed) = (Progress::InStep, number, last > 0);
         let shown = slot.or_else(|| self.table.named(names.0, names.1)).map(|slot| &self.table.streams[slot]);
         let before = shown.and_then(|it| it.replica.version()).filter(|it| it.0 == topic.run);
         let feed = subscriber.merged_feeds().find(|it| it.source().publisher == names.0);
         let members = Vec::from_iter(subscriber.state_sources().filter(|it| it.feed() == Some(names.0)));
-        let is_declared = feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
+        // One that has only ever been shown empty may begin after this number, so the review says when it has gone.
+        let may_be_ahead = before.is_some() && !had_changed && shown.is_some_and(|it| it.replica.values().is_empty());
+        let is_declared = may_be_ahead || feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
         topic.declared_at = if is_declared { now } else { topic.declared_at };
         if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();

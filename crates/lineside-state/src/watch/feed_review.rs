@@ -249,9 +249,11 @@ impl Watches {
             }
             // A topic with no keys and no event is shown for as long as some member has declared it.
             Some(stream) if !topic.has_changed && stream.replica.values().is_empty() => {
-                if topic.is_declared(now, feed, members, true) {
+                let is_denied = !members.iter().any(|it| it.may_publish(names.1));
+                let has_witness = live.iter().any(|it| !it.lacks_names() && (is_denied || it.may_publish(names.1)));
+                if !has_witness || topic.is_declared(now, feed, members, true) {
                     topic.declared_at = now;
-                } else if topic.is_gone(now, feed, live) {
+                } else if topic.is_gone(now, feed) {
                     self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
                     self.remove_topics_stream(now, topic, None);
                 }

@@ -105,7 +105,7 @@ pub(super) struct FeedTopic {
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
     pub calm_until: Instant,
-    /// When it was last found to be [declared](Self::is_declared), while it had no keys.
+    /// While it is shown with no keys, the last time at which no live member was known to be without it.
     pub declared_at: Instant,
     /// When its stream's `true_until` was last worked out.
     pub dated_at: Instant,
@@ -153,11 +153,10 @@ impl FeedTopic {
         holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
     }
 
-    /// For one that is shown with no keys: whether the feed has been without it since it was last declared. That takes a
-    /// live member whose names are all known, and a cursor that is later still, so that no change of it is yet to come.
-    pub fn is_gone(&self, now: Instant, feed: MergedFeed<'_>, live: &[StateSource<'_>]) -> bool {
+    /// Whether its cursor is so much later than `declared_at` that no change of it is yet to come, even from a member that trails.
+    pub fn is_gone(&self, now: Instant, feed: MergedFeed<'_>) -> bool {
         let lag = feed.cursor(self.id).and_then(|cursor| feed.lag_at(now, cursor));
-        lag.is_some_and(|lag| now - lag >= self.declared_at + SKEW) && live.iter().any(|it| !it.lacks_names())
+        lag.is_some_and(|lag| now - lag >= self.declared_at + SKEW)
     }
 
     pub fn bytes_to_join(&self) -> usize {

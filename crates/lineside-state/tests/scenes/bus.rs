@@ -71,6 +71,8 @@ pub struct Node {
     pub bytes_per_ms: Option<u64>,
     link_free_at_us: u64,
     groups: BTreeSet<Group>,
+    /// While its joins do not reach the switch, the groups that it had.
+    groups_at_switch: Option<BTreeSet<Group>>,
     /// By the time at which they arrive. Each datagram goes with its sender.
     on_the_way: BTreeMap<u64, Vec<(SocketAddrV4, Vec<u8>)>>,
     socket: VecDeque<(SocketAddrV4, Vec<u8>)>,
@@ -128,7 +130,7 @@ impl Bus {
 
     pub fn start_feed(&mut self, name: &str) -> usize {
         let publisher = Publisher::new(self.settings.clone(), name, self.seed(), self.now()).unwrap();
-        let diary = Diary { name: name.to_owned(), open_until: self.ms, ..Diary::default() };
+        let diary = Diary { name: name.to_owned(), born_at: self.ms, open_until: self.ms, ..Diary::default() };
         self.diaries.insert(publisher.epoch(), diary);
         let keeper = Keeper::new(self.state_bytes, self.settings.window);
         let feed = Feed { name: name.to_owned(), publisher, keeper, topics: BTreeMap::new(), is_complete: false };
@@ -185,6 +187,14 @@ impl Bus {
     pub fn heal(&mut self, node: usize) {
         let Node { is_cut, is_deaf, is_mute, is_paused, lacks_multicast, bytes_per_ms, .. } = &mut self.nodes[node];
         (*is_cut, *is_deaf, *is_mute, *is_paused, *lacks_multicast, *bytes_per_ms) = Default::default();
+        self.nodes[node].groups_at_switch = None;
+    }
+
+    /// Nothing that it sends arrives, and so it joins no further group.
+    pub fn mute_host(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        node.is_mute = true;
+        node.groups_at_switch.get_or_insert_with(|| node.groups.clone());
     }
 
     pub fn feed(&mut self, node: usize) -> &mut Feed {
@@ -367,6 +377,9 @@ impl Bus {
             let is_addressed = match to {
                 _ if is_unheard_by_desks && node.desk.is_some() => false,
                 Destination::Group(_) if is_shut_out && node.desk.is_some() => false,
+                Destination::Group(group) if node.groups_at_switch.as_ref().is_some_and(|it| !it.contains(&group)) => {
+                    false
+                }
                 Destination::Group(group) => node.groups.contains(&group) && !node.lacks_multicast,
                 Destination::Peer(peer) => peer == node.address(index),
             };

@@ -13,6 +13,7 @@ const MOST_LAG_MS: u64 = 277;
 #[derive(Default)]
 pub struct Diary {
     pub name: String,
+    pub born_at: u64,
     /// The last time at which it was running and had not closed.
     pub open_until: u64,
     pub is_closed: bool,

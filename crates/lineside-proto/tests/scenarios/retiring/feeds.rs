@@ -670,3 +670,50 @@ fn a_gap_still_waits_for_such_a_member_when_it_is_heard_before_its_heartbeats_ar
     assert_eq!(story[..2], ["t 1:2.. Overdue", "> 1:2.. Overdue"]);
     assert_eq!(story[2..], Vec::from_iter((2..=60).map(|number| format!("t 1:{number}"))));
 }
+
+#[test]
+fn the_next_run_waits_for_a_member_that_was_only_cut_off_and_has_read_further() {
+    let (mut bus, [a, b], desk) = feed();
+    bus.net.cut(b);
+    bus.run(ms(11_000));
+    publish(&mut bus, a, "t", &[2], false);
+    bus.run(ms(100));
+    bus.crash(a);
+    publish(&mut bus, b, "t", &[2, 3], false);
+    finish(&mut bus, b);
+    let next = start_in_run(&mut bus, "feed/a", 2, 0);
+    publish(&mut bus, next, "t", &[1], false);
+    bus.run(ms(3000));
+    bus.net.heal();
+    bus.run(ms(1000));
+    let mut story = messages_and_notices(&mut bus, desk);
+    story.retain(|it| !it.starts_with('>'));
+    assert_eq!(story, ["t 1:2", "t 1:3.. Overdue", "t 1:3", "closed 1", "t 2:1"]);
+}
+
+#[test]
+fn a_rewind_into_a_closed_run_names_a_known_topic_and_none_of_its_delivered_messages() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    bus.subscribe(desk, "t", NOW);
+    bus.run(ms(100));
+    members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[2], false));
+    members.into_iter().for_each(|member| finish(&mut bus, member));
+    bus.run(ms(500));
+    bus.subscribe(desk, "*", ms(5000));
+    bus.run(ms(500));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["t 1:2", "closed 1", "t 1:1..1 Overtaken", "> 1:1.. Overtaken"]);
+}
+
+#[test]
+fn subscriptions_that_fall_a_window_behind_together_share_one_notice_from_the_earliest() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    for number in 2..=4 {
+        members.into_iter().for_each(|member| publish(&mut bus, member, "t", &[number], false));
+        bus.run(ms(1000));
+    }
+    members.into_iter().for_each(|member| bus.crash(member));
+    bus.run(ms(1000));
+    [0, 1500, 2500].into_iter().for_each(|rewind| _ = bus.subscribe(desk, "u", ms(rewind)));
+    bus.run(ms(11_000));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:5.. PublisherGone", "> 1:3.. PublisherGone"]);
+}

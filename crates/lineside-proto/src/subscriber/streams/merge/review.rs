@@ -82,11 +82,11 @@ impl Feed {
         let last_unread = voice.last_unread(out.inbox);
         // While no member vouches for the present, nothing is current, however young its subscription.
         let is_stale = merge.due(now).is_none() && now >= voice.began_at.saturating_add(behind_after);
-        let is_recent = |fresh_at: Option<Duration>| fresh_at.is_some_and(|at| now < at + behind_after);
         let mut note_due = |lag: &Lag| {
             let due = lag.fresh_at() + behind_after;
             first_due = if due > now { first_due.min(due) } else { first_due };
         };
+        let mut unnamed_fresh_at = Some(now);
         for (id, position) in merge.subscriptions() {
             let Some(subscription) = voice.subscriptions.get_mut(&id) else { continue };
             if position.is_none() {
@@ -96,7 +96,7 @@ impl Feed {
             }
             let unread = notice.or(earlier_run);
             subscription.lag.update(position.and_then(&mut fresh_at), unread, read);
-            voice.gone_from.take_if(|_| is_recent(position.and_then(&mut fresh_at)));
+            unnamed_fresh_at = unnamed_fresh_at.min(position.and_then(&mut fresh_at));
             note_due(&subscription.lag);
             unstarted.extend(position.is_none().then(|| (subscription.pattern.clone(), owed_from(subscription.join))));
         }
@@ -109,7 +109,10 @@ impl Feed {
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
             let unread = last_unread.filter(|_| topic.lag.at(now) >= behind_after).or(earlier_run);
             topic.lag.update(fresh_at(position), unread, read);
-            topic.is_given_up &= !is_recent(fresh_at(position));
+            topic.standing.note_fresh(fresh_at(position));
+            if topic.is_retired {
+                unnamed_fresh_at = unnamed_fresh_at.min(fresh_at(position));
+            }
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);
             }
@@ -118,6 +121,7 @@ impl Feed {
             }
             note_due(&topic.lag);
         }
+        voice.standing.note_fresh(unnamed_fresh_at);
         let rest = (REST_PER_TOPIC * voice.keys.len().saturating_sub(FEW_TOPICS) as u32).min(LONGEST_REST);
         (self.review_due_at, self.is_vouched) = (out.now + rest.min(first_due - now), merge.due(now).is_some());
         self.is_tainted &= !self.is_vouched;

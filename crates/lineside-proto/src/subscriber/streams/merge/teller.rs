@@ -1,7 +1,7 @@
 //! Turns a merge's events into the inbox's.
 
 use super::lag::Lag;
-use super::voice::{Output, Topic, UNNAMED, Voice, owed_from};
+use super::voice::{Output, Standing, ToldUnnamed, Topic, UNNAMED, Voice, owed_from};
 use crate::subscriber::freshness::Notice;
 
 use crate::subscriber::streams::chunk::{QueuedEvent, Scope, UNDATED};
@@ -38,7 +38,9 @@ impl Sink for Teller<'_, '_> {
         };
         self.announce();
         let Some(topic) = &mut self.voice.topics[topic.index()] else { return };
-        (topic.is_retired, topic.is_given_up, self.voice.gone_from) = (false, false, None);
+        topic.is_retired = false;
+        topic.standing.clear();
+        self.voice.standing.clear();
         let (topic, seq, stamp) = (topic.id, position.number, Stamp::at(published_at));
         self.voice.has_old_news |= published_at + OLD_AFTER < desk_time(self.out.now);
         self.out.counters.messages_delivered += 1;
@@ -80,9 +82,10 @@ impl Teller<'_, '_> {
                 });
                 let end = self.out.inbox.end_of(self.voice.slot);
                 if let Some(topic) = self.voice.topic_mut(topic) {
-                    (topic.is_retired, topic.retirement_end, topic.is_given_up) = (true, end, false);
+                    (topic.is_retired, topic.retirement_end) = (true, end);
+                    topic.standing.clear();
                 }
-                self.voice.gone_from = None;
+                self.voice.standing.clear();
             }
             Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
             Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
@@ -142,7 +145,7 @@ impl Teller<'_, '_> {
             lag: Lag::default(),
             wanted_from: Duration::ZERO,
             refused_after: None,
-            is_given_up: false,
+            standing: Standing::default(),
         });
         voice.keys.insert(id, key);
         *voice.open_names.entry(name.into()).or_default() += 1;
@@ -217,7 +220,11 @@ impl Teller<'_, '_> {
         }
         let first = match after {
             _ if after == Position::end_of(run) && through.is_none() => {
-                return self.tell_of_missed_run(run.saturating_add(1));
+                let next = Position::new(run.saturating_add(1), 1);
+                if cause == Cause::Unsubscribed || self.voice.standing.add(self.out.now, next, Cause::PublisherGone) {
+                    self.tell_of_missed_run(next.run);
+                }
+                return;
             }
             _ if after == Position::end_of(run) || through == Some(Position::start_of(run)) => return,
             _ if after.run == run => after.number + 1,
@@ -242,10 +249,12 @@ impl Teller<'_, '_> {
         // What has left the window would have been too old, had it come.
         let is_too_old = is_dated && self.voice.names.max_ages.longest_since(id, since) <= self.voice.names.window;
         let cause = if cause == Cause::Expired && is_too_old { Cause::TooOld } else { cause };
-        let is_gone = last.is_none() && matches!(cause, Cause::PublisherGone | Cause::Expired);
+        let from = Position::new(self.voice.run(), first);
         if let Some(topic) = self.voice.topic_mut(key) {
             topic.is_retired &= !is_dated;
-            if std::mem::replace(&mut topic.is_given_up, is_gone) && is_gone {
+            if last.is_some() {
+                topic.standing.clear();
+            } else if !topic.standing.add(self.out.now, from, cause) {
                 return;
             }
         }
@@ -269,16 +278,19 @@ impl Teller<'_, '_> {
     }
 
     fn tell_of_unnamed_range(&mut self, (first, last): (u64, Option<u64>), cause: Cause) {
-        let is_told = |(told_first, told_last, told_cause): (u64, Option<u64>, Cause)| {
-            told_first <= first && told_last == last && told_cause == cause
-        };
-        let is_gone = last.is_none() && matches!(cause, Cause::PublisherGone | Cause::Expired);
-        let stands = is_gone && self.voice.gone_from.is_some_and(|from| from <= first);
-        if !stands && !self.voice.told_unnamed.iter().copied().any(is_told) {
-            self.voice.gone_from = if is_gone { Some(first) } else { self.voice.gone_from };
-            self.voice.told_unnamed.push((first, last, cause));
-            self.push_loss(UNNAMED, (first, last), cause, UNDATED);
+        if last.is_none() && !self.voice.standing.add(self.out.now, Position::new(self.voice.run(), first), cause) {
+            return;
         }
+        // Subscriptions that need the same notice together share one, which begins with the earliest.
+        if let Some(told) = self.voice.told_unnamed.iter_mut().rfind(|it| (it.last, it.cause) == (last, cause)) {
+            let notice = QueuedEvent::Loss { topic: UNNAMED, scope: Scope::Stream, first, last, cause, since: UNDATED };
+            if told.first <= first || self.out.inbox.amend_loss(told.number, notice) {
+                told.first = told.first.min(first);
+                return;
+            }
+        }
+        self.voice.told_unnamed.push(ToldUnnamed { first, last, cause, number: self.out.inbox.end() });
+        self.push_loss(UNNAMED, (first, last), cause, UNDATED);
     }
 
     /// Numbers belong to the whole feed, so a range does not say how many messages it held. It counts as one.
@@ -291,6 +303,7 @@ impl Teller<'_, '_> {
     }
 
     fn tell_of_missed_run(&mut self, run: u64) {
+        self.voice.standing.add(self.out.now, Position::new(run, 1), Cause::PublisherGone);
         let (publisher, epoch) = (&self.voice.names.publisher, Epoch(run));
         let is_same = |it: &Notice| matches!(it, Notice::Missed { publisher: its_name, epoch: its } if (its_name, *its) == (publisher, epoch));
         if !self.out.inbox.notices.iter().any(is_same) {

@@ -59,9 +59,9 @@ pub struct Voice {
     /// The members in the merge, by which a watcher knows their snapshots.
     pub(super) epochs: Vec<(MemberId, Epoch)>,
     /// The notices for `>` since the last review. Each serves for every subscription that the same one finds to need it.
-    pub(super) told_unnamed: Vec<(u64, Option<u64>, Cause)>,
-    /// The first number of an open notice for `>` that says the members have gone, until the feed shows any sign of life.
-    pub(super) gone_from: Option<u64>,
+    pub(super) told_unnamed: Vec<ToldUnnamed>,
+    /// Those for `>`, until the feed delivers anything or `>` has caught up with them.
+    pub(super) standing: Standing,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
     /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
@@ -86,8 +86,54 @@ pub(super) struct Topic {
     pub wanted_from: Duration,
     /// Present while the desk's list lets no member publish it: where its open notice began.
     pub refused_after: Option<Position>,
-    /// It has had an open notice that its members have gone, and has been neither told anything nor current since.
-    pub is_given_up: bool,
+    /// Until it is told anything, or has caught up with them.
+    pub standing: Standing,
+}
+
+/// The open notices of one topic, or of `>`, that the application has had no reason to take as lifted.
+#[derive(Debug, Default)]
+pub(super) struct Standing {
+    notices: Vec<(Position, Cause)>,
+    /// The [`desk_time`] of the last.
+    told_at: Duration,
+}
+
+impl Standing {
+    /// Takes note of a notice from this position on, and says whether it tells anything new.
+    pub fn add(&mut self, now: Instant, first: Position, cause: Cause) -> bool {
+        let cause = match cause {
+            Cause::Unsubscribed | Cause::Overtaken => return true,
+            Cause::Expired => Cause::PublisherGone,
+            other => other,
+        };
+        let implies = |earlier| earlier == cause || (earlier, cause) == (Cause::PublisherGone, Cause::Overdue);
+        let is_news =
+            !self.notices.iter().any(|&(from, earlier)| from.run == first.run && from <= first && implies(earlier));
+        self.notices.extend(is_news.then_some((first, cause)));
+        self.told_at = desk_time(now);
+        is_news
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.notices.clear();
+    }
+
+    /// Everything has been told that the source gave before this time.
+    pub fn note_fresh(&mut self, fresh_at: Option<Duration>) {
+        if fresh_at >= Some(self.told_at) {
+            self.clear();
+        }
+    }
+}
+
+/// A notice for `>`, and its number in the inbox.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ToldUnnamed {
+    pub first: u64,
+    pub last: Option<u64>,
+    pub cause: Cause,
+    pub number: u64,
 }
 
 #[derive(Debug)]
@@ -119,7 +165,7 @@ impl Voice {
             stall_cause: Cause::Overdue,
             epochs: Vec::new(),
             told_unnamed: Vec::new(),
-            gone_from: None,
+            standing: Standing::default(),
             began_at: Duration::MAX,
             is_run_open: false,
             earlier_runs: Vec::new(),
@@ -221,8 +267,8 @@ impl Voice {
     /// A subscription or a run has begun, which is owed open notices of its own.
     pub(super) fn forget_notices(&mut self) {
         self.told_unnamed.clear();
-        self.gone_from = None;
-        self.topics.iter_mut().flatten().for_each(|it| it.is_given_up = false);
+        self.standing.clear();
+        self.topics.iter_mut().flatten().for_each(|it| it.standing.clear());
     }
 
     pub(super) fn add_name(&mut self, id: TopicId, name: &str, kind: TopicKind) {

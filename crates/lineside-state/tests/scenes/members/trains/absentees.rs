@@ -215,3 +215,19 @@ fn a_rewind_to_a_train_that_ended_unwanted_is_behind_if_its_member_has_died() {
         it.start(0, 0);
     });
 }
+
+#[test]
+fn a_member_that_wakes_over_a_window_after_a_subscription_is_still_asked_where_that_begins() {
+    tell(2, |it| {
+        it.unsubscribe();
+        it.member(1).is_hung = true;
+        it.run(1000);
+        it.make(MESSAGES, 3);
+        it.run(1);
+        it.pause(0);
+        it.run(1000);
+        it.subscribe(0);
+        it.run(3000);
+        it.heal(0);
+    });
+}

@@ -38,3 +38,37 @@ fn a_watch_of_members_is_not_complete_while_a_new_topic_is_known_and_not_in_step
         assert!(wrong_ms == 0, "complete without the new topic for {wrong_ms} ms");
     });
 }
+
+/// The desks have been shown a topic with no keys, and can fetch none of its changes.
+fn miss_the_first_changes(it: &mut Railway) {
+    it.advance(1);
+    it.desks().into_iter().for_each(|node| it.bus.mute_host(node));
+    it.make("s.next", 0);
+    it.run(100);
+    it.desks().into_iter().for_each(|node| it.bus.nodes[node].is_deaf = true);
+    it.make("s.next", 2);
+    it.run(60);
+    it.desks().into_iter().for_each(|node| it.bus.nodes[node].is_deaf = false);
+}
+
+#[test]
+fn a_topic_that_is_retired_is_not_removed_ahead_of_its_changes() {
+    tell(2, |it| {
+        miss_the_first_changes(it);
+        it.end("s.next");
+        it.run(200);
+        it.desks().into_iter().for_each(|node| it.bus.heal(node));
+    });
+}
+
+#[test]
+fn a_topic_is_not_removed_for_want_of_its_name_from_a_member_that_comes_back() {
+    tell(2, |it| {
+        it.cut(1);
+        miss_the_first_changes(it);
+        it.run(1000);
+        it.heal(1);
+        it.run(500);
+        it.desks().into_iter().for_each(|node| it.bus.heal(node));
+    });
+}

@@ -4,17 +4,18 @@
 //! everything from the latest start that would be right, and a notice for `>` stands only for the names of which it
 //! has had no message since their last break. Once it is told that it is current, it is owed all of its rewinds too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lineside_merge::{Cause as Why, MemberId, Position};
 use lineside_oracle::{About, Body, Entitlement, Item, Judge, Name, Request, Scale, Verdict, View, require};
-use lineside_proto::{Cause, Event, Loss, SubscriptionId};
+use lineside_proto::{Cause, Epoch, Event, Loss, SubscriptionId};
 use lineside_state::{Change, Pace};
 
 use super::source::{MOST_LAG_MS, SCALE, Source, body_of, name_of, origin_of};
 use super::spoilt::Spoiler;
 use crate::bus::{Bus, SHOWS_ALL};
+use crate::diary::Diaries;
 
 /// The scenes say what faults leave a desk entitled to, by its `troubles`.
 pub const UNENTITLED: Entitlement = Entitlement { loses_nothing: false, current_from: u64::MAX };
@@ -54,8 +55,14 @@ pub struct Reader {
     pub troubles: Vec<String>,
     /// Its members tell lies, so they may be said to disagree.
     pub expects_disagreement: bool,
-    /// Some member may publish less than the feed. Such a one is not asked where a subscription starts.
-    pub has_partial_member: bool,
+    /// By name, the earliest time of the subscriptions that have ended while another kept it.
+    inherited_since: Vec<u64>,
+    /// The first numbers of the open notices that stand, by topic, run and cause. Nothing has been told or current since.
+    standing: BTreeMap<(String, u64, u8), u64>,
+    /// Events that are unread may be from before its last call to subscribe or unsubscribe.
+    has_called: bool,
+    /// The members' lives that have been announced.
+    lives: Vec<Epoch>,
 }
 
 /// Panics with the rule's name first, by which a search sorts its failures.
@@ -100,7 +107,10 @@ impl Reader {
             met_at: u64::MAX,
             troubles: Vec::new(),
             expects_disagreement: false,
-            has_partial_member: false,
+            inherited_since: vec![u64::MAX; SCALE.names.len()],
+            standing: BTreeMap::new(),
+            has_called: false,
+            lives: Vec::new(),
         };
         reader.subscribe(bus, source, 0, None);
         reader
@@ -142,6 +152,7 @@ impl Reader {
         let request =
             Request { id: lineside_merge::SubscriptionId(id.0), pattern: prefix, made_at: ms, since, max_age };
         SHOWS_ALL.then(|| println!("{ms} desk {} {request:?}", self.node));
+        self.has_called = true;
         enforce(self.judge.read(&source.truth, Item::Subscribed(request)), self.node, ms);
         id
     }
@@ -153,6 +164,7 @@ impl Reader {
         assert!(bus.desk(self.node).subscriber.unsubscribe(now, id));
         self.kept_through.fill(Position::ORIGIN);
         self.parting.clear();
+        self.has_called = true;
         let mut waiting = self.kept_through.clone();
         for event in bus.desk(self.node).subscriber.events(now) {
             let (from, topic, number) = match event {
@@ -211,7 +223,7 @@ impl Reader {
 
     /// Says whether that was all.
     fn read(&mut self, bus: &mut Bus, source: &Source, most: usize) -> bool {
-        let (now, ms, subscriber) = (bus.now(), bus.ms, &mut bus.desk(self.node).subscriber);
+        let (now, ms, subscriber) = (bus.now(), bus.ms, &mut bus.nodes[self.node].desk.as_mut().unwrap().subscriber);
         subscriber.check_freshness(now);
         let (events, mut left) = (subscriber.events(now), most);
         let waiting = events.len();
@@ -227,6 +239,7 @@ impl Reader {
             });
             for event in self.spoiler.event(event) {
                 enforce(self.take(source, ms, event), self.node, ms);
+                enforce(self.require_news(&bus.diaries, event), self.node, ms);
             }
             count += 1;
         }
@@ -234,6 +247,9 @@ impl Reader {
         // A run is announced only with its first topic, which may be long after.
         let is_in_run = self.epochs > 0 && !self.judge.accounts.is_closed;
         self.missed_from.take_if(|_| count == waiting && is_in_run);
+        if std::mem::replace(&mut self.has_called, count < waiting) {
+            self.standing.clear();
+        }
         count == waiting
     }
 
@@ -257,7 +273,7 @@ impl Reader {
             Event::Loss(it) => {
                 self.troubles.push(format!("{} {}..{:?} {:?} at {ms}", it.stream, it.first, it.last, it.cause));
                 if it.source.publisher == "feed" {
-                    self.take_loss(source, it)?;
+                    self.take_loss(source, ms, it)?;
                 }
             }
             Event::Blackout(_) => self.miss_runs(source, 0),
@@ -286,11 +302,36 @@ impl Reader {
         Ok(())
     }
 
+    /// No open notice repeats one that stands, and no member's life is announced after its successor.
+    fn require_news(&mut self, diaries: &Diaries, event: Event<'_>) -> Verdict {
+        match event {
+            Event::Loss(it) if it.last.is_none() && it.source.publisher == "feed" => {
+                let stood = self.standing.insert((it.stream.into(), it.source.epoch.0, it.cause as u8), it.first.0);
+                // A whole run is named again for each subscription that lacks it, and when it is passed over.
+                let is_of_run = (it.stream, it.first.0, it.cause) == (Loss::UNNAMED, 1, Cause::PublisherGone);
+                require!(
+                    self.has_called || is_of_run || stood.is_none_or(|first| it.first.0 < first),
+                    NeedlessNotice,
+                    event
+                );
+            }
+            Event::NewEpoch(it) if it.publisher != "feed" => {
+                let life = &diaries[&it.epoch];
+                let mut namesakes = self.lives.iter().map(|it| &diaries[it]).filter(|it| it.name == life.name);
+                require!(namesakes.all(|it| it.born_at <= life.open_until), Order, event);
+                self.lives.push(it.epoch);
+            }
+            Event::Behind(_) | Event::Silent(_) | Event::SpareLost(_) => {}
+            _ => self.standing.clear(),
+        }
+        Ok(())
+    }
+
     /// A topic's first message was not published long before its subscriptions.
     fn require_asked(&self, name: Name, ms: u64, age: Duration) -> Verdict {
         let (accounts, account) = (&self.judge.accounts, &self.judge.accounts.names[name]);
-        let is_first = account.owed_from.is_none() && account.inherited_start.is_none() && !self.has_partial_member;
-        let since = accounts.wanting(name).map(|it| it.request.since).min().filter(|_| is_first);
+        let since = accounts.wanting(name).map(|it| it.request.since.min(self.inherited_since[name])).min();
+        let since = since.filter(|_| account.owed_from.is_none());
         let published_at = ms.saturating_sub(age.as_millis() as u64);
         require!(
             since.is_none_or(|since| since <= published_at + SCALE.stale_after),
@@ -320,7 +361,7 @@ impl Reader {
         Ok(())
     }
 
-    fn take_loss(&mut self, source: &Source, loss: Loss<'_>) -> Verdict {
+    fn take_loss(&mut self, source: &Source, ms: u64, loss: Loss<'_>) -> Verdict {
         let (run, truth, accounts) = (loss.source.epoch.0, &source.truth, &mut self.judge.accounts);
         let (name, after) =
             ((loss.stream != Loss::UNNAMED).then(|| name_of(loss.stream)), Position::new(run, loss.first.0 - 1));
@@ -332,20 +373,20 @@ impl Reader {
         match (loss.cause, loss.last) {
             (Cause::Unsubscribed, _) => {
                 self.parting.push((name, after));
-                name.into_iter().for_each(|name| self.tails[name] = Some(after));
+                name.into_iter()
+                    .for_each(|name| self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after))));
             }
             (Cause::Overtaken, _) => {
-                let about = if has_own_pattern { About::Unknown(name) } else { about };
+                // The promise lets the notice for a rewind past the window span what was delivered.
+                let is_past_window = after < truth.top_at(ms.saturating_sub(SCALE.window));
+                let about =
+                    if name.is_some() && (has_own_pattern || is_past_window) { About::Unknown(name) } else { about };
                 self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;
             }
             // A run is announced with its first topic, and a notice for names that never came may be before that.
             (_, Some(_)) if name.is_none() && run > accounts.run && (accounts.run == 0 || accounts.is_closed) => {
                 require!(after < through && through <= truth.top(), NoticeOfNothing, loss);
                 (0..SCALE.names.len()).for_each(|name| accounts.settle(truth, name, after, through));
-            }
-            // It names what the desk's own list kept from it, wherever that was.
-            (Cause::Refused, Some(_)) => {
-                accounts.names_of(about).into_iter().for_each(|it| accounts.settle(truth, it, after, through))
             }
             (cause, Some(_)) => {
                 if let Some(name) = name {
@@ -362,6 +403,10 @@ impl Reader {
                     _ if cause == Cause::Overdue => {}
                     Some(name) => self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after))),
                     None => self.tails_of_others.push(after),
+                }
+                // It may be for the end of the run, and then a rewind cannot come before it.
+                for name in accounts.names_of(about).into_iter().filter(|_| cause != Cause::Overdue) {
+                    accounts.names[name].withdrawn = accounts.names[name].withdrawn.max(after);
                 }
                 self.parting.extend((is_of_runs && run > accounts.run).then_some((None, after)));
                 let after = if name.is_none() && after.number == 0 { Position::ORIGIN } else { after };
@@ -408,7 +453,10 @@ impl Reader {
         let (truth, parting) = (&source.truth, Vec::from_iter(self.parting.iter().copied().map(widen)));
         let mut going_on = Vec::new();
         for &(name, has_stopped) in names {
+            let standing = self.tails[name].filter(|_| self.judge.is_doubted(name));
             let account = &mut self.judge.accounts.names[name];
+            self.inherited_since[name] =
+                if has_stopped { u64::MAX } else { ended.since.min(self.inherited_since[name]) };
             if !has_stopped {
                 going_on.push((name, std::mem::replace(&mut account.is_open, true), account.owed_from));
                 continue;
@@ -419,13 +467,12 @@ impl Reader {
             require!(own.is_sorted_by(|a, b| a.run < b.run), NeedlessUnsubscribeNotice, own);
             own.truncate(1);
             let of_any = parting.iter().filter(|it| it.0.is_none() && own.is_empty()).map(|it| it.1).min();
-            for after in own.into_iter().map(|it| widen((None, it)).1).chain(of_any) {
+            if let Some(after) = own.into_iter().map(|it| widen((None, it)).1).chain(of_any).chain(standing).min() {
                 self.judge
                     .read(truth, Item::OpenLoss { about: About::Topic(name), after, cause: Why::Unsubscribed })?;
             }
         }
-        let stale_at = ms.saturating_sub(SCALE.stale_after);
-        let stale_through = if self.epochs > 0 { truth.top_at(stale_at) } else { Position::ORIGIN };
+        let stale_through = truth.top_at(ms.saturating_sub(SCALE.stale_after));
         self.judge.read(truth, Item::Unsubscribed { id: ended.id, stale_through })?;
         // A name that goes on keeps its place, even if the rewind of the subscription that is left has yet to begin.
         // It is still owed the backlog of the one that has ended, unless that call's notice covers it.
@@ -435,7 +482,6 @@ impl Reader {
             // A name that has been told nothing has no place yet. It is owed what the call would have had to name.
             let (from, to) =
                 owed_from.map_or((own_start, others_start.min(stale_through)), |from| (from, from.max(others_start)));
-            let to = if accounts.is_closed { to.min(Position::end_of(accounts.run)) } else { to };
             let notices = || parting.iter().filter(|it| it.0.map_or(!is_open, |other| other == name));
             let lacked = accounts.first_unsettled(truth, name, from, to).filter(|&at| notices().all(|it| at <= it.1));
             let account = &mut accounts.names[name];

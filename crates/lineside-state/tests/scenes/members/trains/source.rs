@@ -38,7 +38,8 @@ pub struct Train {
     pub name: String,
     /// Where it began, and then where each number was made.
     pub positions: Vec<Position>,
-    pub has_ended: bool,
+    /// Where it was retired, or its run ended.
+    pub end: Option<Position>,
 }
 
 /// Each takes one of the feed's numbers. A beginning is no event, so members pass over its number.
@@ -128,11 +129,11 @@ impl Source {
     }
 
     pub fn running(&self, name: &str) -> Option<usize> {
-        self.trains.iter().rposition(|it| it.name == name).filter(|&it| !self.trains[it].has_ended)
+        self.trains.iter().rposition(|it| it.name == name).filter(|&it| self.trains[it].end.is_none())
     }
 
     pub fn begin(&mut self, ms: u64, name: &str) -> usize {
-        self.trains.push(Train { name: name.into(), positions: Vec::new(), has_ended: false });
+        self.trains.push(Train { name: name.into(), positions: Vec::new(), end: None });
         self.add(ms, self.trains.len() - 1, Step::Begin);
         self.trains.len() - 1
     }
@@ -152,7 +153,7 @@ impl Source {
 
     pub fn raise_run(&mut self, ms: u64, by: u64) {
         let run = self.truth.top().run;
-        self.trains.iter_mut().for_each(|it| it.has_ended = true);
+        self.trains.iter_mut().for_each(|it| _ = it.end.get_or_insert(Position::end_of(run)));
         self.runs.push((run + by, self.log.len()));
         self.truth.add(Position::end_of(run), ms, None);
         self.truth.add(Position::start_of(run + by), ms, None);
@@ -168,8 +169,8 @@ impl Source {
             Step::Number(number) => Some(Some(body_of((id, number)))),
             Step::End => Some(None),
         };
-        train.has_ended = step == Step::End;
-        train.positions.extend((!train.has_ended).then_some(position));
+        train.end = (step == Step::End).then_some(position);
+        train.positions.extend(train.end.is_none().then_some(position));
         self.truth.add(position, ms, SCALE.names.binary_search(&train.name.as_str()).ok().zip(body));
     }
 }

@@ -16,6 +16,8 @@ pub struct Pane {
     pub keys: Picture,
     is_in_step: bool,
     is_stale: bool,
+    /// How far the source had certainly got when the pane appeared.
+    shown_from: Position,
 }
 
 pub struct Viewer {
@@ -35,8 +37,10 @@ pub struct Viewer {
     pub alarms: Vec<String>,
     /// Its members tell lies, so they may be said to differ, and the story itself says what may be live.
     pub expects_disagreement: bool,
-    /// Its own list has taken the topics whose names end so from a member. It deletes keys that only that one has held.
-    pub guards: Option<&'static str>,
+    /// Its own list has just taken this topic from a member, so it deletes the keys if only that one has held them.
+    pub may_remove: Option<&'static str>,
+    /// Its list denies this topic to every member that is open, so the topic has no keys.
+    pub refuses: Option<&'static str>,
 }
 
 impl Pane {
@@ -54,7 +58,7 @@ impl Viewer {
         let node = bus.start_desk(pace);
         bus.desk(node).leave_unread();
         let (watch, judge) = (bus.watch(node, "s.>", expected), Judge::new(scale_of(bus), UNENTITLED));
-        let (slow, spoiler, panes, troubles, alarms, expects_disagreement, guards) = Default::default();
+        let (slow, spoiler, panes, troubles, alarms, expects_disagreement, may_remove, refuses) = Default::default();
         Self {
             resumes_at: None,
             node,
@@ -68,7 +72,8 @@ impl Viewer {
             troubles,
             alarms,
             expects_disagreement,
-            guards,
+            may_remove,
+            refuses,
         }
     }
 
@@ -141,7 +146,7 @@ impl Viewer {
         }
         let entries = Vec::from_iter(desk.watches.entries(bus.now(), &desk.subscriber, ">"));
         let mut speaks_for_feed = None;
-        for name in SCALE.matching("s").filter(|&it| truth.has_events(it)) {
+        for name in SCALE.matching("s").filter(|&it| truth.has_events(it) && self.refuses != Some(SCALE.names[it])) {
             let own = entries.iter().filter(|it| it.topic == SCALE.names[name]);
             if !truth.had_since(name, keys_of(own.clone().map(|it| it.value)), lately) {
                 require!(own.clone().all(|it| !it.is_live), OldButCurrent, Vec::from_iter(own));
@@ -157,6 +162,10 @@ impl Viewer {
 
     fn take(&mut self, ms: u64, update: Update<'_>, source: &Source) -> Verdict {
         let truth = &source.truth;
+        if let Update::Put { origin, .. } | Update::InStep { origin, .. } | Update::Stale { origin } = update {
+            let shown_from = truth.top_at(ms.saturating_sub(SCALE.stale_after));
+            self.panes.entry(origin.topic.into()).or_insert_with(|| Pane { shown_from, ..Pane::default() });
+        }
         match update {
             Update::Put { origin, key, value, seq } => {
                 let is_whole = self.pace == Pace::Every && self.pane(origin).is_in_step;
@@ -194,15 +203,17 @@ impl Viewer {
             }
             Update::Removed { origin } => {
                 let name = name_of(origin.topic);
-                self.panes.remove(origin.topic).unwrap();
-                if self.guards.is_some_and(|end| origin.topic.ends_with(end)) {
+                let pane = self.panes.remove(origin.topic).unwrap();
+                if self.may_remove.take_if(|it| *it == origin.topic).is_some() {
                     return Ok(());
                 }
-                require!(
-                    truth.had_since(name, Keys::default(), self.judge.accounts.names[name].told),
-                    WrongPicture,
-                    update
-                );
+                // It stands for the end of a train, so no later picture may be from before that.
+                let told = &mut self.judge.accounts.names[name].told;
+                let mut ends = source.trains.iter().filter(|it| it.name == origin.topic).filter_map(|it| it.end);
+                let end = ends.find(|&end| end >= pane.shown_from.min(*told));
+                let is_over = end.is_some() || source.running(origin.topic).is_none();
+                require!(is_over && truth.had_since(name, Keys::default(), *told), WrongPicture, update);
+                *told = end.unwrap_or_default().max(*told);
             }
             Update::Stale { origin } => {
                 assert!(!std::mem::replace(&mut self.pane(origin).is_stale, true), "stale twice at {ms}");

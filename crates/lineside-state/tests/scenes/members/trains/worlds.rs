@@ -12,6 +12,7 @@ use crate::members::for_seeds;
 
 /// In a world with rights, the last member is on a host that may never publish the topics whose names end so.
 const GUARDED: &str = ".t0";
+const GUARDED_STATE: &str = "s.t0";
 
 /// A railway whose source makes its own trains.
 struct World {
@@ -23,8 +24,12 @@ struct World {
     quiet_until: u64,
     /// Each member has a host of its own, and desks have a list of who may publish what.
     has_rights: bool,
+    /// That list keeps member 1 from the guarded topics too.
+    bars_second: bool,
     /// The first reader changes a subscription in about one of so many hundredths of a second.
     churn: Option<u16>,
+    /// A desk that is cut off may still hear, or still be heard.
+    has_one_way_cuts: bool,
 }
 
 impl World {
@@ -36,7 +41,16 @@ impl World {
         let (names, skew_ms) = (dice.choice([2, 5, 10]).unwrap(), dice.choice([0, 10, MOST_SKEW_MS]).unwrap());
         railway.members.iter_mut().flatten().for_each(|it| it.lag_ms = dice.u64(..=skew_ms));
         railway.bus.jitter_ms = dice.u64(..3);
-        Self { railway, names, skew_ms, quiet_until: 0, has_rights: false, churn: None }
+        Self {
+            railway,
+            names,
+            skew_ms,
+            quiet_until: 0,
+            has_rights: false,
+            bars_second: false,
+            churn: None,
+            has_one_way_cuts: false,
+        }
     }
 
     fn tell(&self, what: std::fmt::Arguments<'_>) {
@@ -55,10 +69,10 @@ impl World {
                 }
             }
             for train in 0..source.trains.len() {
-                if !source.trains[train].has_ended && bus.dice.u8(..[2, 10, 100][train % 3]) == 0 {
+                if source.trains[train].end.is_none() && bus.dice.u8(..[2, 10, 100][train % 3]) == 0 {
                     source.make(bus.ms, train);
                 }
-                if !source.trains[train].has_ended && bus.dice.u16(..[20, 100, 200, 800][train % 4]) == 0 {
+                if source.trains[train].end.is_none() && bus.dice.u16(..[20, 100, 200, 800][train % 4]) == 0 {
                     source.end(bus.ms, train);
                 }
             }
@@ -67,6 +81,9 @@ impl World {
             }
             if self.churn.is_some_and(|odds| self.railway.bus.dice.u16(..odds) == 0) {
                 self.change_subscriptions();
+            }
+            if self.bars_second && self.railway.members[0].is_none() {
+                self.railway.viewers.iter_mut().for_each(|it| it.refuses = Some(GUARDED_STATE));
             }
             self.railway.run(10);
         }
@@ -171,6 +188,10 @@ impl World {
         let rewind_ms = bus.dice.choice([0, 100, 1000, 5000]).unwrap();
         match choice {
             _ if bus.nodes[reader.node].is_paused => {}
+            0 | 1 | 10 if self.has_one_way_cuts => {
+                let is_mute = bus.dice.u8(..3) > 0;
+                desks.into_iter().for_each(|it| if is_mute { bus.mute_host(it) } else { bus.nodes[it].is_deaf = true });
+            }
             0 | 1 => desks.into_iter().for_each(|node| bus.nodes[node].is_cut = true),
             2 => {
                 (reader.away_until, reader.pace) = (until, bus.dice.choice([1, usize::MAX]).unwrap());
@@ -219,8 +240,9 @@ impl World {
             .add(&format!("*{GUARDED}"), Grant { names: Some(vec!["feed".into()]), addresses: Some(hosts.collect()) })
             .unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
-        self.railway.readers.iter_mut().for_each(|it| it.has_partial_member = true);
-        self.railway.viewers.iter_mut().filter(|_| bars_second).for_each(|it| it.guards = Some(GUARDED));
+        self.railway.viewers.iter_mut().filter(|_| bars_second).for_each(|it| it.may_remove = Some(GUARDED_STATE));
+        self.bars_second = bars_second;
+        self.railway.viewers.iter_mut().filter(|_| !bars_second).for_each(|it| it.refuses = None);
         desks.sort_unstable();
         desks[first_desk..].iter().for_each(|&it| self.railway.bus.desk(it).subscriber.set_rights(now, rights.clone()));
     }
@@ -265,8 +287,8 @@ fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails()
     for_seeds(0..200, fail_one_member_at_a_time);
 }
 
-fn fail_anything(seed: u64, churn: Option<u16>) {
-    let mut world = World { churn, ..World::new(seed, seed.is_multiple_of(2)) };
+fn fail_anything(seed: u64, churn: Option<u16>, has_one_way_cuts: bool) {
+    let mut world = World { churn, has_one_way_cuts, ..World::new(seed, seed.is_multiple_of(2)) };
     let count = world.railway.members.iter().flatten().count();
     world.has_rights = count == 3 && world.railway.bus.dice.bool();
     if world.has_rights {
@@ -280,7 +302,10 @@ fn fail_anything(seed: u64, churn: Option<u16>) {
     world.run(1000);
     for _ in 0..14 {
         let (index, choice) = (world.railway.bus.dice.usize(..count), world.railway.bus.dice.u8(..13));
-        let is_away = |node: &usize| world.railway.bus.nodes[*node].is_cut || world.railway.bus.nodes[*node].is_paused;
+        let is_away = |node: &usize| {
+            let node = &world.railway.bus.nodes[*node];
+            node.is_cut || node.is_paused || node.is_mute || node.is_deaf
+        };
         let were_away = Vec::from_iter(world.railway.desks().into_iter().filter(is_away));
         match choice {
             0..4 => world.trouble_the_desks(),
@@ -319,10 +344,15 @@ fn fail_anything(seed: u64, churn: Option<u16>) {
 /// Half of the worlds have no state, so that their members can miss part of the source.
 #[test]
 fn whatever_fails_no_train_is_shown_wrongly_and_no_message_is_repeated_or_lost_unsaid() {
-    for_seeds(0..900, |seed| fail_anything(seed, None));
+    for_seeds(0..900, |seed| fail_anything(seed, None, false));
 }
 
 #[test]
 fn the_same_holds_while_subscriptions_keep_changing() {
-    for_seeds(0..200, |seed| fail_anything(seed, Some([10, 30, 100, 300, 300][seed as usize % 5])));
+    for_seeds(0..200, |seed| fail_anything(seed, Some([10, 30, 100, 300, 300][seed as usize % 5]), false));
+}
+
+#[test]
+fn the_same_holds_for_desks_that_are_cut_off_in_one_direction() {
+    for_seeds(0..200, |seed| fail_anything(seed, [None, None, Some(30), None, Some(300)][seed as usize % 5], true));
 }
