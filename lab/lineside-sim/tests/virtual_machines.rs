@@ -77,3 +77,39 @@ fn where_answers_are_slow_a_crowds_losses_are_mended_by_parity() {
     assert!(parity < data / 8 && repairs < data * 2 / 3, "{costs}");
     assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
 }
+
+/// Twelve desks want a sixth more than their cores can read, so they leave their lanes and fetch the whole feed. They took
+/// the wait in their own sockets for the path's, and so yielded to no queue. The uplink has room for half a feed more.
+#[test]
+fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
+    lineside_seeds::for_each_seed(1..3, |seed| {
+        let text = format!(
+            r#"
+            seed = {seed}
+            duration_s = 14
+            window_s = 5
+            network = {{ delay_us = 300, socket_kib = 1024 }}
+            feed = [{{ name = "position", publishers = 4, racks = [0, 0], topics = 200, rate = 25000 }}]
+            desks = [
+                {{ name = "overloaded", count = 12, racks = [1, 1], topics = 200 }},
+                {{ name = "healthy", count = 6, racks = [1, 1], topics = 20 }},
+            ]
+            fault = [
+                {{ kind = "link", on = "desks", dir = "both", loss = 0.01, stall = 0.9, stall_ms = 2 }},
+                {{ kind = "link", on = "racks", pick = [1, 1], gbit = 0.095, buffer_kib = 580, steal = 0.055, steal_ms = 6 }},
+                {{ kind = "link", on = "racks", pick = [1, 1], steal = 0.035, steal_ms = 30 }},
+                {{ kind = "link", on = "racks", pick = [1, 1], steal = 0.01, steal_ms = 160 }},
+            ]
+            "#
+        );
+        let plan = Arc::new(Plan::new(&Workload::parse(&text).unwrap(), Scale::default()));
+        let options = Conditions { packet_cost: 85.0, ..Conditions::default() }.options();
+        let report = simulate(&plan, &options, |_| {}).unwrap().report(&plan);
+        rules::assert_promises(&report);
+        let desks = |group| report.processes.iter().filter(move |it| it.name.starts_with(group));
+        assert!(desks("overloaded").all(|it| it.cores > Some(0.8)), "they were not overloaded: {report}");
+        let healthy = Vec::from_iter(desks("healthy").flat_map(|it| &it.narrow).map(|it| (it.healthy_lost, it.p99_ms)));
+        let is_well = |&(lost, p99_ms): &(u64, Option<f64>)| lost == 0 && p99_ms.is_some_and(|ms| ms < 1200.0);
+        assert!(healthy.len() == 6 && healthy.iter().all(is_well), "{healthy:?}: {report}");
+    });
+}

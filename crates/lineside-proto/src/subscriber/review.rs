@@ -119,6 +119,7 @@ impl Subscriber {
             self.review_width(now, since, self.desk.rest + since.saturating_sub(elapsed), read);
         }
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
+        self.desk.controller.is_behind = self.desk.unread.is_long();
         let mut signs = Signs::default();
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
@@ -284,17 +285,23 @@ impl Subscriber {
         if self.desk.controller.has_just_stopped() {
             self.desk.swamp.note_stop();
         }
-        if self.desk.swamp.keeps_off_lanes() {
+        let was_off_lanes = self.desk.swamp.keeps_off_lanes();
+        if was_off_lanes {
             let debt = self.dormancy.active(&self.feeds).map(|it| it.recovery.backlog_bytes()).sum::<f64>();
             self.desk.swamp.note_debt(now, debt / self.wanted_rate());
         }
         let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
         if room.is_none() && !self.desk.swamp.keeps_off_lanes() {
+            if was_off_lanes {
+                self.desk.controller.make_room_for_lanes();
+            }
             return self.desk.controller.most_speed = f64::INFINITY;
         }
-        let unit = self.wanted_rate() / signs.divisor.max(1.0);
+        let wanted = self.wanted_rate();
+        let unit = wanted / signs.divisor.max(1.0);
         match room {
-            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / unit),
+            // The path has carried that much once for all who share it, and not once for each.
+            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / wanted),
             Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit),
             None => {}
         }

@@ -62,6 +62,11 @@ impl Unread {
         self.longest_waits.into_iter().flatten().max().unwrap_or_default()
     }
 
+    /// Whether that shows the desk to be short of CPU.
+    pub fn is_long(&self) -> bool {
+        self.wait() >= LONG_WAIT
+    }
+
     /// The longest that one waited in the last step, even if the sockets have been emptied since.
     pub fn last_wait(&self) -> Duration {
         self.longest_in_steps[0]
