@@ -8,7 +8,7 @@ use lineside_proto::wire::{Body, Fetch, Hello, Packet};
 
 use crate::harness::Told::Silent;
 use crate::harness::siege::plain_fetch;
-use crate::harness::{Bus, Datagram, Node, ms};
+use crate::harness::{Bus, Datagram, Fate, Node, ms};
 
 /// Keeps 2,000 messages waiting, as back-pressure would, and so for this long.
 fn flood(bus: &mut Bus, feed: Node, time: Duration) {
@@ -253,4 +253,28 @@ fn a_desk_that_says_it_is_congested_keeps_its_copies_only_if_the_publishers_own_
         bus.run(ms(150));
         assert_eq!(!copies.borrow().is_empty(), is_own_link);
     }
+}
+
+/// The link has room for one more feed, so it can pay them all in 3 s. Half of them yield to its queue. The rest see none, and ask for far more.
+#[test]
+fn a_crowd_that_was_cut_off_is_sent_its_backlog_once_through_a_full_link() {
+    let (mut bus, feed, desk) = Bus::pair();
+    let crowd = Vec::from_iter((0..16).map(|_| bus.start_subscriber("a")));
+    bus.narrow_own_link(feed, 2000);
+    bus.keep_publishing(feed, "a", 1000, ms(1));
+    bus.run(ms(1000));
+    crowd.iter().for_each(|&it| bus.net.cut(it));
+    bus.run(ms(3000));
+    bus.net.heal();
+    let (wary, mut packets) = (crowd[..8].to_vec(), 0);
+    bus.net.filter(move |it, _| {
+        packets += u32::from(it.to == desk);
+        let queue = ms(10) + ms(1) * (packets % 200u32).abs_diff(100) / 10;
+        if it.from == feed && wary.contains(&it.to) { Fate::Late(queue) } else { Fate::Arrives }
+    });
+    bus.run(ms(4500));
+    let published = *bus.published(feed, "a").end();
+    let lacking = crowd.iter().chain([&desk]).map(|&it| published - bus.subscriber(it).0.counters().messages_delivered);
+    let most = lacking.max().unwrap();
+    assert!(most < 250, "a desk lacks {most}");
 }
