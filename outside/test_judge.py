@@ -263,6 +263,29 @@ def test_the_notice_for_unknown_names_comes_again_only_for_a_new_subscription(s:
     assert "order" in s.broken()
 
 
+@pytest.mark.parametrize(("since", "notices", "is_wrong"), [(14.999, 2, False), (14.999, 3, True), (14.9, 2, True)])
+def test_a_notice_for_unknown_names_that_waited_at_a_subscription_may_come_again(
+    s: Story, since: float, notices: int, is_wrong: bool
+) -> None:
+    s.life(0.5, 5, "crash")
+    s.tell(since, SUB, topic=9, seq=1, x=ns(since))
+    for _ in range(notices):
+        s.leave_open(15)
+    assert ("order" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(("current_at", "is_wrong"), [(15.01, False), (14, True)])
+def test_the_first_notice_for_unknown_names_ends_their_lag(s: Story, current_at: float, is_wrong: bool) -> None:
+    s.life(0.5, 5, "crash")
+    s.skip(0, 5)
+    s.tell(0.6, BEHIND, topic=STAR)
+    s.tell(current_at, CURRENT, topic=STAR)
+    s.leave_open(15)
+    s.tell(16, SUB, topic=9, seq=1, x=ns(16))
+    s.leave_open(16.1)
+    assert ("behind-untold" in s.broken()) == is_wrong
+
+
 @pytest.mark.parametrize(("t", "is_wrong"), [(5, True), (21, False)])
 def test_a_twin_excuses_nothing_before_its_birth(s: Story, t: float, is_wrong: bool) -> None:
     s.life(0.5, 30)
