@@ -12,6 +12,8 @@ Each is asked again while a tenth of the desks' machines and two publishers' mac
 
 A rehearsal on 30 machines comes first, with a tenth of the desks. It also asks how much of the fabric's CPU is the lab's own doing, and how the last release compares.
 
+Both questions are asked a second time, since [overload no longer spreads](overload-that-spreads.md) in smaller worlds, and again after a rehearsal.
+
 ## The answers
 
 **Both aims are missed.** No run had a wrong, repeated or reordered message, or passed over one without a notice. But:
