@@ -87,10 +87,10 @@ pub fn run(plan: &Arc<Plan>, options: &Options, watch: &mut dyn FnMut(&View)) ->
     let switch = switch.start(&injected, &layout, index, origin_ns)?;
     let joined = clock.now();
     // A machine that comes back takes over the records of its earlier lives. Any that it finds at the start are stale.
-    if joined < START && directory.exists() {
-        fs::remove_dir_all(directory)?;
-    }
     fs::create_dir_all(directory)?;
+    if joined < START {
+        records::delete_all(directory)?;
+    }
     let origin_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64() - seconds(joined);
 
     let (mut at_first, mut load) = (None, None::<Load>);

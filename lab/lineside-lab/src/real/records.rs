@@ -60,13 +60,23 @@ pub fn collect_delays(directory: &Path) -> anyhow::Result<Vec<Delays>> {
     read_all(directory, DELAYS_EXTENSION)
 }
 
-fn read_all<T: DeserializeOwned>(directory: &Path, extension: &str) -> anyhow::Result<Vec<T>> {
+/// Leaves the folders, which workers that are waiting to start have already made.
+pub fn delete_all(directory: &Path) -> std::io::Result<()> {
+    list_all(directory)?.iter().try_for_each(fs::remove_file)
+}
+
+fn list_all(directory: &Path) -> std::io::Result<Vec<PathBuf>> {
     let list =
         |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>();
     let mut paths = Vec::new();
     for folder in list(directory)?.into_iter().filter(|it| it.is_dir()) {
         paths.extend(list(&folder)?);
     }
+    Ok(paths)
+}
+
+fn read_all<T: DeserializeOwned>(directory: &Path, extension: &str) -> anyhow::Result<Vec<T>> {
+    let mut paths = list_all(directory)?;
     paths.retain(|path| path.extension().is_some_and(|it| it == extension));
     paths.sort();
     let read =
