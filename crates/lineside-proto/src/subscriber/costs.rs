@@ -7,7 +7,7 @@ use super::loan::Loan;
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use crate::time::{ms, us};
-use crate::{Destination, Instant, Publisher, Settings, TopicId};
+use crate::{Destination, Event, Instant, Publisher, Settings, TopicId};
 
 const TOPICS: u32 = 2000;
 
@@ -78,6 +78,33 @@ fn unsubscribing_looks_only_at_the_young_end_of_a_backlog() {
     let seen = pair.desk.desk.inbox.events_passed.get() / 100;
     assert!((1..15_000).contains(&seen), "each call looked at {seen} of 150,000 events");
     assert_eq!(pair.feed().follow_ups, follow_ups, "a call went through the streams");
+}
+
+#[test]
+fn a_backlog_keeps_just_the_topics_that_are_left_however_calls_and_reads_take_turns() {
+    let (mut pair, mut loan) = (Pair::new(), Loan::default());
+    let ids = Vec::from_iter((0..TOPICS).map(|n| pair.desk.subscribe(pair.now, &format!("t.{n}"), ms(0)).unwrap()));
+    pair.run(1000);
+    fn message(event: Event<'_>) -> Option<(u32, u64)> {
+        if let Event::Message(it) = event { Some((it.topic_id.0, it.seq.0)) } else { None }
+    }
+    let mut left = Vec::from_iter(pair.desk.events(pair.now).filter_map(message));
+    assert!(left.len() > 40_000);
+    let mut dropped = (0..TOPICS).map(|n| n * 7 % TOPICS).filter(|topic| topic % 20 > 0);
+    for round in 0..200 {
+        for topic in dropped.by_ref().take(50) {
+            pair.desk.unsubscribe(pair.now, ids[topic as usize]);
+            left.retain(|it| it.0 != topic);
+        }
+        assert_eq!(Vec::from_iter(pair.desk.events(pair.now).filter_map(message)), left);
+        pair.desk.lend(pair.now, 1 + round % 4 * 300, &mut loan);
+        let (mut lent, count) = (loan.events(), loan.events().left());
+        let read = Vec::from_iter(std::iter::from_fn(|| lent.next_at(pair.now)).filter_map(message));
+        assert_eq!(read, Vec::from_iter(left.drain(..read.len())));
+        pair.desk.consume_lent(count);
+        pair.desk.end_loan(pair.now, &mut loan, 0);
+    }
+    assert!(left.is_empty() && pair.desk.desk.inbox.is_empty());
 }
 
 #[test]

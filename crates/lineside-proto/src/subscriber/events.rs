@@ -73,6 +73,7 @@ pub(super) fn read<'a>(
         }
         QueuedEvent::SpareLost => Event::SpareLost(source),
         QueuedEvent::SpareBack => Event::SpareBack(source),
+        QueuedEvent::Withdrawn => unreachable!("withdrawn events are passed over"),
         QueuedEvent::Disagreement { topic, seq } => Event::Disagreement(Disagreement::new(
             source,
             topic.map_or(Loss::UNNAMED, |it| names.topic(it).0),

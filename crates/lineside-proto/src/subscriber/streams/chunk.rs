@@ -26,6 +26,8 @@ pub enum QueuedEvent {
     SpareLost,
     SpareBack,
     Disagreement { topic: Option<TopicId>, seq: u64 },
+    // It keeps the place of an event that has been removed, and is never read.
+    Withdrawn,
 }
 
 /// Where a message's bytes lie.
@@ -57,6 +59,11 @@ pub enum Scope {
 pub const UNDATED: Stamp = Stamp(u64::MAX);
 
 impl QueuedEvent {
+    #[inline(always)]
+    pub fn is_withdrawn(&self) -> bool {
+        matches!(self, Self::Withdrawn)
+    }
+
     /// The topic in whose order it has a place.
     pub fn topic(&self) -> Option<TopicId> {
         match *self {
@@ -121,6 +128,8 @@ pub struct Chunk {
     pub shared_bytes: usize,
     /// How many of the entries are notices for rewinds.
     pub overtaken: usize,
+    /// How many are [`Withdrawn`](QueuedEvent::Withdrawn).
+    pub withdrawn: usize,
     pub wait: OnceLock<Wait>,
 }
 
@@ -172,6 +181,16 @@ impl Chunk {
     #[inline]
     pub fn number_of(&self, entry: &Entry) -> u64 {
         self.first + u64::from(entry.offset) * self.step()
+    }
+
+    /// The place of the first entry from this number on. Until any has been taken out, that needs no search.
+    pub fn place_of(&self, number: u64) -> usize {
+        let guess = (number.saturating_sub(self.first) / self.step()) as usize;
+        let is_before = |it: &Entry| self.number_of(it) < number;
+        match self.entries.get(guess.wrapping_sub(1)..=guess) {
+            Some([before, it]) if is_before(before) && !is_before(it) => guess,
+            _ => self.entries.partition_point(is_before),
+        }
     }
 
     #[inline]
@@ -272,10 +291,11 @@ impl<'a> Iterator for Entries<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         self.left = self.left.checked_sub(1)?;
         loop {
-            if let Some(Entry { author, event, .. }) = self.entries.next() {
-                return Some((*author, event, self.chunk?));
+            match self.entries.next() {
+                Some(Entry { event: QueuedEvent::Withdrawn, .. }) => {}
+                Some(Entry { author, event, .. }) => return Some((*author, event, self.chunk?)),
+                None => self.begin_chunk(0)?,
             }
-            self.begin_chunk(0)?;
         }
     }
 
