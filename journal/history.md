@@ -68,6 +68,8 @@ Where clocks disagree, that reached back into lives before those already read, w
 
 The checker now requires what a known member has on disk, in all weathers, if both members keep a history. That found two more ways of giving up early: beside a member with no history, and beside one that could not be read.
 Of 4,000 fresh seeds, one failed by the latter. Another showed a run with no history overtaking the last one, with no notice. Both are fixed.
+The next 10,000 failed in three. In two, a live `Loss` was passed on after a visit to one member that ended before it, while the other member had that range. A visit now waits for an absent member in that case too.
+In the third, a member restarted with its clock set back, and an old message of the same run passed for current. Whatever precedes the serving process is now `Behind`.
 
 ## What resuming desks cost
 

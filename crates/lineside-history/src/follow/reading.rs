@@ -68,15 +68,18 @@ impl Reader<'_> {
                 && self.reading.is_taken[entry.slot]
                 && (self.reading.overtaken.is_empty() || !entry.message.is_some_and(is_overtaken));
             let kind = if topic.is_state { TopicKind::State } else { TopicKind::Plain };
+            let (now, age) = (self.teller.out.now, witness.age(self.teller.out.now, entry.place.time));
+            // A member goes on in the same run after a restart.
+            let is_before_restart = self.teller.is_feed && now - age < self.peers[witness.peer].born_by;
             let item = Item {
                 topic: &topic.name,
                 stream: &topic.stream,
                 id: topic.id,
                 seq: if self.teller.is_feed { position } else { entry.message.map_or(0, |it| it.0) },
                 message: entry.message.map(|(_, payload)| (kind, payload)),
-                age: witness.age(self.teller.out.now, entry.place.time),
+                age,
                 follows: Some(topic.last_seq),
-                is_of_the_past: !witness.is_present,
+                is_of_the_past: !witness.is_present || is_before_restart,
             };
             // A refusal may have been queued just now.
             if self.teller.out.events.is_empty() && (!is_owed || self.teller.offer(&item)) {

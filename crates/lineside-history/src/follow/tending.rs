@@ -5,6 +5,7 @@ use std::time::Duration;
 use lineside_proto::{Event, Instant, Loss};
 
 use super::book::{Author, Life, OVERLAP};
+use super::parcel::Parcel;
 use super::reading::Reading;
 use super::track::{Track, Visiting};
 use super::visit::{Failure, Found, Known, Plan};
@@ -206,6 +207,10 @@ impl Track {
             is_over: it.is_over,
             has_forgotten: it.has_forgotten,
         };
+        let end_of_loss = |it: &Parcel| match it.shell {
+            Event::Loss(loss) => loss.last.map(|last| (loss.source.epoch.0, last.0)),
+            _ => None,
+        };
         let is_other = |it: &Peer| it.is_of(&self.author) && it.name != keepers[0].name;
         let knows_a_second = self.author.members.len() > 1 || context.peers.iter().any(is_other);
         let mut peers = Vec::from_iter(keepers.iter().map(|&it| it.clone()));
@@ -226,6 +231,13 @@ impl Track {
             awaits_member: !self.author.absences.is_empty(),
             is_patient: self.lacks_member_since.is_none_or(|at| context.out.now - at < PATIENCE),
             may_lack_peers: !context.has_heard_all || !knows_a_second,
+            lacked_live: self
+                .held
+                .iter()
+                .filter_map(end_of_loss)
+                .chain(self.dropped.map(|it| (it.0, it.1)))
+                .max()
+                .filter(|_| self.author.is_feed),
             survey: None,
         }
     }

@@ -43,6 +43,8 @@ pub struct Plan {
     pub(super) is_patient: bool,
     /// Whether a member may have yet to be heard.
     pub(super) may_lack_peers: bool,
+    /// In a feed: the highest run and number that live events have shown to exist, and that cannot be had from them.
+    pub(super) lacked_live: Option<(u64, u64)>,
     /// If present, it only asks what has moved in this epoch since this position.
     pub(super) survey: Option<(u64, u64)>,
 }
@@ -304,6 +306,11 @@ impl Visit {
                 let Some(turn) = (0..leg.hosts.len()).find(may_have) else {
                     let through = leg.hosts.iter().map(|it| it.1).max().unwrap_or(0);
                     if *position >= through {
+                        if self.plan.lacked_live.is_some_and(|it| it.0 == leg.epoch && it.1 > *position)
+                            && leg.has_closed.is_none()
+                        {
+                            self.check_nobody_is_missed()?;
+                        }
                         return self.last_step(leg);
                     }
                     self.check_nobody_is_missed()?;
