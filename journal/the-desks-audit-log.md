@@ -23,6 +23,9 @@ The log is an archive with another name in its header, so holes, retention, seek
 
 An archive's reader undoes what stood when it meets a hole, with made-up `Current` and `Back` events. In an audit log those would be false testimony, so they are left out.
 
+An independent tester compared replays with what six Python desks were handed, under kills, pauses, cuts and full disks, and they matched in three seeds. It found three wrong answers at the edges, which are fixed.
+`sub --count` logged the messages that it dropped afterwards. A damaged first segment showed no hole, in archives too. Nor did a last run on a full disk, which now leaves an empty file.
+
 ## Figures
 
 On real processes, with four cores, `sub --json` took 1.5 million messages of 101 bytes from three publishers in 10 s. Its log had 25.7 MB and the archive 166.9 MB. The replay was the same as its output, byte for byte (one run).

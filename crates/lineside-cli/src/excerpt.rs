@@ -9,7 +9,7 @@ use lineside::Event;
 use lineside_proto::topic;
 use lineside_recording::TopicFilter;
 use lineside_recording::archive::{self, Archive};
-use lineside_recording::recording::{Recorded, Recording};
+use lineside_recording::recording::{Hole, Recorded, Recording};
 
 use crate::wall_time::When;
 
@@ -59,10 +59,12 @@ impl Excerpt {
     pub fn find(path: &Path, wanted: &Wanted<'_>) -> Result<Self> {
         wanted.patterns.iter().try_for_each(|it| topic::check_pattern(it))?;
         let metadata = path.metadata().with_context(|| format!("cannot open {}", path.display()))?;
+        let mut lost_from = None;
         let (source, first, origin, beginning, [from, until]) = if metadata.is_dir() {
             let path = &only_log_in(path)?;
             let archive = Archive::open(path).with_context(|| format!("cannot read {}", path.display()))?;
             let (beginning, times) = (archive.beginning(), wanted.times(archive.beginning(), archive.end())?);
+            lost_from = archive.has_lost_its_beginning().then_some(Hole::UNKNOWN);
             let reader = archive.read(times[0], times[1], wanted.is_restaged)?;
             (
                 Source::Archive(reader.clone()),
@@ -103,7 +105,7 @@ impl Excerpt {
             from: from.map(cue),
             until: until.map_or(Duration::MAX, cue),
             origin,
-            begins_late: from.filter(|&it| it < beginning).zip(Some(beginning)),
+            begins_late: from.or(lost_from).filter(|&it| it < beginning).zip(Some(beginning)),
         })
     }
 

@@ -73,7 +73,7 @@ impl Vigil {
     pub fn await_blackout(&mut self, subscriber: &mut Subscriber) -> lineside::Result<()> {
         let since = self.hears_since.filter(|_| self.has_fault || subscriber.cuts().has_met_life_late);
         while let Some(left) = since.and_then(|it| BLACKOUT_WITHIN.checked_sub(it.elapsed())) {
-            subscriber.poll(left)?.filter(|it| matches!(it, Event::Blackout(_))).for_each(|it| self.note(&it));
+            subscriber.poll(left)?.only(|it| matches!(it, Event::Blackout(_))).for_each(|it| self.note(&it));
         }
         Ok(())
     }

@@ -102,6 +102,9 @@ pub struct Hole {
 }
 
 impl Hole {
+    /// For an end of one that nothing records.
+    pub const UNKNOWN: SystemTime = SystemTime::UNIX_EPOCH;
+
     /// What stands for it among the lines.
     pub fn notice() -> Recorded<'static> {
         let source = Source { publisher: "archive", epoch: Epoch(0) };

@@ -271,7 +271,8 @@ impl Output<'_> {
     }
 
     fn show_hole(&mut self, Hole { from, until }: Hole) -> Result<()> {
-        let (from, until) = (show(from), show(until));
+        let [from, until] =
+            [from, until].map(|it| if it == Hole::UNKNOWN { "an unknown time".to_owned() } else { show(it) });
         if let Self::Printed(printer) = self {
             if printer.as_json {
                 writeln!(printer.out, r#"{{"event":"hole","from":"{from}","until":"{until}"}}"#)?;

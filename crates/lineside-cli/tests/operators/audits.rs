@@ -2,13 +2,14 @@
 //! and gives 3. `crates/lineside/tests/audit.rs` has the ways of taking events, and disks that fail.
 
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use lineside_testnet::{Link, Namespace, Network, Process};
+use lineside_testnet::{Link, Namespace, Network, Process, mortal};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::shell::{eventually, feed, finish, follow, parse_lines, run, start};
+use crate::shell::{LINESIDE, eventually, feed, finish, follow, parse_lines, run, start};
 
 const DESK: usize = 1;
 
@@ -224,6 +225,47 @@ fn a_durable_subscriber_logs_only_what_it_hands_over_and_each_desk_has_its_own_l
     logs.sort();
     assert_eq!(logs, ["desk12.lineside.durable", "desk12.lineside.subscriber", "desk12.lineside.subscriber.2"]);
     assert_eq!(centre.replay_as_desk("").0, 1);
+}
+
+#[test]
+fn what_sub_drops_beyond_its_count_is_not_logged() {
+    let centre = Centre::new();
+    let (_recorder, mut log) = (centre.recorder(), centre.start("pub log --name log"));
+    feed(&mut log, "<1>\n".repeat(500) + "<last>\n");
+    centre.await_recorded("<last>");
+    let mut desk = centre.desk("sub log --rewind 60s --count 5");
+    assert_eq!(gists(&Vec::from_iter(&mut desk.output)).len(), 5);
+    desk.process.wait().unwrap();
+    assert_eq!(gists(&centre.replay_as_desk("").1).len(), 5);
+}
+
+#[test]
+fn a_run_on_a_full_disk_is_a_hole_at_the_end_and_a_damaged_first_segment_one_at_the_beginning() {
+    let centre = Centre::new();
+    let mut keys = centre.start("put signal --follow");
+    feed(&mut keys, "N17=<clear>\n");
+    let watch = || {
+        let mut desk = centre.desk("watch signal");
+        desk.see("<clear>");
+        desk.stop()
+    };
+    let ends = || {
+        let (code, lines) = centre.replay(&centre.path("audit"));
+        (code, says(&lines[0], "hole"), says(lines.last().unwrap(), "hole"))
+    };
+    watch();
+    assert_eq!(ends(), (0, false, false));
+
+    let mut limited = mortal("prlimit");
+    limited.args(["--fsize=0", LINESIDE, "watch", "signal", "--timeout", "3s", "--set", "desk_name=desk12", "--set"]);
+    limited.arg(format!("audit_dir={}", centre.path("audit"))).stdout(Stdio::piped()).stderr(Stdio::null());
+    assert!(finish(centre.network.host(DESK).spawn(&mut limited).unwrap()).1.contains("<clear>"));
+    let log = Path::new(&centre.path("audit")).join("desk12.lineside.watcher");
+    assert_eq!((ends(), std::fs::read_dir(&log).unwrap().count()), ((3, false, true), 3));
+
+    watch();
+    std::fs::write(log.join("000000000001.history"), "damaged").unwrap();
+    assert_eq!(ends(), (3, true, false));
 }
 
 /// Never change these files. Every later release must open them.

@@ -89,6 +89,16 @@ impl Archive {
         wall_time(self.first.header.after.time)
     }
 
+    /// Whether a segment that cannot be read comes before that.
+    pub fn has_lost_its_beginning(&self) -> bool {
+        self.numbers[0] < self.first.number
+    }
+
+    /// The same, after its end. A recorder that runs may only be making that one.
+    fn has_lost_its_end(&self) -> bool {
+        self.numbers.last() > Some(&self.last.number) && !self.is_being_written
+    }
+
     pub fn end(&self) -> SystemTime {
         wall_time(self.last.footer.through.time)
     }
@@ -197,6 +207,10 @@ impl Reader {
         }
         let (at, was_stopped) = (pass.reached.map_or(0, |it| it.1.time).max(pass.time), pass.has_stopped);
         pass.tell_early_hole(self.from)?;
+        // With a time to stop at, all that lies between is a hole in any case.
+        if self.until == Time::MAX && !was_stopped && archive.has_lost_its_end() {
+            return Ok(End::Hole(self.cue_time(at), Hole { from: wall_time(at), until: Hole::UNKNOWN }));
+        }
         if is_partial {
             return Ok(End::Partial(self.cue_time(at)));
         }

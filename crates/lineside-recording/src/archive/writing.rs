@@ -344,13 +344,21 @@ impl Scribe {
                         number += 1;
                         let header =
                             Header { salt: self.header.salt ^ number.rotate_left(40), after, ..self.header.clone() };
-                        self.current = Some(SegmentWriter::create(&self.folder, number, header, [])?);
+                        let created = SegmentWriter::create(&self.folder, number, header, []);
+                        self.current = Some(created.inspect_err(|_| self.mark_failure(number))?);
                     }
                 }
             }
             self.expire().and_then(|()| self.write(&mut blocks))?;
         }
         self.seal()
+    }
+
+    /// An empty file fits on a full disk, and shows a replay that the last segment was not the end. One is enough.
+    fn mark_failure(&self, number: u64) {
+        if self.kept.back().is_none_or(|it| it.1 > 0) {
+            _ = self.folder.edit(&Segment::file_name(number), true);
+        }
     }
 
     fn write(&mut self, blocks: &mut Vec<Block>) -> io::Result<()> {

@@ -133,6 +133,14 @@ impl<'a> Batch<'a> {
         Some(self.hand_over(event?, now))
     }
 
+    /// For a command that has had all that it wanted but some notices. The other events are dropped, and are in no audit log.
+    #[doc(hidden)]
+    pub fn only(mut self, is_wanted: impl FnMut(&Event<'a>) -> bool) -> impl Iterator<Item = Event<'a>> {
+        let audit = self.audit.take();
+        self.filter(is_wanted)
+            .inspect(move |&event| audit.iter().for_each(|it| it.note_event(crate::clock::now(), event)))
+    }
+
     /// Whether no events are left.
     #[inline]
     pub fn is_empty(&self) -> bool {
