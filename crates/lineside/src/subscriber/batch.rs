@@ -111,7 +111,8 @@ impl<'a> Batch<'a> {
     #[doc(hidden)]
     #[inline(always)]
     pub fn next_message(&mut self) -> Option<(Message<'a>, Moment)> {
-        if self.lent.left() == 0 {
+        // An audited message goes the slower way. A call here, even one that is not made, costs every desk 10 ns a message.
+        if self.lent.left() == 0 || self.audit.is_some() {
             return None;
         }
         let now = self.progress.clock.now();
@@ -120,7 +121,7 @@ impl<'a> Batch<'a> {
         }
         let message = self.lent.next_message_at(now)?;
         self.note_taken();
-        Some((message, self.hand_over(Event::Message(message), now).1))
+        Some((message, Moment::at(now)))
     }
 
     #[cold]
