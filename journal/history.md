@@ -68,8 +68,10 @@ Where clocks disagree, that reached back into lives before those already read, w
 
 The checker now requires what a known member has on disk, in all weathers, if both members keep a history. That found two more ways of giving up early: beside a member with no history, and beside one that could not be read.
 Of 4,000 fresh seeds, one failed by the latter. Another showed a run with no history overtaking the last one, with no notice. Both are fixed.
-The next 10,000 failed in three. In two, a live `Loss` was passed on after a visit to one member that ended before it, while the other member had that range. A visit now waits for an absent member in that case too.
+The next 10,000 failed in three. In one, a live `Loss` was passed on after a visit to one member that ended before it, while the other member had that range. In another, a hole was given up just before a trailing member published it. A visit now waits in both cases.
 In the third, a member restarted with its clock set back, and an old message of the same run passed for current. Whatever precedes the serving process is now `Behind`.
+Another 10,000 failed in two. A run was skipped while its only holder was crashing, and a topic was `Current` for a moment as its publisher, which had no history, was first heard.
+With a stopping clock, 5 of 2,000 fresh worlds failed. Three had a gap between the end of a feed's history and the start of its rewind, which a visit must now read or name.
 
 ## What resuming desks cost
 

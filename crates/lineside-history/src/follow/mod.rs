@@ -81,6 +81,8 @@ struct Context<'a> {
     opened_at: Instant,
     has_settled: bool,
     has_heard_all: bool,
+    is_live_behind: bool,
+    is_rewind_in_doubt: bool,
     origin: Instant,
     origin_by_wall: Option<Time>,
     most_held_bytes: usize,
@@ -113,7 +115,10 @@ pub struct Follower {
     rewound_to: Instant,
     /// Of the epochs with no history that began before that: those that the bookmark had heard, or that have had a notice.
     accounted_for: FxHashSet<u64>,
-    has_found_clock_short: bool,
+    is_live_behind: bool,
+    /// Its length has come from the wall clock.
+    is_rewind_in_doubt: bool,
+    is_clock_short: bool,
     forgot_at: Instant,
     most_held_bytes: usize,
 }
@@ -173,6 +178,7 @@ impl Follower {
         let (opened_at, forgot_at, turn) = (now, now, 0);
         let mut follower = Self {
             accounted_for: book.heard.iter().copied().collect(),
+            is_rewind_in_doubt: book.is_by_wall_clock,
             book,
             tracks,
             by_name,
@@ -187,7 +193,8 @@ impl Follower {
             has_events_of_peers: false,
             has_asked_of_strays: false,
             has_settled: false,
-            has_found_clock_short: false,
+            is_live_behind: false,
+            is_clock_short: false,
             hearing_since: None,
             rewound_to: rewind_to,
             forgot_at,
@@ -226,7 +233,7 @@ impl Follower {
     pub fn set_peers(&mut self, peers: Vec<Peer>) {
         // The wall clock has lost time, so the rewind falls short for every publisher.
         if let Some(short) = peers.iter().find_map(|it| self.book.shortfall(it.epoch, it.born_by, self.rewound_to))
-            && !std::mem::replace(&mut self.has_found_clock_short, true)
+            && !std::mem::replace(&mut self.is_clock_short, true)
         {
             self.accounted_for.clear();
             self.out.push(Event::Blackout(short));
@@ -249,7 +256,7 @@ impl Follower {
 
     /// `lag` is the age of the oldest message that the live subscriber may still owe.
     pub fn tend(&mut self, now: Instant, lag: Duration, around: &mut dyn Surroundings) {
-        self.out.now = now;
+        (self.out.now, self.is_live_behind) = (now, lag >= self.out.behind_after);
         let keepers = self.peers.iter().filter(|it| it.can_be_visited());
         for (name, is_feed) in Vec::from_iter(keepers.map(|it| (it.author().to_owned(), it.run.is_some()))) {
             self.track_named(&name, is_feed);
@@ -388,7 +395,7 @@ impl Follower {
     fn lend<'a>(&'a mut self, around: &'a mut dyn Surroundings) -> (&'a mut [Track], Context<'a>) {
         let has_heard_all = self.has_heard_all();
         let Bookmark { patterns, origin, origin_by_wall, .. } = &self.book;
-        let Self { opened_at, has_settled, most_held_bytes, .. } = *self;
+        let Self { opened_at, has_settled, is_live_behind, is_rewind_in_doubt, most_held_bytes, .. } = *self;
         let (out, peers, origin, origin_by_wall) = (&mut self.out, &self.peers[..], *origin, *origin_by_wall);
         (
             &mut self.tracks,
@@ -400,6 +407,8 @@ impl Follower {
                 opened_at,
                 has_settled,
                 has_heard_all,
+                is_live_behind,
+                is_rewind_in_doubt,
                 origin,
                 origin_by_wall,
                 most_held_bytes,

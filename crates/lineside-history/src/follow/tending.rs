@@ -94,7 +94,7 @@ impl Track {
         if self.is_due && self.visit.is_none() {
             self.try_to_visit(&keepers, is_heard, context);
         } else if !self.is_busy() {
-            self.follow_live_position();
+            self.follow_live_position(context);
             self.tend_survey(&keepers, context);
         }
         if now - context.opened_at >= GRACE {
@@ -222,7 +222,7 @@ impl Track {
             peers,
             is_feed: self.author.is_feed,
             origin: context.origin,
-            origin_by_wall: context.origin_by_wall.map(|it| it.max(self.author.latest_birth.unwrap_or(0))),
+            origin_by_wall: context.origin_by_wall,
             was_away: context.origin + Duration::from_secs(1) < context.opened_at,
             latest_birth: self.author.latest_birth,
             // One that has had only a notice, and no message, is still to be read from its start.
@@ -265,10 +265,13 @@ impl Track {
     }
 
     /// A feed's live messages bear their positions, so its floor follows the live subscriber. Nothing may be held back.
-    fn follow_live_position(&mut self) {
+    fn follow_live_position(&mut self, context: &Context<'_>) {
         let Some((run, number)) = self.live_through.take() else { return };
         let follows_on = |it: &&mut Life| it.epoch == run && it.is_joined && !it.has_skipped && it.floor.is_some();
         let Some(life) = self.author.lives.iter_mut().find(follows_on) else { return };
+        if context.is_rewind_in_doubt && !self.has_bridged_rewind {
+            return self.bridge_rewind(run, number, context.out.now);
+        }
         life.floor = life.floor.max(Some(number));
     }
 
@@ -339,7 +342,10 @@ impl Track {
         let has_own_topics = |it: &Life| it.cursors.values().any(|it| !it.is_live && it.retired.is_none());
         let is_missed = |it: &Life| !it.is_over && (self.is_awaited || (!is_heard && has_own_topics(it)));
         let is_missed = self.author.lives.iter().any(is_missed);
-        let is_unshown = self.stale.is_for_all && !context.has_settled;
+        // The live subscriber needs a moment to learn the topics of one that it has only just heard.
+        self.unheard_at = if is_heard { self.unheard_at } else { now };
+        let is_just_heard = is_heard && context.is_live_behind && now - self.unheard_at < GRACE;
+        let is_unshown = self.stale.is_for_all && (!context.has_settled || is_just_heard);
         if !(is_unshown || self.is_busy() || self.is_catching_up() || is_missed) {
             self.held_up_since = None;
             return self.stale.clear(out);

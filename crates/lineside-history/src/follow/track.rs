@@ -38,7 +38,11 @@ pub(super) struct Track {
     pub survey: Survey,
     /// In a feed: the run and the number up to which the live subscriber has given it all events.
     pub live_through: Option<(u64, u64)>,
+    /// See [`Self::bridge_rewind`].
+    pub has_bridged_rewind: bool,
     pub tended_at: Instant,
+    /// When none of its publishers was last found to be heard.
+    pub unheard_at: Instant,
     /// The lives that were in its histories at the last visit. Those that the book lacks are owed nothing.
     pub seen: FxHashSet<u64>,
     /// It is in the bookmark, and has not been heard since.
@@ -78,7 +82,9 @@ impl Track {
             lacks_member_since: None,
             survey: Survey::new(now),
             live_through: None,
+            has_bridged_rewind: false,
             tended_at: now,
+            unheard_at: now,
             seen: FxHashSet::default(),
             is_awaited,
             doubts_told: Vec::new(),
@@ -225,6 +231,15 @@ impl Track {
             None => return Some(true),
         };
         let is_feed = self.author.is_feed;
+        if is_feed
+            && is_joined
+            && context.is_rewind_in_doubt
+            && !self.has_bridged_rewind
+            && let Some(item) = Item::of(event)
+        {
+            self.bridge_rewind(epoch, item.seq.saturating_sub(1), context.out.now);
+            return None;
+        }
         match event {
             _ if is_over => {}
             Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => {}
@@ -248,6 +263,11 @@ impl Track {
             _ => return Some(true),
         }
         Some(pass(&mut self.teller(epoch, context.out), event))
+    }
+
+    /// After a reboot, a feed's rewind may have fallen short. All up to this live position counts as dropped, so a visit must read or name it.
+    pub fn bridge_rewind(&mut self, run: u64, number: u64, now: Instant) {
+        (self.dropped, self.is_due, self.has_bridged_rewind) = (self.dropped.max(Some((run, number, now))), true, true);
     }
 
     /// Queues the open notices of a life whose history cannot be had for now.

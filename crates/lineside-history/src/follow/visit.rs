@@ -29,7 +29,7 @@ pub struct Plan {
     pub(super) peers: Vec<Peer>,
     pub(super) is_feed: bool,
     pub(super) origin: Instant,
-    /// Present after a reboot. It is never before the latest life that has been read.
+    /// Present after a reboot.
     pub(super) origin_by_wall: Option<Time>,
     /// Whether that was before the live subscriber opened.
     pub(super) was_away: bool,
@@ -39,7 +39,7 @@ pub struct Plan {
     pub(super) highest_epoch: u64,
     /// Whether a member that is known is unheard. A hole in the feed waits for it.
     pub(super) awaits_member: bool,
-    /// Whether a hole also waits for a member that cannot be read, or is unknown.
+    /// Whether a hole also waits for a member that cannot be read, trails, or is unknown.
     pub(super) is_patient: bool,
     /// Whether a member may have yet to be heard.
     pub(super) may_lack_peers: bool,
@@ -110,8 +110,13 @@ pub(super) struct Witness {
 
 impl Plan {
     /// The origin by a publisher's clock. If there are two ways to tell, the earlier leaves nothing out.
-    pub(super) fn origin_at(&self, witness: &Witness) -> Time {
+    fn earliest_origin_at(&self, witness: &Witness) -> Time {
         witness.time_at(self.origin).min(self.origin_by_wall.unwrap_or(Time::MAX))
+    }
+
+    /// The same for choosing lives, where clocks that disagree must not lead back before the latest that has been read.
+    pub(super) fn origin_at(&self, witness: &Witness) -> Time {
+        witness.time_at(self.origin).min(self.earliest_origin_at(witness).max(self.latest_birth.unwrap_or(0)))
     }
 }
 
@@ -213,8 +218,8 @@ impl Visit {
             let legs = self.legs.insert(legs(&self.plan, &self.hosts));
             // No earlier run is read once a later one has been.
             let unfinished = self.plan.known.iter().max_by_key(|it| it.epoch).filter(|it| !it.is_over);
-            if self.plan.awaits_member && legs.front().zip(unfinished).is_some_and(|(leg, run)| leg.epoch > run.epoch) {
-                return Err(Failure::LacksMember);
+            if self.plan.is_feed && legs.front().zip(unfinished).is_some_and(|(leg, run)| leg.epoch > run.epoch) {
+                self.check_nobody_is_missed()?;
             }
             let greetings = self.hosts.iter().map(|it| &it.greeting);
             let epochs = greetings.clone().flat_map(|it| it.lives.iter().map(|it| &it.epoch).chain(&it.processes));
@@ -292,7 +297,7 @@ impl Visit {
     fn locate(&mut self, leg: &Leg) -> Result<u64, Failure> {
         leg.hosts.iter().try_fold(0, |best, &(host, _)| {
             let Host { connection, witness, .. } = &mut self.hosts[host];
-            connection.ask(&Request::Locate { epoch: leg.epoch, time: self.plan.origin_at(witness) })?;
+            connection.ask(&Request::Locate { epoch: leg.epoch, time: self.plan.earliest_origin_at(witness) })?;
             let Reply::Position(position) = connection.reply()? else { return Err(Failure::Broken) };
             Ok(position.max(best))
         })
@@ -312,6 +317,11 @@ impl Visit {
                             self.check_nobody_is_missed()?;
                         }
                         return self.last_step(leg);
+                    }
+                    // A member that trails may be about to publish it.
+                    let trails = |it: &(usize, u64)| it.1 <= *position && self.hosts[it.0].lives_in(leg.epoch);
+                    if self.plan.is_patient && leg.has_closed.is_none() && leg.hosts.iter().any(trails) {
+                        return Err(Failure::LacksMember);
                     }
                     self.check_nobody_is_missed()?;
                     *position = resumes_after.iter().copied().filter(|&it| it > *position).fold(through, u64::min);
