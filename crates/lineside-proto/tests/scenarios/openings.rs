@@ -403,3 +403,42 @@ fn a_forged_heartbeat_with_a_true_quote_draws_only_a_few_hellos() {
         assert!(reflected.iter().all(|it| matches!(it.body(), Body::Hello(_))));
     }
 }
+
+/// A crowd and its publishers have started together, and those have run for only 2 ms in every 60 of their first 600.
+fn starved_opening() -> (Bus, Vec<Node>, Vec<Node>) {
+    let mut bus = Bus::new();
+    let (desks, feeds) = (start_desks(&mut bus, 70), start_feeds(&mut bus));
+    feeds.iter().for_each(|&feed| bus.enlarge_socket(feed));
+    for _ in 0..10 {
+        bus.run(ms(2));
+        feeds.iter().for_each(|&feed| bus.pause(feed));
+        bus.run(ms(58));
+        feeds.iter().for_each(|&feed| bus.resume(feed));
+    }
+    bus.run(ms(300));
+    (bus, feeds, desks)
+}
+
+#[test]
+fn a_starved_crowd_that_is_late_to_join_its_lanes_need_not_fetch_the_first_messages() {
+    let (mut bus, feeds, desks) = starved_opening();
+    bus.net.lose(|it| matches!(it.body(), Body::Data(_)));
+    publish_on_each(&mut bus, &feeds);
+    bus.run(ms(300));
+    bus.net.heal();
+    let requests = bus.net.record(|it| matches!(it.body(), Body::Fetch(_) | Body::Nak(_)));
+    assert!(desks.iter().all(|&desk| bus.screen(desk).is_behind("t.0")), "the wait must show");
+    bus.run(ms(2000));
+    assert_all_got_all(&bus, &feeds, &desks);
+    assert_eq!(requests.borrow().len(), 0);
+}
+
+#[test]
+fn neither_a_busy_feed_nor_one_that_closes_waits_for_a_starved_crowd() {
+    let (mut bus, feeds, desks) = starved_opening();
+    (0..110).for_each(|_| _ = bus.try_publish(feeds[0], "t.0", 1000).unwrap());
+    bus.publish(feeds[1], "t.1", 1);
+    bus.close(feeds[1]);
+    bus.run(ms(300));
+    assert_all_got_all(&bus, &feeds[..2], &desks);
+}
