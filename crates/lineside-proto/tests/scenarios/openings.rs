@@ -409,6 +409,7 @@ fn starved_opening() -> (Bus, Vec<Node>, Vec<Node>) {
     let mut bus = Bus::new();
     let (desks, feeds) = (start_desks(&mut bus, 70), start_feeds(&mut bus));
     feeds.iter().for_each(|&feed| bus.enlarge_socket(feed));
+    desks.iter().for_each(|&desk| bus.subscriber(desk).0.note_naps(true));
     for _ in 0..10 {
         bus.run(ms(2));
         feeds.iter().for_each(|&feed| bus.pause(feed));
