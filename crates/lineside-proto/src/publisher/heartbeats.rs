@@ -138,6 +138,7 @@ impl Publisher {
         }
         self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
         self.lanes.is_crowd_starting = self.opening.to_wire().is_some_and(|it| it.has_crowd);
+        self.heartbeat_timer.spares_first_lists = self.lanes.is_crowd_starting && self.audience.do_most_nap();
     }
 
     fn tidy(&mut self, now: Instant) {

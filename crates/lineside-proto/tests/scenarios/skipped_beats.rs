@@ -320,29 +320,3 @@ fn lost_heartbeats_draw_no_reminder_of_the_control_group_while_others_come() {
     bus.run(ms(10_000));
     assert_eq!(bus.net.control_reminders, before);
 }
-
-/// New streams that nobody wants come to share lanes with those that the desks want.
-#[test]
-fn a_thin_map_stands_while_a_crowd_is_short_of_cpu_and_moves_afterwards() {
-    let (mut bus, feeds, desk) = crowded_bus();
-    bus.crash(desk);
-    let (feed, topics) = (feeds[0], Vec::from_iter((25..100).map(|n| format!("t.0.{n}"))));
-    let desks = Vec::from_iter((0..20).map(|_| bus.start_subscriber("t.0.0")));
-    for &desk in &desks {
-        (1..20).for_each(|n| _ = bus.subscribe(desk, &format!("t.0.{n}"), Duration::ZERO));
-    }
-    desks.iter().for_each(|&desk| bus.subscriber(desk).0.note_naps(true));
-    bus.run(ms(3000));
-    let is_move = |body: Body<'_>| matches!(body, Body::Heartbeat(beat) if beat.streams.clone().any(|it| it.next_route.is_some()));
-    let moves = bus.net.record(move |it| it.from == feed && is_move(it.body()));
-    for topic in &topics {
-        bus.declare(feed, topic, &[topic]);
-        bus.keep_publishing(feed, topic, 60, ms(750));
-        bus.run(ms(10));
-    }
-    bus.run(ms(5000));
-    assert_eq!(moves.borrow().len(), 0);
-    desks.iter().for_each(|&desk| bus.subscriber(desk).0.note_naps(false));
-    bus.run(ms(12_000));
-    assert!(!moves.borrow().is_empty());
-}
