@@ -40,6 +40,7 @@ impl RemoteEpoch {
         overdue.is_told &= lag > window;
         if overdue.timer.is_due(now, lag, window)
             && !self.notices.has_told_of_unnamed
+            && !self.survey.is_unnamed_waiting
             && !desk.merger.accounts_for(&self.name)
             && !std::mem::replace(&mut overdue.is_told, true)
         {

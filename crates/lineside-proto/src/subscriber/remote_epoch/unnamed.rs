@@ -94,7 +94,7 @@ impl RemoteEpoch {
         subscriptions: &Subscriptions,
     ) -> Option<Duration> {
         let lag = match self.contact.token() {
-            Some(_) => self.survey.clock.age(now, self.survey.listed_until(&self.streams)),
+            Some(_) => self.survey.clock.age(now, self.survey.told_until(&self.streams)),
             None => self.contact.uptime_at(now).max(now - self.survey.likely_birth),
         };
         let is_in_doubt = || {

@@ -384,3 +384,22 @@ fn unsubscribing_withdraws_the_messages_of_a_retired_topic_whose_end_waits_behin
     bus.unsubscribe(desk, subscription);
     assert_eq!(told(&mut bus, desk), ["a 1.. Unsubscribed"]);
 }
+
+#[test]
+fn unknown_topics_stay_behind_until_the_notice_for_those_that_were_forgotten_is_read() {
+    let (mut bus, feed, desk) = pair();
+    bus.net.lose(move |it| it.to == desk && !matches!(it.body(), Body::Heartbeat(_) | Body::Welcome(_)));
+    retire(&mut bus, feed, "b", 1);
+    bus.run(ms(21_000));
+    told(&mut bus, desk);
+    bus.net.heal();
+    bus.run(ms(1000));
+    let is_behind = |bus: &mut Bus| {
+        let (subscriber, now) = bus.subscriber(desk);
+        subscriber.freshness(now, "b").is_some_and(|it| it.is_behind)
+    };
+    assert!(is_behind(&mut bus));
+    assert_eq!(told(&mut bus, desk), ["> 1.. Expired"]);
+    bus.run(ms(30));
+    assert!(!is_behind(&mut bus));
+}
