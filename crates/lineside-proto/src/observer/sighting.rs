@@ -65,7 +65,7 @@ pub struct Sighting {
     pub figures: Option<Figures>,
     /// From its last status.
     pub worst_listeners: Vec<ListenerState>,
-    /// All its listeners, once [`Observer::read_rosters`] has been called.
+    /// All its listeners, once [`read_rosters`](super::Observer::read_rosters) has been called.
     pub roster: Option<Roster>,
 }
 
