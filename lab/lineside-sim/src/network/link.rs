@@ -8,6 +8,7 @@ use super::Route;
 use super::lower_class::LowerClass;
 use super::other_traffic::OtherTraffic;
 use super::policer::Policer;
+use super::spells::is_in_spell;
 use super::steal::StolenQueue;
 use crate::chance::chance;
 use crate::layout::LEAST_DELAY;
@@ -234,17 +235,6 @@ impl Damage {
         }
         is_in_spell(&mut self.outage, now, (loss, burst_ms), rng)
     }
-}
-
-/// Spells of one length take a share of the time, with exponential gaps between them. `spell` is the current or next one.
-#[inline]
-pub(super) fn is_in_spell(spell: &mut Span, now: Nanos, (share, length_ms): (f64, f64), rng: &mut Rng) -> bool {
-    while spell.until <= now {
-        let gap_ms = -(1.0 - rng.f64()).ln() * length_ms * (1.0 - share) / share;
-        let from = spell.until.saturating_add(millis(gap_ms));
-        *spell = Span { from, until: from.saturating_add(millis(length_ms).max(1)) };
-    }
-    spell.from <= now
 }
 
 #[inline]

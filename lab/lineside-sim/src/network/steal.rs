@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use lineside_workload::{Link, Nanos, Span};
 
-use super::link::is_in_spell;
+use super::spells::is_in_spell;
 
 /// What one fault takes.
 struct Thief {
