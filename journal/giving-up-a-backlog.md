@@ -29,4 +29,4 @@ All are simulated.
 The first draft delivered 28,000 a second with a deep socket. The lull after each skip lowered its speed, which passed for a reason to rejoin its lanes. It now stays off them, and resumes at the rate that it had.
 
 **Not done.** An overload that has cost no message yet is not cut short, so its desk is not current within 2 s. At twice the desk's capacity, that is any overload of under three windows.
-Members' feeds and topics of state are left out, because another member or a snapshot may bring what is missing. None of this has been run on real processes.
+Members' feeds and topics of state are left out, because another member or a snapshot may bring what is missing. [A later entry](a-desk-that-is-behind.md) has runs on real processes.

@@ -170,6 +170,8 @@ Hashing only a datagram's ends would save 3%, and was rejected, since a datagram
 
 ## What is left: the cliff
 
+*A later trace found [other causes](a-desk-that-is-behind.md#a-busy-desk-after-a-pause), so the cure below was not needed.*
+
 A lane keeps its packets for 150 ms. A desk finds a gap when it *handles* the next packet, not when it reads it into the spool. So once it is 150 ms behind on a lossy link, its NAKs are refused, and each gap waits for a fetch.
 Most records then pass through the reorder buffer, whose memory is cold or new. In one profile on 2,000 topics at 1% loss, a message cost 700 ns while the desk kept up at 700,000 a second, and about 2,000 ns once it had fallen behind at a million. It does not recover while the load lasts.
 
