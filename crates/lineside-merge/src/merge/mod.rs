@@ -130,17 +130,18 @@ impl Merge {
         (self.config.window, self.config.max_held_bytes) = (window, max_held_bytes);
     }
 
-    /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind.
+    /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind. It gets no
+    /// open notice within a window of `wanted_since`: its time, or the feed's beginning if that is later.
     pub fn subscribe(
         &mut self,
-        now: Duration,
+        wanted_since: Duration,
         id: SubscriptionId,
         pattern: &str,
         since: Duration,
         max_age: Option<Duration>,
     ) {
         let announced = self.freshness.surely_announced_before(since);
-        let (alarm, phase) = (StallAlarm::new(now), Phase::Locating(Locating::new(announced)));
+        let (alarm, phase) = (StallAlarm::new(wanted_since), Phase::Locating(Locating::new(announced)));
         self.subscriptions.push(Subscription {
             id,
             pattern: pattern.into(),

@@ -231,3 +231,17 @@ fn a_member_that_wakes_over_a_window_after_a_subscription_is_still_asked_where_t
         it.heal(0);
     });
 }
+
+#[test]
+fn a_desk_that_meets_a_feed_long_after_it_subscribed_has_its_open_notice_at_once() {
+    let mut it = Railway::new(0);
+    it.open_desks();
+    it.cut_desks_off(true);
+    it.start(0, 0);
+    it.advance(3);
+    it.run(5000);
+    it.advance(1);
+    it.cut_desks_off(false);
+    it.run(4000);
+    it.assert_all_is_well();
+}

@@ -49,8 +49,8 @@ pub struct Reader {
     /// Each notice's topic, the position before its first, and its last.
     pub notices: Vec<(String, Position, Option<u64>, Cause)>,
     pub epochs: usize,
-    /// When it was first told of a run. The window for an open notice cannot begin before that.
-    met_at: u64,
+    /// When the first member that it has been told of was born. It may not have known of the feed before that.
+    feed_born_at: u64,
     /// Each loss and `Behind`.
     pub troubles: Vec<String>,
     /// Its members tell lies, so they may be said to disagree.
@@ -104,7 +104,7 @@ impl Reader {
             delivered: BTreeSet::new(),
             notices: Vec::new(),
             epochs: 0,
-            met_at: u64::MAX,
+            feed_born_at: u64::MAX,
             troubles: Vec::new(),
             expects_disagreement: false,
             inherited_since: vec![u64::MAX; SCALE.names.len()],
@@ -278,7 +278,7 @@ impl Reader {
             }
             Event::Blackout(_) => self.miss_runs(source, 0),
             Event::NewEpoch(it) if it.publisher == "feed" && it.epoch.0 < 1 << 32 => {
-                (self.epochs, self.met_at) = (self.epochs + 1, self.met_at.min(ms));
+                self.epochs += 1;
                 self.settle_tails(source, it.epoch.0 - 1);
                 self.settle_missed_runs(source, Position::start_of(it.epoch.0));
                 self.judge.read(&source.truth, Item::NewRun(it.epoch.0))?;
@@ -320,6 +320,7 @@ impl Reader {
                 let mut namesakes = self.lives.iter().map(|it| &diaries[it]).filter(|it| it.name == life.name);
                 require!(namesakes.all(|it| it.born_at <= life.open_until), Order, event);
                 self.lives.push(it.epoch);
+                self.feed_born_at = self.feed_born_at.min(life.born_at);
             }
             Event::Behind(_) | Event::Silent(_) | Event::SpareLost(_) => {}
             _ => self.standing.clear(),
@@ -509,7 +510,7 @@ impl Reader {
             let is_behind = self.is_behind(topic) || (self.is_behind(Loss::UNNAMED) && !is_known);
             let is_current = !is_behind && !self.judge.accounts.is_closed && ms > newest + MOST_LAG_MS;
             let view = View { is_current, is_lag_small: is_current, is_blind: true, ..View::default() };
-            let has_waited = ms >= self.met_at + self.judge.accounts.scale.window;
+            let has_waited = ms >= self.feed_born_at.saturating_add(self.judge.accounts.scale.window);
             self.judge.look(&source.truth, ms, name, view, has_read_all && has_waited)?;
             if is_current && has_read_all {
                 self.require_all(source, name, source.truth.top_at(ms.saturating_sub(SCALE.stale_after)))?;
