@@ -17,7 +17,7 @@ use crate::wire::Stamp;
 use crate::{Cause, Epoch, Instant, MAX_TOPICS, Source, TopicId, TopicKind, topic};
 
 /// How long a gap, or the start of a subscription, waits for a member that has not been heard. It is four heartbeats.
-const PATIENCE: Duration = ms(200);
+pub(super) const PATIENCE: Duration = ms(200);
 
 /// The epochs of one feed's members that are merged at once.
 const MAX_MEMBERS: usize = 64;

@@ -1,6 +1,6 @@
 //! A feed's regular review: moves its cursors, and measures how fresh that makes its topics.
 
-use super::feed::Feed;
+use super::feed::{Feed, PATIENCE};
 use super::lag::Lag;
 use super::member::Member;
 use super::voice::{Output, Topic, UNNAMED, owed_from};
@@ -107,7 +107,11 @@ impl Feed {
             }
             topic.retirement_end.take_if(|end| *end <= read);
             topic.refused_after.take_if(|_| merge.members_with(topic.key).next().is_some());
-            let unread = last_unread.filter(|_| topic.lag.at(now) >= behind_after).or(earlier_run);
+            // A young subscription to an older feed that has had to start without a level member's word may begin in a backlog too.
+            let is_young = (voice.began_at.saturating_add(behind_after)..now).contains(&topic.wanted_from)
+                && now < topic.wanted_from + behind_after;
+            let limit = if is_young { PATIENCE.min(behind_after) } else { behind_after };
+            let unread = last_unread.filter(|_| topic.lag.at(now) >= limit).or(earlier_run);
             topic.lag.update(fresh_at(position), unread, read);
             topic.standing.note_fresh(fresh_at(position));
             if topic.is_retired {

@@ -374,6 +374,11 @@ impl Reader {
         match (loss.cause, loss.last) {
             (Cause::Unsubscribed, _) => {
                 self.parting.push((name, after));
+                // A feed that is first heard of after the call gives its notice then, for the backlogs that were left.
+                let is_closed = accounts.is_closed;
+                for account in accounts.names.iter_mut().filter(|it| name.is_none() && (is_closed || !it.is_open)) {
+                    account.owed_from.take_if(|from| account.told <= *from && after.number == 0 && !self.has_called);
+                }
                 name.into_iter()
                     .for_each(|name| self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after))));
             }
