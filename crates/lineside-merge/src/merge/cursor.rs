@@ -27,6 +27,8 @@ pub(super) struct StallAlarm {
 pub(super) struct Deadlines {
     pub now: Duration,
     pub window: Duration,
+    /// When the first member that is known was born.
+    pub began_at: Duration,
     /// The highest position that had been announced a window ago.
     pub window_old: Position,
     /// The same for `Config::patience`.
@@ -127,7 +129,7 @@ impl StallAlarm {
         if deadlines.within_window.is_some_and(|due| at >= due) {
             self.doubted_at.take_if(|it| *it != at);
             self.has_fired &= self.doubted_at.is_some();
-        } else if !self.has_fired && deadlines.now >= self.wanted_since + deadlines.window {
+        } else if !self.has_fired && deadlines.now >= self.wanted_since.max(deadlines.began_at) + deadlines.window {
             self.has_fired = true;
             sink.push(Event::OpenLoss { subject, after: at, cause: Cause::Stalled });
         }

@@ -103,6 +103,7 @@ pub struct Merge {
     dropped_through: Position,
     /// Topics whose earliest subscription has ended since the last review, and left nothing to the others.
     unowed: Vec<TopicKey>,
+    first_birth: Option<Duration>,
     freshness: Freshness,
     /// The runs of the members that have left, and may have published what no other has.
     absent_runs: SmallVec<[u64; 2]>,
@@ -120,6 +121,7 @@ impl Merge {
             is_run_closed: false,
             dropped_through: Position::ORIGIN,
             unowed: Vec::new(),
+            first_birth: None,
             freshness: Freshness::new(config.behind_after),
             absent_runs: SmallVec::new(),
         }
@@ -130,18 +132,22 @@ impl Merge {
         (self.config.window, self.config.max_held_bytes) = (window, max_held_bytes);
     }
 
-    /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind. It gets no
-    /// open notice within a window of `wanted_since`: its time, or the feed's beginning if that is later.
+    /// A member was born at this time. However old a subscription is, it gets no open notice within a window of the first birth.
+    pub fn note_birth(&mut self, at: Duration) {
+        self.first_birth = Some(self.first_birth.map_or(at, |first| first.min(at)));
+    }
+
+    /// Adds a subscription that is owed what the source gave after `since`, which is its time less any rewind.
     pub fn subscribe(
         &mut self,
-        wanted_since: Duration,
+        made_at: Duration,
         id: SubscriptionId,
         pattern: &str,
         since: Duration,
         max_age: Option<Duration>,
     ) {
         let announced = self.freshness.surely_announced_before(since);
-        let (alarm, phase) = (StallAlarm::new(wanted_since), Phase::Locating(Locating::new(announced)));
+        let (alarm, phase) = (StallAlarm::new(made_at), Phase::Locating(Locating::new(announced)));
         self.subscriptions.push(Subscription {
             id,
             pattern: pattern.into(),

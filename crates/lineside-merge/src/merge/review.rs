@@ -39,6 +39,7 @@ impl Merge {
         let deadlines = Deadlines {
             now,
             window,
+            began_at: self.first_birth.unwrap_or_default(),
             window_old: self.freshness.announced(now, window),
             patience_old: self.freshness.announced(now, self.config.patience),
             within_window: self.freshness.due(now, window),

@@ -162,6 +162,7 @@ impl Feed {
 
     pub(super) fn enrol(&mut self, slot: usize, born_at: Duration) {
         self.voice.began_at = if self.is_judged() { self.voice.began_at.min(born_at) } else { born_at };
+        self.merge.note_birth(born_at);
         self.members.push(slot);
     }
 

@@ -112,10 +112,13 @@ impl Feed {
                 && now < topic.wanted_from + behind_after;
             let limit = if is_young { PATIENCE.min(behind_after) } else { behind_after };
             let unread = last_unread.filter(|_| topic.lag.at(now) >= limit).or(earlier_run);
-            topic.lag.update(fresh_at(position), unread, read);
-            topic.standing.note_fresh(fresh_at(position));
+            // If an open notice has taken it to the end of its run, only the next run can make it current.
+            let own_fresh_at =
+                fresh_at(position).filter(|_| position.number < Position::END || topic.standing.is_empty());
+            topic.lag.update(own_fresh_at, unread, read);
+            topic.standing.note_fresh(own_fresh_at);
             if topic.is_retired {
-                unnamed_fresh_at = unnamed_fresh_at.min(fresh_at(position));
+                unnamed_fresh_at = unnamed_fresh_at.min(own_fresh_at);
             }
             for (_, since) in unstarted.iter().filter(|it| topic::matches(&it.0, &voice.names.entry(topic.id).name)) {
                 topic.lag.go_back(*since);

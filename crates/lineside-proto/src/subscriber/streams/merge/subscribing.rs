@@ -42,8 +42,7 @@ impl Feed {
             JoinPoint { since: join.since.min(now), ..join }
         };
         // The desk may have been cut off from its members since long before this.
-        let wanted_since = desk_time(join.since).max(self.voice.began_at).min(desk_time(now));
-        self.merge.subscribe(wanted_since, merge_id(id), pattern, owed_from(join), max_age);
+        self.merge.subscribe(desk_time(join.since), merge_id(id), pattern, owed_from(join), max_age);
         let subscription =
             Subscription { pattern: pattern.into(), join, lag: Lag::new(owed_from(join)), has_started: false };
         self.voice.subscriptions.insert(merge_id(id), subscription);

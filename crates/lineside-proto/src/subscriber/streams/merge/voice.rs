@@ -119,6 +119,10 @@ impl Standing {
         self.notices.clear();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty()
+    }
+
     /// Everything has been told that the source gave before this time.
     pub fn note_fresh(&mut self, fresh_at: Option<Duration>) {
         if fresh_at >= Some(self.told_at) {
