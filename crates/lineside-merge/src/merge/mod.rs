@@ -158,6 +158,7 @@ impl Merge {
             answered_by: SmallVec::new(),
             partial_answers: Vec::new(),
             is_settled: false,
+            awaits_silent_member: false,
         });
     }
 
@@ -189,7 +190,11 @@ impl Merge {
             subscription.partial_answers.extend(reached.map(|reached| (member.id, reached)));
             return self.begin_topics_later(index, sink);
         }
-        subscription.is_settled |= answer.is_some_and(|it| it.was_level);
+        if answer.is_some_and(|it| it.was_level) {
+            let is_silent = |it: &Member| !it.pledge.is_closed && !it.is_heard(now, self.config.patience);
+            subscription.awaits_silent_member = !self.absent_runs.is_empty() || self.members.iter().any(is_silent);
+            subscription.is_settled = true;
+        }
         match &mut subscription.phase {
             Phase::Locating(locating) => locating.hear(now, reached),
             Phase::Started(_) => reached.into_iter().for_each(|reached| self.start_later(index, reached, sink)),

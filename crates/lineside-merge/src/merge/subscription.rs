@@ -25,6 +25,8 @@ pub(super) struct Subscription {
     pub partial_answers: Vec<(MemberId, Position)>,
     /// A member that was level has answered. Until then its start may be too early.
     pub is_settled: bool,
+    /// Another was silent then. It is still asked, since the one that answered may just have hung.
+    pub awaits_silent_member: bool,
 }
 
 #[derive(Debug, Clone, Hash)]
@@ -86,7 +88,8 @@ impl Subscription {
     }
 
     pub fn has_question_for(&self, member: MemberId) -> bool {
-        (self.unnamed().is_none() || !self.is_settled) && !self.answered_by.contains(&member)
+        (self.unnamed().is_none() || !self.is_settled || self.awaits_silent_member)
+            && !self.answered_by.contains(&member)
     }
 
     pub fn unnamed(&self) -> Option<&Unnamed> {

@@ -717,3 +717,19 @@ fn subscriptions_that_fall_a_window_behind_together_share_one_notice_from_the_ea
     bus.run(ms(11_000));
     assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:5.. PublisherGone", "> 1:3.. PublisherGone"]);
 }
+
+#[test]
+fn a_member_that_was_cut_off_corrects_the_start_that_a_hung_one_has_given() {
+    let (mut bus, [a, b], desk) = feed_that_is_not_wanted();
+    bus.net.cut(b);
+    publish(&mut bus, b, "t", &[2], false);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "t", NOW);
+    bus.run(ms(100));
+    bus.net.heal();
+    bus.run(ms(500));
+    publish(&mut bus, a, "t", &[2], false);
+    [a, b].into_iter().for_each(|member| publish(&mut bus, member, "t", &[3], false));
+    bus.run(ms(100));
+    assert_eq!(told(&mut bus, desk), messages("t", [3]));
+}
