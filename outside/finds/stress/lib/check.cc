@@ -216,7 +216,7 @@ void subscriber(Desk &d) {
             if (l->ended() > t && epoch.announced < t && !l->has_twin && r->flag == GONE) RULE("open-notice-early", 0, longest_calm(l->faults, d.faults, t - 9500 * MS, t - 1500 * MS) < 300 * MS, "%.3f %d.%d of %s", sec(t), TOPIC(r->topic), l->id.c_str());
             if (l->closed < t && l->killed > t) RULE("open-after-close", 0, longest_calm(l->faults, d.faults, max(l->closed, epoch.announced), min(t, l->closed + WINDOW)) < 500 * MS, "%.3f %d.%d of %s", sec(t), TOPIC(r->topic), l->id.c_str());
         }
-        if (r->kind == LOSS && r->topic == STAR && !l && r->b != ~0ul) epoch.ranges.push_back(r);
+        if (r->kind == LOSS && r->topic == STAR && !l && r->b != ~0ul) epoch.ranges.push_back(r), epoch.star = 0; /* The feed has gone on from its open notice. */
         else if (r->kind == LOSS && r->topic == STAR) {
             if (!l) epoch.ranges.push_back(r);
             RULE("star-again", feed, !epoch.star || subscribed_in(epoch.star - WINDOW, t) || (l && epoch.announced == NEVER && longest_calm(l->faults, d.faults, epoch.star, min(t, l->killed)) > 0), "%.3f %s, as at %.3f", sec(t), l ? l->id.c_str() : "feed", sec(epoch.star));
@@ -231,7 +231,7 @@ void subscriber(Desk &d) {
                 if (first > last) continue;
             } else if (r->flag != OVERTAKEN && last != ~0ul) epoch.has_lost = true;
             if (last == ~0ul) {
-                RULE("open-again", feed, it.open != first || subscribed_in(it.open_at - WINDOW, t), "%.3f %d.%d from #%lu, as at %.3f", sec(t), TOPIC(r->topic), r->a, sec(it.open_at));
+                RULE("open-again", feed, it.open != first || subscribed_in(it.open_at - WINDOW, t) || (r->flag == EXPIRED && epoch.silent.at(it.open_at) && !epoch.silent.at(t)), "%.3f %d.%d from #%lu, as at %.3f", sec(t), TOPIC(r->topic), r->a, sec(it.open_at));
                 RULE("open-notice-reaches-back", feed, first > it.got || !it.front, "%.3f %d.%d from #%lu after #%lu", sec(t), TOPIC(r->topic), first, it.got);
                 it.open = first, it.open_at = t, it.opens.push_back({first, t});
                 continue;
