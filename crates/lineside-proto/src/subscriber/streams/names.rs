@@ -150,6 +150,12 @@ impl Streams {
         let declared_after = declared_after.max(self.turnover.last_retired_at);
         let history = subscriptions.history(entry.topic, |at| clocks.owed_before(at).uptime() > declared_after);
         self.name_for_ended(topic, &history.dropped, retired_at, clocks, sink);
+        if self.is_member && !history.taken_over.is_empty() {
+            // A merge can hand a backlog on only from a subscription that it has had.
+            let live = subscriptions.join_point(entry.topic);
+            let left = history.taken_over.iter().filter(|it| live.is_none_or(|live| !live.covers(it.join)));
+            self.name_for_ended(topic, &Vec::from_iter(left.copied()), retired_at, clocks, sink);
+        }
         self.limit_ages(topic, &history.taken_over, clocks, subscriptions);
         if let Some(join) = history.join
             && !self.is_of_no_use(topic, subscriptions)

@@ -733,3 +733,21 @@ fn a_member_that_was_cut_off_corrects_the_start_that_a_hung_one_has_given() {
     bus.run(ms(100));
     assert_eq!(told(&mut bus, desk), messages("t", [3]));
 }
+
+#[test]
+fn a_subscription_that_is_replaced_before_its_feed_is_met_has_its_backlog_named() {
+    let mut bus = Bus::new();
+    let (member, desk) = (start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+    bus.net.cut(desk);
+    let earlier = bus.subscribe(desk, "t", NOW);
+    bus.run(ms(100));
+    publish(&mut bus, member, "t", &[1], false);
+    bus.run(ms(1000));
+    bus.subscribe(desk, "t", NOW);
+    bus.unsubscribe(desk, earlier);
+    bus.net.heal();
+    bus.run(ms(500));
+    publish(&mut bus, member, "t", &[2], false);
+    bus.run(ms(100));
+    assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:1.. Unsubscribed", "t 1:2"]);
+}

@@ -201,9 +201,10 @@ impl Feed {
             let (now, join) = (desk_time(out.now), subscriptions.join_point(name)?);
             let fresh_at =
                 self.merge.position(key).and_then(|it| self.merge.lag(now, it)).map(|lag| now.saturating_sub(lag));
-            let topic = self.voice.topic_mut(key)?;
+            let (slot, topic) = (self.slot(), self.voice.topic_mut(key)?);
             (topic.lag, topic.wanted_from) = (Lag::new(owed_from(join)), owed_from(join));
-            topic.lag.update(fresh_at, None, 0);
+            // Its cursor may have passed a gap as part of `>`, whose notice is still unread.
+            topic.lag.update(fresh_at, out.inbox.last_mention(slot, UNNAMED), 0);
             self.review_by(out.now);
         }
         Some(key)

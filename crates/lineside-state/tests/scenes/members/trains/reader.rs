@@ -363,6 +363,10 @@ impl Reader {
     }
 
     fn take_loss(&mut self, source: &Source, ms: u64, loss: Loss<'_>) -> Verdict {
+        if loss.cause == Cause::Unsubscribed {
+            // A run in which no topic was wanted is neither announced nor closed.
+            self.settle_tails(source, loss.source.epoch.0 - 1);
+        }
         let (run, truth, accounts) = (loss.source.epoch.0, &source.truth, &mut self.judge.accounts);
         let (name, after) =
             ((loss.stream != Loss::UNNAMED).then(|| name_of(loss.stream)), Position::new(run, loss.first.0 - 1));
