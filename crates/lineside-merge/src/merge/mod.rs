@@ -258,6 +258,9 @@ impl Merge {
         }
         if let Some(event) = notice((subject, told)) {
             sink.push(event);
+        } else if ended.unnamed().is_some() {
+            // One that renews it goes on from there, in case a topic has just begun whose name has yet to come.
+            self.subscriptions.iter_mut().filter(|it| it.pattern == ended.pattern).for_each(|it| it.start_by(told));
         }
     }
 

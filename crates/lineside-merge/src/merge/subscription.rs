@@ -38,7 +38,7 @@ pub(super) enum Phase {
 /// Members are being asked how far they had read when it began.
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Locating {
-    /// Where its cursor was, if it is being located again.
+    /// Where its cursor was, if it is being located again, or that of the subscription which it renews.
     pub at_most: Option<Position>,
     first_answer_at: Option<Duration>,
     /// Every answer is a position that the source had reached by `since`, so the highest is the closest.
@@ -104,6 +104,13 @@ impl Subscription {
     pub fn start_on(&self, topic: &Topic, run: u64) -> Option<Position> {
         let answers = self.partial_answers.iter().filter(|it| it.1.run == run && topic.track(it.0).is_some());
         Some(answers.map(|it| it.1).fold(self.unnamed()?.asked, Position::max))
+    }
+
+    /// If it has yet to start, it does so no later than this.
+    pub fn start_by(&mut self, position: Position) {
+        if let Phase::Locating(locating) = &mut self.phase {
+            locating.at_most = Some(locating.at_most.map_or(position, |it| it.min(position)));
+        }
     }
 
     /// Whether it has had an answer, and waits only for a better one.

@@ -751,3 +751,18 @@ fn a_subscription_that_is_replaced_before_its_feed_is_met_has_its_backlog_named(
     bus.run(ms(100));
     assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:1.. Unsubscribed", "t 1:2"]);
 }
+
+#[test]
+fn a_renewed_subscription_has_the_first_message_of_a_topic_whose_name_comes_late() {
+    let (mut bus, members, desk) = feed_that_is_not_wanted();
+    let earlier = bus.subscribe(desk, "u.>", NOW);
+    bus.run(ms(500));
+    bus.net.cut(desk);
+    members.into_iter().for_each(|member| publish(&mut bus, member, "u.new", &[2], false));
+    bus.run(ms(20));
+    bus.subscribe(desk, "u.>", NOW);
+    bus.unsubscribe(desk, earlier);
+    bus.net.heal();
+    bus.run(ms(500));
+    assert_eq!(told(&mut bus, desk), messages("u.new", [2]));
+}

@@ -489,9 +489,9 @@ impl Reader {
         for (name, is_open, owed_from) in going_on {
             let (accounts, own_start) = (&mut self.judge.accounts, truth.top_at(ended.since));
             let others_start = accounts.wanting(name).map(|it| truth.top_at(it.request.since)).max().unwrap();
-            // A name that has been told nothing has no place yet. It is owed what the call would have had to name.
-            let (from, to) =
-                owed_from.map_or((own_start, others_start.min(stale_through)), |from| (from, from.max(others_start)));
+            // A name that is unknown or retired has no place yet. It is owed what the call would have had to name.
+            let (from, due) = (owed_from.unwrap_or(own_start), others_start.min(stale_through));
+            let to = if is_open { from.max(others_start) } else { due };
             let notices = || parting.iter().filter(|it| it.0.map_or(!is_open, |other| other == name));
             let lacked = accounts.first_unsettled(truth, name, from, to).filter(|&at| notices().all(|it| at <= it.1));
             let account = &mut accounts.names[name];
