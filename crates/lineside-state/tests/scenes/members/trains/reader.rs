@@ -61,6 +61,8 @@ pub struct Reader {
     standing: BTreeMap<(String, u64, u8), u64>,
     /// Events that are unread may be from before its last call to subscribe or unsubscribe.
     has_called: bool,
+    /// When it had last read everything, so that no waiting notice was given before this.
+    drained_at: u64,
     /// The members' lives that have been announced.
     lives: Vec<Epoch>,
 }
@@ -110,6 +112,7 @@ impl Reader {
             inherited_since: vec![u64::MAX; SCALE.names.len()],
             standing: BTreeMap::new(),
             has_called: false,
+            drained_at: 0,
             lives: Vec::new(),
         };
         reader.subscribe(bus, source, 0, None);
@@ -250,6 +253,7 @@ impl Reader {
         if std::mem::replace(&mut self.has_called, count < waiting) {
             self.standing.clear();
         }
+        self.drained_at = if count == waiting { ms } else { self.drained_at };
         count == waiting
     }
 
@@ -273,7 +277,7 @@ impl Reader {
             Event::Loss(it) => {
                 self.troubles.push(format!("{} {}..{:?} {:?} at {ms}", it.stream, it.first, it.last, it.cause));
                 if it.source.publisher == "feed" {
-                    self.take_loss(source, ms, it)?;
+                    self.take_loss(source, it)?;
                 }
             }
             Event::Blackout(_) => self.miss_runs(source, 0),
@@ -362,7 +366,7 @@ impl Reader {
         Ok(())
     }
 
-    fn take_loss(&mut self, source: &Source, ms: u64, loss: Loss<'_>) -> Verdict {
+    fn take_loss(&mut self, source: &Source, loss: Loss<'_>) -> Verdict {
         if loss.cause == Cause::Unsubscribed {
             // A run in which no topic was wanted is neither announced nor closed.
             self.settle_tails(source, loss.source.epoch.0 - 1);
@@ -388,7 +392,7 @@ impl Reader {
             }
             (Cause::Overtaken, _) => {
                 // The promise lets the notice for a rewind past the window span what was delivered.
-                let is_past_window = after < truth.top_at(ms.saturating_sub(SCALE.window));
+                let is_past_window = after < truth.top_at((self.drained_at + 1).saturating_sub(SCALE.window));
                 let about =
                     if name.is_some() && (has_own_pattern || is_past_window) { About::Unknown(name) } else { about };
                 self.judge.read(truth, Item::Loss { about, after, through, cause: Why::Overtaken })?;

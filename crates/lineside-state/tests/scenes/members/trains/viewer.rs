@@ -39,7 +39,7 @@ pub struct Viewer {
     pub expects_disagreement: bool,
     /// Its own list has just taken this topic from a member, so it deletes the keys if only that one has held them.
     pub may_remove: Option<&'static str>,
-    /// Its list denies this topic to every member that is open, so the topic has no keys.
+    /// Its list denies this topic to every member that is open, so the topic has no keys until it is next in step.
     pub refuses: Option<&'static str>,
 }
 
@@ -146,7 +146,7 @@ impl Viewer {
         }
         let entries = Vec::from_iter(desk.watches.entries(bus.now(), &desk.subscriber, ">"));
         let mut speaks_for_feed = None;
-        for name in SCALE.matching("s").filter(|&it| truth.has_events(it) && self.refuses != Some(SCALE.names[it])) {
+        for name in SCALE.matching("s").filter(|&it| truth.has_events(it)) {
             let own = entries.iter().filter(|it| it.topic == SCALE.names[name]);
             if !truth.had_since(name, keys_of(own.clone().map(|it| it.value)), lately) {
                 require!(own.clone().all(|it| !it.is_live), OldButCurrent, Vec::from_iter(own));
@@ -154,7 +154,13 @@ impl Viewer {
                 let is_sound = *speaks_for_feed.get_or_insert_with(|| {
                     self.is_sound(bus) && !bus.status(self.node, self.watch).publishers.is_empty()
                 });
-                require!(!is_sound, WrongPicture, "a sound watch", SCALE.names[name], Vec::from_iter(own));
+                require!(
+                    !is_sound || self.refuses == Some(SCALE.names[name]),
+                    WrongPicture,
+                    "a sound watch",
+                    SCALE.names[name],
+                    Vec::from_iter(own)
+                );
             }
         }
         Ok(())
@@ -183,6 +189,7 @@ impl Viewer {
                 self.pane(origin).keys.remove(key);
             }
             Update::InStep { origin, seq } => {
+                self.refuses.take_if(|it| *it == origin.topic);
                 let was_in_step = std::mem::replace(&mut self.pane(origin).is_in_step, true);
                 require!(!was_in_step || self.pace == Pace::Latest, SilentGap, update);
                 let (keys, name) = (self.pane(origin).keys(), name_of(origin.topic));
