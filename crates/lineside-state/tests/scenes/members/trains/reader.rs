@@ -412,7 +412,8 @@ impl Reader {
             }
             (cause, None) => {
                 let is_of_runs = name.is_none() && after.number == 0 && cause == Cause::PublisherGone;
-                let about = if is_of_runs && run != accounts.run { About::Feed } else { about };
+                let knows_no_topic = name.is_none() && accounts.is_closed;
+                let about = if knows_no_topic || (is_of_runs && run != accounts.run) { About::Feed } else { about };
                 match name {
                     _ if cause == Cause::Overdue => {}
                     Some(name) => self.tails[name] = Some(self.tails[name].map_or(after, |it| it.min(after))),

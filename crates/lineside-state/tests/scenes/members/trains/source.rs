@@ -232,6 +232,8 @@ impl Member {
         let now = bus.now();
         if Some(self.place) == end {
             self.complete(bus);
+            // It may just have jumped, and must not claim to have read what it passed over.
+            bus.feed(self.node).publisher.resume_after(now, (self.place - first) as u64).unwrap();
             bus.feed(self.node).publisher.finish(now).unwrap();
             self.has_finished = true;
         } else if self.place >= due && (bus.ms + self.node as u64 * 7).is_multiple_of(20) {

@@ -214,11 +214,13 @@ impl Viewer {
                 if self.may_remove.take_if(|it| *it == origin.topic).is_some() {
                     return Ok(());
                 }
-                // It stands for the end of a train, so no later picture may be from before that.
+                // It stands for the end of a train, so no later picture may be from before that. A train with no event
+                // yet is shown only while some member has declared it.
                 let told = &mut self.judge.accounts.names[name].told;
                 let mut ends = source.trains.iter().filter(|it| it.name == origin.topic).filter_map(|it| it.end);
                 let end = ends.find(|&end| end >= pane.shown_from.min(*told));
-                let is_over = end.is_some() || source.running(origin.topic).is_none();
+                let is_over =
+                    end.is_some() || source.running(origin.topic).is_none_or(|it| source.trains[it].last() == 0);
                 require!(is_over && truth.had_since(name, Keys::default(), *told), WrongPicture, update);
                 *told = end.unwrap_or_default().max(*told);
             }
