@@ -320,3 +320,26 @@ fn lost_heartbeats_draw_no_reminder_of_the_control_group_while_others_come() {
     bus.run(ms(10_000));
     assert_eq!(bus.net.control_reminders, before);
 }
+
+/// The desks want all of a feed at first, so it has one lane. Then they drop all but its quietest topic.
+#[test]
+fn a_thin_map_stands_while_a_crowd_is_short_of_cpu_and_moves_afterwards() {
+    let (mut bus, feeds, desk) = crowded_bus();
+    bus.crash(desk);
+    let (feed, desks) = (feeds[0], Vec::from_iter((0..20).map(|_| bus.start_subscriber("t.0.0"))));
+    let to_all = Vec::from_iter(desks.iter().map(|&desk| bus.subscribe(desk, "t.0.>", Duration::ZERO)));
+    desks.iter().for_each(|&desk| bus.subscriber(desk).0.note_naps(true));
+    for number in 1..25 {
+        bus.keep_publishing(feed, &format!("t.0.{number}"), 60, ms(240));
+        bus.run(ms(10));
+    }
+    bus.run(ms(3000));
+    let is_move = |body: Body<'_>| matches!(body, Body::Heartbeat(beat) if beat.streams.clone().any(|it| it.next_route.is_some()));
+    let moves = bus.net.record(move |it| it.from == feed && is_move(it.body()));
+    desks.iter().zip(to_all).for_each(|(&desk, id)| bus.unsubscribe(desk, id));
+    bus.run(ms(8000));
+    assert_eq!(moves.borrow().len(), 0);
+    desks.iter().for_each(|&desk| bus.subscriber(desk).0.note_naps(false));
+    bus.run(ms(12_000));
+    assert!(!moves.borrow().is_empty());
+}
