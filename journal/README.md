@@ -19,7 +19,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 | [The merge by position](merge-by-position.md) | Redundant publishers need no clock or leader |
 | [Keyed state](keyed-state.md), [requests](request-and-reply.md) and [histories](history.md) | Each is a layer above the streams, with no broker |
 | [Optional sections on the wire](wire-sections.md) | A bus can be upgraded one host at a time |
-| [A thousand desks on many machines](a-thousand-desks.md), and [on one](a-thousand-desks-on-one-machine.md) | What still stands between Lineside and its goal |
+| [A thousand desks on many machines](a-thousand-desks.md), [on one](a-thousand-desks-on-one-machine.md), and [their start](the-start-of-a-thousand-desks.md) | What still stands between Lineside and its goal |
 
 ## The rest of today's design
 

@@ -3,6 +3,8 @@
 This follows [the pace of requests](request-pacing.md). The aim was again that 1,080 real subscribers on 32 cores lose nothing, at a thousandth of `peak`'s rate.
 **That was missed again.** They now lose 0.1 to 0.3%, where they lost 3.5 to 6.2%. Most of that gain is the lab's: in today's lab, the older bus loses 0.2 to 0.6%.
 
+**The lab flattered these figures:** it held publishers up for their first seconds. See [the start of a thousand desks](the-start-of-a-thousand-desks.md).
+
 ## Method
 
 Runs were `lineside-lab run workloads/peak.toml --net multicast --rate-div 1000`, on 32 AMD EPYC cores, each with a fresh seed. A patch counted each process's packets by kind and second.
