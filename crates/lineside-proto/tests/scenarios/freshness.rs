@@ -631,3 +631,21 @@ fn a_topic_that_is_taken_up_again_is_not_called_current_while_its_publisher_is_s
     bus.run(ms(200));
     assert!(!bus.screen(desk).is_behind("a"));
 }
+
+#[test]
+fn a_renewed_topic_is_not_called_current_if_it_has_fallen_behind_again_before_that_is_read() {
+    let (mut bus, feed, desk) = pair_by_name();
+    bus.net.cut(feed);
+    bus.run(ms(300));
+    bus.unsubscribe(desk, lineside_proto::SubscriptionId(1));
+    bus.net.heal();
+    bus.run(ms(500));
+    bus.set_away(desk, true);
+    bus.subscribe(desk, "a", NOW);
+    bus.run(ms(500));
+    bus.net.cut(feed);
+    bus.run(ms(300));
+    bus.set_away(desk, false);
+    bus.run(ms(10));
+    assert_eq!(bus.screen(desk).signs, [behind("a"), behind("a")]);
+}

@@ -60,6 +60,13 @@ impl Notices {
             self.remove(place);
             return;
         }
+        // The `Current` that ends a warning from before a drop is out of date, but that warning may have been cleared.
+        if let Notice::Behind { topic, lag, .. } = &notice
+            && let Some(place) = last.filter(|place| matches!(self.row[place], Notice::Current { .. }))
+        {
+            self.remove(place);
+            return self.push_back(Notice::Behind { topic: topic.clone(), lag: *lag, was_dropped: true });
+        }
         match notice {
             Notice::Missed { epoch, .. } => {
                 self.missed.insert(epoch);
