@@ -95,7 +95,19 @@ The idle priority can starve readers for good on a full machine, so we built tha
 | Idle | 1.8 to 5.5, 2.3 to 8.7, 1.9 to 6.8 | 3.8 to 24.4, 1.5 to 7.5, 1.8 to 11.3 |
 | Batch, which we kept | 2.1 to 4.9, 1.7 to 5.3, 2.2 to 7.8 | 1.8 to 11.7, 2.7 to 11.9, 2.1 to 22.3 |
 
-**Both miss the aim of twice,** and we have not found why. With batch, the crowd took 5.5 to 6.8 s on 8 cores and 4.0 to 4.3 s on 32, and lost nothing. It does not subscribe to the busy live topics.
+**Both miss the aim of twice.** With batch, the crowd took 5.5 to 6.8 s on 8 cores and 4.0 to 4.3 s on 32, and lost nothing. It does not subscribe to the busy live topics.
+
+To find out why, we ran two controls on 32 quiet cores, three times each (257f5cdb). Delays are the healthy desk's while the crowd runs, in ms. Alone it had a p50 of 0.2, a p99 of 0.7 to 1.1, and a p99.9 of 1.4 to 3.7.
+
+| The crowd | p50 | p99 | p99.9 | The healthy desk's wait for a core, over 2.3 to 3.1 s |
+|---|---|---|---|---|
+| Resumes | 0.55 to 0.73 | 4.1 to 4.9 | 7.1, 9.1, 5.4 | 0.61 to 0.64 s |
+| Resumes, with the publisher's readers on the crowd's cores | 0.23 to 0.26 | 2.9 to 4.1 | 4.5, 5.6, 10.5 | 0.13 to 0.23 s |
+| Is 100 plain subscribers, which read no history | 0.22 to 0.26 | 2.8 to 3.2 | 8.5, 5.2, 4.6 | 0.20 to 0.25 s |
+
+**Most of the tail is not the history's.** A crowd that reads nothing raises it about as much, and throughout its time, not only as it starts. Our guess is the kernel's delivery of multicast to 100 sockets, which on one machine runs on the sender's core. We did not confirm that.
+The readers cause the rise in the median, and a third of the p99. They share the benchmark's process and cores with both the publisher and the healthy desk, and those wait behind them even though twelve of the sixteen cores need not be busy.
+A desk on another host would not wait so. The figure for separate machines is not measured.
 
 The first runs showed delays of seconds, which were the benchmark's: it forked the desks from the publisher's process, and put them all on the publisher's live lanes in one host.
 

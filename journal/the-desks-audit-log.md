@@ -29,3 +29,16 @@ An independent tester compared replays with what six Python desks were handed, u
 ## Figures
 
 On real processes, with four cores, `sub --json` took 1.5 million messages of 101 bytes from three publishers in 10 s. Its log had 25.7 MB and the archive 166.9 MB. The replay was the same as its output, byte for byte (one run).
+
+`cargo bench -p lineside --bench audit` times the taking of a backlog. These are three runs each on a quiet machine, in nanoseconds for a message.
+
+| Build | 20 topics | 2,000 topics |
+|---|---|---|
+| Before the audit log | 26.9, 25.6, 22.8 | 36.8, 25.2, 35.2 |
+| The hook in the quick path, with no log | 43.5, 37.0, 36.0 | 47.4, 39.9, 34.6 |
+| The same, with a log | 116, 110, 98 | 121, 116, 115 |
+
+We had taken a branch that is never taken to be free. It cost about 10 ns, probably because the call behind it made the compiler keep the message in memory. An audited desk now leaves the quick path at its first test, and is logged on the slower one.
+That change has not been timed on a quiet machine.
+
+With 2,000 topics a message takes 81 bytes, since a block has room for only about 750 and names each of their topics. A table of names for each segment would mend that, but a block could then no longer be read by itself.
