@@ -72,6 +72,8 @@ The next 10,000 failed in three. In one, a live `Loss` was passed on after a vis
 In the third, a member restarted with its clock set back, and an old message of the same run passed for current. Whatever precedes the serving process is now `Behind`.
 Another 10,000 failed in two. A run was skipped while its only holder was crashing, and a topic was `Current` for a moment as its publisher, which had no history, was first heard.
 With a stopping clock, 5 of 2,000 fresh worlds failed. Three had a gap between the end of a feed's history and the start of its rewind, which a visit must now read or name.
+After those fixes, the fresh seeds 600,000 to 609,999 all pass, at 8a24cbd3. With a stopping clock, 1 of 4,000 more failed: two reboots left the clock behind the bookmark, and the rewind brought a stream's older messages. That is a known issue.
+Changes to the protocol give each seed a new draw, so most of these faults have no test of their own beyond the random worlds. The guest that loses power was killed five more times, and passed.
 
 ## What resuming desks cost
 
@@ -106,7 +108,7 @@ To find out why, we ran two controls on 32 quiet cores, three times each (257f5c
 | Is 100 plain subscribers, which read no history | 0.22 to 0.26 | 2.8 to 3.2 | 8.5, 5.2, 4.6 | 0.20 to 0.25 s |
 
 **Most of the tail is not the history's.** A crowd that reads nothing raises it about as much, and throughout its time, not only as it starts. Our guess is the kernel's delivery of multicast to 100 sockets, which on one machine runs on the sender's core. We did not confirm that.
-The readers cause the rise in the median, and a third of the p99. They share the benchmark's process and cores with both the publisher and the healthy desk, and those wait behind them even though twelve of the sixteen cores need not be busy.
+The readers cause the rise in the median, and a third of the p99. They share the benchmark's process and cores with both the publisher and the healthy desk, and those wait behind them.
 A desk on another host would not wait so. The figure for separate machines is not measured.
 
 The first runs showed delays of seconds, which were the benchmark's: it forked the desks from the publisher's process, and put them all on the publisher's live lanes in one host.
