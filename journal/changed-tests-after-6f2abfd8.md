@@ -3,15 +3,17 @@
 A model that wrote none of these changes read the diff of every existing test, judge, script and workload, and of the documents that state promises. It ran none of them, but for the one replay named below.
 Its own few changes are listed at the end, and were left to another reader.
 
-No existing test was deleted or newly marked as a known bug, and none has another seed, workload or numeric limit. Two judges changed in both directions.
+No existing test was deleted or newly marked as a known bug, and none has another seed or numeric limit. Three judges changed in both directions.
 
-## Looser than the documents
+One harness changed its workload: a member that has jumped in its source now calls `resume_after` before `finish`. Without that it claimed to have read what it had skipped, which no desk can detect. The availability page now says so.
 
-| What | Verdict |
+## Objections
+
+| What | Outcome |
 |---|---|
-| The members' viewer stops judging the topic `s.t0` once the only member that may publish it has gone (`trains/worlds.rs`, `refuses`) | Right while that member is away. But the allowance lasts until the list changes, even after the member has returned, and it also skips the rule against an old value that is live |
-| The members' reader lets a rewind's `Overtaken` span delivered messages if it begins over a window back | The promises allow that for a rewind past the window. The reader measures from when it reads the notice, so a slow reader's rewind inside the window is excused too |
-| The outside judge lets a slow application get `Silent` and `Back` together, once for each real silence | The promise times `Silent` only for an application that keeps up. The judge sets no bound on the lateness, though the known issue says up to a second |
+| The members' viewer stopped judging the topic `s.t0` once the only member that may publish it had gone. That lasted even after the member returned, and also skipped the rule against an old value that is live | Narrowed in 2c522201. It ends at the next `InStep`, and that rule applies |
+| The members' reader took a rewind to be past the window by when it read the notice, so a slow reader's rewind inside the window was excused too | Narrowed in 2c522201 |
+| The outside judge lets a slow application get `Silent` and `Back` together, once for each real silence | **It stands.** The promise times `Silent` only for an application that keeps up, but the judge sets no bound at all, though the known issue says up to a second |
 
 ## Looser, and now documented
 
@@ -25,12 +27,14 @@ No existing test was deleted or newly marked as a known bug, and none has anothe
 - **The outside judge.** A subscription that began after a crash is owed nothing, so the notice for `>` is enough. A subscription that is made while such a notice waits may get its own.
   An unknown topic's lag ends at the first notice for `>`. A pause that overlaps a loss of multicast counts as an outage, as it did in `check.c`.
 - **The probe `streams-keep-their-order`** accepts the open notice of `unsubscribe`, and excuses only what the ended subscription was owed.
-- **The members' reader.** A standing open notice covers a topic at `unsubscribe`, unless the topic has been current since.
+- **The members' reader.** A standing open notice covers a topic at `unsubscribe`, unless the topic has been current since. A feed that is first heard of after that call may give its notice then.
+  An unknown or retired topic is owed an ended subscription's backlog only up to 250 ms before the call. After `Closed`, an open notice for `>` covers every topic, and one for a later run settles a run that was never announced.
+- **The stress judge** lets an open notice come again after an exact one has lifted it, or as `Expired` after its publisher is back.
 - **The oracle** compares one topic's start with the source's true position, and no longer with the merge's own start.
 
 ## Stricter
 
-- The members' judges lost five allowances, and gained rules against repeated open notices, epochs out of order and a false `Removed`.
+- The members' judges lost five allowances, and gained rules against repeated open notices, epochs out of order and a false `Removed`. The window for an open notice counts from the eldest member's start.
 - The histories' judge now demands what a feed's member had on disk in worlds with faults, and not only in calm ones.
 - The lab's workers no longer block each other as they save records. That makes runs of 1,080 desks harder, so earlier figures for them were too good.
 - The expected failure for false congestion reports accepts only its own message.
