@@ -14,7 +14,66 @@ A rehearsal on 30 machines comes first, with a tenth of the desks. It also asks 
 
 Both questions are asked a second time, since [overload no longer spreads](overload-that-spreads.md) in smaller worlds, and again after a rehearsal.
 
-## The answers
+## The second answers
+
+**Both aims are still missed, and the fixes made no difference that these machines can show.** No run had a wrong, repeated or reordered message.
+
+- **1,080 subscribers lost nothing at a twentieth of the rate with the release build, and 1.3% at a tenth.** On the same machines, 6f2abfd8 lost 0.27% and 1.5% at a tenth.
+- **54 subscribers at the full rate lost 14%,** as before. Catch-up was 36 GB, where it had been 58, beside 24 GB of data.
+
+We used the best 202 or 184 of 236 machines, with the sizes and commands of [the first large runs](#the-large-runs). Hosts took a sixth to a quarter of the mean machine's time, and up to 69% of the worst's.
+The rows are in the order of the runs. *Quick* is a build without link-time optimisation, in which desks took about a quarter more CPU. The release build was ready only for the last three runs.
+
+| Subscribers | Rate | Build | Lost with no fault | Violations | p50 | p99.9 | Worst desk's p99.9 | Freeze | Fabric's p50, p99.9 | Stall |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1,080 | 1/10 | e346bfc3, quick | **2.2%** of 1,370 million | 43 | 26 | never | never | never | 13, 1,012 | 1,747 |
+| 54 | Full | The same | **26%** of 691 million | **59,655** | 7,341 | never | never | never | 21, 623 | 1,694 |
+| 1,080 | 1/20 | The same | **127,789** of 685 million | 0 | 18 | 9,733 | never | never | 7.7, 782 | 1,888 |
+| 54 | 1/2 | The same | **1.0%** of 346 million | **23,420** | 11 | never | never | never | 6.5, 700 | 1,444 |
+| 1,080 | 1/20, with faults | The same | **10** of 860 million | 0 | 20 | 3,595 | 6,285 | never | 8.3, 537 | The faults' |
+| 1,080 | 1/10 | 6f2abfd8 | **0.27%** | 119 | 20 | never | never | never | 9.6, 334 | 698 |
+| 1,080 | 1/10 | e346bfc3, quick | **0.40%** | 15 | 21 | never | never | never | 9.9, 514 | 1,052 |
+| 54 | 1/3, with faults | The same | **50,737** of 286 million | 0 | 9.5 | 4,263 | never | never | 6.1, 418 | The faults' |
+| 1,080 | 1/10 | 6f2abfd8 | **1.5%** | 18 | 22 | never | never | never | 11, 963 | 1,734 |
+| 1,080 | 1/10 | **c41f6277** | **1.3%** | 71 | 20 | never | never | never | 10, 1,040 | 1,949 |
+| 54 | Full | **c41f6277** | **14%** | **65,722** | 2,494 | never | never | never | 24, 737 | 1,633 |
+| 1,080 | 1/20 | **c41f6277** | 0 of 682 million (1) | 0 | 17 | 317 | 1,658 | 2,184 | 7.9, 174 | (1) |
+
+(1) Two publishers' machines were still busy with the run before, and joined 1.2 and 5.0 s late. One more run at a tenth was stopped as it began.
+
+Violations were deliveries or notices that came late, but for 688 and 149 streams that the two runs at the full rate left unsettled. In those, a publisher on a starved machine fell 29 and 25 s behind its schedule, and at half the rate one fell 6 s behind.
+What such a publisher had not sent by the end counts as lost. The desks' notices named 138 and 83 million messages, of the 179 and 94 million in the table.
+
+| With faults | 1,080 at 1/20 | 54 at 1/3 |
+|---|---|---|
+| The killed publishers' last messages | 17,364 | 813 |
+| Lost by desks or publishers that had a fault, from publishers that lived | **4.2 million,** nearly all at the desks that were cut off. That cut took up to 8.3 s, and outlasted its span by up to 1.5 s | **66,602.** That cut lasted at most 5.9 s, and perhaps only 2 |
+
+**What stands in the way now:**
+
+1. **A desk's core.** At the full rate the mean desk used 0.99 of a core, with the lab's checker, on machines that lose a sixth of their time. They have no time left in which to catch up.
+2. **Recovery keeps a starved relay full.** At a tenth of the rate a relay sends about 0.45 Gbit/s. One to four of the 72, whose hosts took 40 to 60% of their time, sent 1.2 to 2.7 for the whole run, while others as starved carried the bare load.
+   [A trace](overload-that-spreads.md#a-starved-link-that-only-some-feeds-cross) shows desks that do not yield to it. It is not fixed.
+
+### The second rehearsals
+
+These had 42 machines and 108 subscribers, or 50 machines and 16 subscribers at the full rate. Builds are quick, but for 72cf84a4. *Mended* is e129be82 with a fix to the lab.
+
+| Subscribers | Rate | Build | Lost with no fault | Violations | p50 | p99.9 | Worst desk's p99.9 | Freeze | Fabric's p99.9 | Stall |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 16 | 4/5 | With the fixes | 0 of 166 million | 0 | 7.5 | 1,591 | 2,185 | 2,304 | 96 | 257 |
+| | | Without | 0 | 0 | 9.2 | 5,531 | 5,830 | 6,228 | 216 | 534 |
+| | Full | With | 0 of 208 million | 0 | 9.6 | 5,958 | 8,279 | 8,760 | 226 | 455 |
+| | | Without | **1.5%** | 0 | 18 | never | never | never | 206 | 398 |
+| 108 | 1/5 | 72cf84a4 | **0.41%,** without four machines' records | **5,581** | 35 | never | never | never | 455 | 501 |
+| | | Mended | **0.33%,** without two machines' records | 0 | 100 | never | never | never | 375 | 804 |
+| | | Mended, with 32 MiB for the switches' sockets | **0.99%** | 0 | 20 | never | never | never | 950 | 1,070 |
+| | 1/10 | Mended | 0 of 137 million | 0 | 16 | 1,144 | 1,907 | 2,279 | 277 | 443 |
+| | 1/10, real faults | Mended | 0 of 174 million, and none from publishers that lived | 0 | 13 | 436 | 1,088 | 1,364 | 207 | The faults' |
+
+So the large runs went no higher than a tenth of the rate with all the desks. One more rehearsal with faults is void, since we struck other publishers than its workload named.
+
+## The first answers
 
 **Both aims are missed.** No run had a wrong, repeated or reordered message, or passed over one without a notice. But:
 
@@ -70,12 +129,12 @@ Each was scored as lasting 7 s. Among the 54, the cut may have outlasted that by
 | The killed publishers' last messages, which got their notices | 9,592 | 12,579 |
 | Lost by desks or publishers that had a fault, from publishers that lived | 459. The checker says that 348 could have been saved, and fails the run | 354,234, nearly all at the desks that were cut off |
 
-## What stands in the way
+## What stood in the way
 
 1. **Overload feeds itself.** At the full rate a desk needs about 1.0 Gbit/s, of a tunnel that carries about 1.9 on a calm host. Machines that had lost half their time fell behind in the first seconds, as they must.
    But publishers then sent 58 GB of catch-up beside 25 GB of data, and 52 of the 54 desks lost messages, even those whose hosts took nothing.
    We [found and fixed one cause](bugs/one-feeds-full-link-passes-for-jitter.md), which halved the waste on one machine. **It did not cure this.**
-   Two suspects are untested: the least speed of 3 on a path that seems only to stall, and shadows that go at the quickest crowd's speed. The first has been narrowed since cf485d21, and that has not been run here.
+   [It has since been traced](overload-that-spreads.md), and neither of our two suspects was to blame: the least speed of 3 on a path that seems only to stall, and shadows that go at the quickest crowd's speed.
 2. **One slow machine makes the tail.** At 1/20, the last machine's host took 68% of its time, and its worst p99.9 was 3,206 ms. The next was 425.
    Still, the fabric held that machine's packets for at most 537 ms, and the bus took 4.3 s.
 3. **Repair still grows with the audience.** At 1/20, NAKs fell from 6.4 million to 2.8 and fetches from 790,000 to 87,000, against 17fcd608. But parity was 6% of the data packets and repairs 138%, and publishers still sent 3.0 bytes for each byte of payload.

@@ -47,6 +47,19 @@ That is one run each, and the second had worse hosts. At four fifths of the rate
 **What is left.** Healthy desks lose nothing in these worlds, but are still up to 2.8 s late at p99 in the worst seed, since catch-up keeps a full link near its limit.
 And the overloaded desks lose 30 to 60% where their cores could take 85%. The link cannot carry their fetches beside the lanes, and they do not give up a backlog until they have lost messages for a whole window.
 
+On [184 machines](a-thousand-desks.md#the-second-answers), 54 desks at the full rate still lost 14%.
+
+## A starved link that only some feeds cross
+
+This second cause is traced, and not fixed. In a rehearsal with 108 desks, three relays of ten lost 40 to 51% of their time to their hosts. They sent 1.5 to 1.8 Gbit/s, where the bare load is 0.95, and desks missed about an eighth of all their packets.
+The desks' rates stayed between 0.2 and 1.0 of a feed, and their backlogs on those feeds reached the window's edge.
+
+- They read a loss of under 1%, since a run of lost packets counts as two at most, and one that spans a silence as none.
+- The delay on those feeds swung between 0 and 300 ms. They tolerated 60 to 150 ms of it as jitter, and each dip ended the finding that the queue overflows.
+
+The likely cure is to count whole runs over about a second, and cut the rate and the repairs while that share is heavy. It needs a rate for each path, or two bad relays would slow every feed's catch-up.
+It would also change how every lossy path is judged, and we did not try it. Catch-up may not be the whole of it, since publishers sent more repairs than catch-up in these runs.
+
 ## A publisher's own full link
 
 The outside scene `narrow-2x-rewind` starts 24 desks with a rewind of 3 s, behind a publisher whose link is twice its feed. They lost 33,299 messages (real).
@@ -55,8 +68,13 @@ The replays then took most of the link.
 
 Now members of a group get no replays while the publisher's link is full. The scene lost nothing, and was current after 3.9 s. So did `narrow-1.5x-crowd-cut`, which had lost 66,270 (one run each).
 
+## Heavy loss that goes on
+
+In `desks_catch_up_within_the_window_after_a_spell_of_heavy_loss`, twenty desks that have lost heavily stay off the catch-up group, and share one rate by unicast. Each then gets so few packets that its reading of the loss stays at 20% for over a second after it has fallen, and that rules out a quick start (simulated, one trace).
+We changed nothing. The one known cure multiplies the rate by the number of desks, as the second cause above did.
+
 ## Wrong guesses
 
-- That the tunnels were what had been full. We built a link with stolen time for the simulator, and eight worlds with it showed nothing, since their desks had CPU to spare.
+- That the desks' own tunnels were what had been full. We built a link with stolen time for the simulator, and eight worlds with it showed nothing, since their desks had CPU to spare.
 - That the quick start of a fetch on a stalling path, or the quickest crowd's rate, was to blame. Neither showed in the trace.
-- That a desk's blindness to loss in long runs mattered here. It read a loss of 0.0% while it missed a quarter of its packets, and that is still so.
+- That the three fixes would cure the large runs, on the strength of one with 16 desks on quicker processors.
