@@ -132,7 +132,8 @@ fn a_machine_that_is_killed_and_comes_back_hands_in_the_records_of_both_lives() 
 
     // Desks save their first records as they start, two seconds before the crash is due.
     let give_up = Instant::now() + Duration::from_secs(60);
-    while fs::read_dir(folder.join("3/machine-3")).map_or(0, Iterator::count) == 0 {
+    let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    while !list(&folder.join("3/machine-3")).any(|desk| list(&desk.path()).next().is_some()) {
         assert!(Instant::now() < give_up, "the machine kept no records in its folder");
         thread::sleep(Duration::from_millis(10));
     }
