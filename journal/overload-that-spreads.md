@@ -39,7 +39,7 @@ The figure is the worst healthy desk's p99, in seconds. With no overload it is 0
 | That, and no jitter tolerated off the lanes | 0.4 | 2.6 |
 
 Runs differ by a factor of three from seed to seed, so the quicker cuts were not kept. Nor was a rule that a crowd begins at the first rate: over four seeds it changed nothing for the healthy desks.
-Most of these trials are on the branch `overload-trial`.
+Most of these trials are in commit 23c70d4d.
 
 On 50 machines with quicker processors, 16 desks at the full rate lost nothing with the fixes, and catch-up was 0.02 of the data. Without them and the new steering they lost 1.5%, and it was 0.36.
 That is one run each, and the second had worse hosts. At four fifths of the rate neither lost anything.
