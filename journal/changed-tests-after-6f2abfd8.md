@@ -7,6 +7,8 @@ No existing test was deleted or newly marked as a known bug, and none has anothe
 
 One harness changed its workload: a member that has jumped in its source now calls `resume_after` before `finish`. Without that it claimed to have read what it had skipped, which no desk can detect. The availability page now says so.
 
+The lab's test of a machine that is killed now waits for a record inside a worker's folder, since those folders are made earlier. It is the same condition as before, with the same limits.
+
 ## Objections
 
 | What | Outcome |
