@@ -64,7 +64,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 
 ## How it is tested
 
-- **The lab.** [The checker](checker.md) · [scoring against physics](scoring.md) · [the simulator](simulator.md), [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [blind spots](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) · [the members' oracle](the-oracle-over-the-protocol.md)
+- **The lab.** [The checker](checker.md) · [scoring against physics](scoring.md) · [the simulator](simulator.md), [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [blind spots](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) · [the members' oracle](the-oracle-over-the-protocol.md) and [its long search](a-hundred-thousand-worlds.md)
 - **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the soak and fuzzers](long-checks.md)
 - **The tests themselves.** [Exact expected failures](exact-expected-failures.md) · [unsteady tests](unsteady-tests.md) · [the test that hung](hanging-test.md)
 - **Readings.** [A newcomer follows the guide](a-newcomer-follows-the-guide.md), and [does each job from it](the-jobs-from-the-guide.md) · the transport [against the kernel](the-transport-against-the-kernel.md), and [again](transport-second-reading.md)
