@@ -68,7 +68,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 - **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the soak and fuzzers](long-checks.md)
 - **The tests themselves.** [Exact expected failures](exact-expected-failures.md) · [unsteady tests](unsteady-tests.md) · [the test that hung](hanging-test.md)
 - **Readings.** [A newcomer follows the guide](a-newcomer-follows-the-guide.md), and [does each job from it](the-jobs-from-the-guide.md) · the transport [against the kernel](the-transport-against-the-kernel.md), and [again](transport-second-reading.md)
-- **Checks of the promises,** newest first: [requests and histories](promise-check-requests-and-histories.md) · [the old reproductions](promise-check-of-old-scripts.md) · [the merge by position](promise-check-merge-by-position.md) · [wire format 10](promise-check-wire-format-10.md) · [9a082615](promise-check-9a082615.md) · [a3cc20fb](promise-check-a3cc20fb.md)
+- **Checks of the promises,** newest first: [audit logs, and the last check](promise-check-final.md) · [requests and histories](promise-check-requests-and-histories.md) · [the old reproductions](promise-check-of-old-scripts.md) · [the merge by position](promise-check-merge-by-position.md) · [wire format 10](promise-check-wire-format-10.md) · [9a082615](promise-check-9a082615.md) · [a3cc20fb](promise-check-a3cc20fb.md)
 - **Checks of changed tests,** newest first: after [6f2abfd8](changed-tests-after-6f2abfd8.md), [17fcd608](changed-tests-after-17fcd608.md), [0d76491d](changed-tests-after-0d76491d.md), [72cf84a4](changed-tests-after-72cf84a4.md), [9a082615](changed-tests-after-9a082615.md) and [a3cc20fb](changed-tests-after-a3cc20fb.md) · for [members](changed-tests-members-and-queue.md), [clients](changed-tests-clients-and-networks.md), [the simulator](changed-tests-simulator-and-judges.md) and [the rest](changed-tests-state-recovery-and-tools.md) · [the first list](changed-tests.md)
 
 ## Earlier designs and measurements
