@@ -1,4 +1,25 @@
-# The soak, the fuzzers and the routers on wire format 8
+# The soak, the fuzzers and the routers
+
+## Wire format 10
+
+At 6f2abfd8, once each, on cores that builds kept full.
+
+**The seven fuzzers** ran for 900 s each at idle priority, and found nothing. The parser had 90 million inputs and the envelope 3.5 million. The other five had only 38,000 to 91,000 each.
+
+**`make test-networks`** passed 11 cases of 15. The four others have forty publishers behind emulated routers, and three of them lost messages, from 8% to 82%. We ran three of the four again on four cores of their own, in turn with the last release:
+
+| Case | 6f2abfd8 | 72cf84a4 |
+|---|---|---|
+| `ssm-together` | Passes | Passes |
+| `light-beside` | Passes | Loses 8 messages |
+| `sparse-beside` | Loses nothing, but takes 6.4 s where 5 are allowed | Loses 2,927 |
+
+`sparse-busy`, which lost the 82%, was not run again.
+
+**The soak,** with seed 4101, broke no promise in 14.7 million deliveries, and desks with no fault lost nothing. It failed, since it called two publishers growing. The least that they held in the last two thirds was 989 and 1,154 KiB, and 643 and 1,071.
+Hot topics move between publishers, which [can do that](real-runs.md#the-soak), and the second one's peak fell meanwhile. We did not prove that to be the cause.
+
+## Wire format 8
 
 All at 9a082615, once each unless stated, on cores that builds kept full.
 
