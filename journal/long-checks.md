@@ -19,6 +19,8 @@ At 6f2abfd8, once each, on cores that builds kept full.
 **The soak,** with seed 4101, broke no promise in 14.7 million deliveries, and desks with no fault lost nothing. It failed, since it called two publishers growing. The least that they held in the last two thirds was 989 and 1,154 KiB, and 643 and 1,071.
 Hot topics move between publishers, which [can do that](real-runs.md#the-soak), and the second one's peak fell meanwhile. We did not prove that to be the cause.
 
+A second soak, at c41f6277 with the default seed, broke no promise in 14.3 million deliveries, and both publishers were flat. It failed too: one desk's resident memory was 17.9, 19.8 and 22.4 MB, though what the bus held was flat. The same desk did that on wire format 8.
+
 ## Wire format 8
 
 All at 9a082615, once each unless stated, on cores that builds kept full.
