@@ -1,6 +1,6 @@
 //! A desk's audit log: an [archive](crate::archive) of what one subscriber or watcher has handed to its application.
 //!
-//! A plain message has a [`fingerprint`] in place of its payload, and [`Payloads`] finds the payload again in a recorder's
+//! A plain message has a fingerprint in place of its payload, and [`Payloads`] finds the payload again in a recorder's
 //! archive. Keyed state is logged whole, since a snapshot may hold values that no recorder saw.
 //!
 //! The application's thread only adds to a [`Queue`]. Another thread empties that through a [`Keeper`], and may wait for the disk.
