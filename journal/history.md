@@ -50,6 +50,25 @@ have moved since its floor, and a restarted member cannot say. It now takes the 
 
 Reading the bindings found one more: they cache names by epoch and topic id, and two feeds can be in the same run. So feeds share one series of ids.
 
+## Members that are away, and clocks that stop
+
+Three faults stayed open after that check.
+
+| Fault | Cause | Options | Chosen |
+|---|---|---|---|
+| A false `Loss` after members restarted in turn | The floor came from asking a member every 5 s, and 10 s later still if that had restarted. A hole above the floor could hold only messages that the desk had had | Ask more often. Take the floor from the merge | The merge. A feed's live messages do bear positions, and its lowest cursor is exact. The partial answers and their wait are gone |
+| A range was given up while its holder was away for 12 s | One timer of 10 s served all holes and members | Deliver the range late. Wait for ever. Wait for each member by its own absence | The last, for 2 minutes. Late delivery breaks the order, and a member that has been removed would freeze a desk for good. Absence counts whenever the desk runs, so a member that died long ago costs no wait |
+| A wall clock that lost time in a reboot skipped messages | The time away came from that clock alone | A notice after every reboot. Rewind without limit. Check against publishers' uptimes | The uptimes. A notice at each reboot is a false alarm, and a longer rewind repeats what the cursors have forgotten |
+
+The wait has a price. If a member dies, and its feed then loses a range or begins a new run with no `finish`, a durable desk is `Behind` for up to 2 minutes, where it was for 10 s.
+
+We had believed that the clock mattered only for publishers with no history. Worlds in which it stops at each reboot showed otherwise: with only the check of uptimes, 19 of 300 had a silent gap.
+The start of a history that had never been read was moved as well. The bookmark now keeps that start by the wall clock as it was before the reboot, and takes the earlier.
+Applied to histories that had been read, that gave false notices in 4 of 2,000 worlds whose clocks disagree, so it is not.
+
+The checker now requires what a known member has on disk, in all weathers, if both members keep a history. That found two more ways of giving up early: beside a member with no history, and beside one that could not be read.
+Of 4,000 fresh seeds, one failed by the latter. Another showed a run with no history overtaking the last one, with no notice. Both are fixed.
+
 ## What resuming desks cost
 
 The benchmark has a publisher at 200,000 messages a second and a healthy desk on four cores, and 100 resuming desks on four others. Each of those has a tenth of 800,000 messages filtered out for it.

@@ -130,6 +130,9 @@ impl Desk {
                     count += 1;
                 }
                 self.live.consume_events(count);
+                if count < 16 {
+                    self.follower.note_none_waits();
+                }
             }
             if needs_peers {
                 self.follower.set_peers(self.live.acquaintances(now).map(Peer::from).collect());

@@ -21,6 +21,7 @@ pub(crate) struct Host {
     pub author: String,
     pub is_member: bool,
     pub keeps_history: bool,
+    pub has_switched_history: bool,
     pub keep_for: Duration,
     pub keep_bytes: u64,
     pub waiting_bytes: usize,

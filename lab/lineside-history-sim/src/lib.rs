@@ -11,4 +11,4 @@ mod world;
 
 pub use disk::SimulatedDisk;
 pub use judge::{Breach, Judge, Published, Rule};
-pub use world::{Spoil, Tally, run};
+pub use world::{Spoil, Tally, run, run_with_stopping_clock};

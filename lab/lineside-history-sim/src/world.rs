@@ -87,6 +87,9 @@ struct World {
     desk: Option<Desk>,
     desk_port: u16,
     desk_boots: u64,
+    /// Whether its wall clock stands still in a reboot, and all that it has lost so.
+    desk_clock_stops: bool,
+    desk_clock_lost: Duration,
     desk_starts_at: Instant,
     desk_paused_until: Instant,
     desk_cut_until: Instant,
@@ -98,12 +101,24 @@ struct World {
     saved: Option<(String, Judge)>,
     /// When the desk, in its last run, last had each plain publisher's answer.
     heard: BTreeMap<u64, Instant>,
+    /// For each member, the first event that was published after a saved bookmark had its name.
+    members_known: BTreeMap<u8, usize>,
     resumes: usize,
 }
 
 /// Runs the world of a seed. `SIM_TRACE=1` prints what happens in it.
 pub fn run(seed: u64, spoil: Option<Spoil>) -> Result<Tally, Breach> {
-    let mut world = World::new(seed, spoil);
+    live_through(World::new(seed, spoil))
+}
+
+/// The same world, in which the desk's wall clock stands still while it reboots, and the publishers' are right.
+pub fn run_with_stopping_clock(seed: u64) -> Result<Tally, Breach> {
+    let mut world = World { desk_clock_stops: true, ..World::new(seed, None) };
+    world.hosts.iter_mut().for_each(|it| it.skew = 0);
+    live_through(world)
+}
+
+fn live_through(mut world: World) -> Result<Tally, Breach> {
     while world.now < BEGINNING + FAULTS_FOR + SETTLES_FOR + DRAINS_FOR {
         world.now += TICK;
         if world.now < BEGINNING + FAULTS_FOR && world.dice.random_ratio(1, 120) {
@@ -147,6 +162,7 @@ impl World {
                 unreachable_until: BEGINNING,
                 skew: dice.random_range(-5000..5000),
                 is_excused: is_short || is_small,
+                has_switched_history: false,
                 is_gone: false,
                 lives: 0,
             }
@@ -172,6 +188,8 @@ impl World {
             desk: None,
             desk_port: 1000,
             desk_boots: 0,
+            desk_clock_stops: false,
+            desk_clock_lost: Duration::ZERO,
             desk_starts_at: BEGINNING + Duration::from_millis(dice.random_range(0..8000)),
             desk_paused_until: BEGINNING,
             desk_cut_until: BEGINNING,
@@ -181,6 +199,7 @@ impl World {
             judge: Judge::default(),
             saved: None,
             heard: BTreeMap::new(),
+            members_known: BTreeMap::new(),
             resumes: 0,
             dice,
         }
@@ -214,6 +233,7 @@ impl World {
                 self.desk = None;
                 self.desk_starts_at = late;
                 self.desk_boots += u64::from(kind == 0);
+                self.desk_clock_lost += (late - now) * u32::from(kind == 0 && self.desk_clock_stops);
             }
             3 if host.paused_until <= now => {
                 let confirmed = host.open().map(|it| it.close(now)).unwrap_or_default();
@@ -265,8 +285,10 @@ impl World {
                 );
                 (host.backup, host.starts_at, host.is_excused) = (Some(old.copy(dice.random())), soon, true);
             }
-            20 if dice.random_ratio(1, 3) => (host.keeps_history, host.is_excused) = (!host.keeps_history, true),
-            20 => host.skew -= dice.random_range(0..100),
+            20 if dice.random_ratio(1, 3) => {
+                (host.keeps_history, host.has_switched_history, host.is_excused) = (!host.keeps_history, true, true)
+            }
+            20 => host.skew -= dice.random_range(0..100) * i64::from(!self.desk_clock_stops),
             _ => {}
         }
     }
@@ -412,7 +434,11 @@ impl World {
 
     /// A desk that has rebooted has another monotonic clock, which is as good as the same one under another name.
     fn clocks(&self) -> Clocks {
-        Clocks { boot: Some(self.desk_boots), monotonic: self.now, wall: WALL_CLOCK + self.now.as_nanos() }
+        Clocks {
+            boot: Some(self.desk_boots),
+            monotonic: self.now,
+            wall: WALL_CLOCK + (self.now - self.desk_clock_lost).as_nanos(),
+        }
     }
 
     fn open_desk(&mut self) {
@@ -466,7 +492,11 @@ impl World {
             if now < BEGINNING + FAULTS_FOR && self.dice.random_ratio(1, if is_notice { 15 } else { 150 }) {
                 let bookmark = earlier.unwrap_or_else(|| desk.follower.bookmark(self.clocks()));
                 self.trace(|| "** saved".to_owned());
-                self.saved = Some((bookmark.to_string(), self.judge.clone()));
+                let text = bookmark.to_string();
+                for host in self.hosts.iter().filter(|it| text.contains(&format!("{FEED}/{}", it.index))) {
+                    self.members_known.entry(host.index).or_insert(self.truth.len());
+                }
+                self.saved = Some((text, self.judge.clone()));
             }
             if is_drained {
                 break;
@@ -520,8 +550,15 @@ impl World {
 
     fn conclude(&self) -> Result<Tally, Breach> {
         let must_come = |index: usize| {
-            // A hole in a feed does not wait for a member that is down.
-            let is_owed_by = |host: &Host| !host.is_excused && (!host.is_member || self.weather == Weather::Calm);
+            // A hole in a feed waits only briefly for a member that the desk has never heard, and one with no history may lead
+            // the desk on to another run.
+            let members = || self.hosts.iter().filter(|it| it.is_member);
+            let all_keep = members().all(|it| it.keeps_history && !it.has_switched_history);
+            let is_known = |host: &Host| {
+                self.weather == Weather::Calm
+                    || (all_keep && self.members_known.get(&host.index).is_some_and(|&it| it <= index))
+            };
+            let is_owed_by = |host: &Host| !host.is_excused && (!host.is_member || is_known(host));
             self.hosts.iter().any(|host| is_owed_by(host) && self.confirmed.contains(&(index, host.index)))
         };
         // The live subscriber's own promises say when a life that nobody has on disk is named.

@@ -2,16 +2,20 @@
 
 use std::sync::Mutex;
 
-use lineside_history_sim::{Rule, Spoil, Tally, run};
+use lineside_history_sim::{Rule, Spoil, Tally, run, run_with_stopping_clock};
 use lineside_seeds::for_each_seed;
 
 /// `SIM_SEEDS=0..10000` runs others.
-#[test]
-fn the_rules_hold_in_every_world() {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("SIM_SEEDS").unwrap_or_else(|_| "0..300".to_owned());
     let (first, end) = seeds.split_once("..").expect("SIM_SEEDS must be a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn the_rules_hold_in_every_world() {
     let total = Mutex::new(Tally::default());
-    for_each_seed(first.parse::<u64>().unwrap()..end.parse().unwrap(), |seed| {
+    for_each_seed(seeds(), |seed| {
         let tally = run(seed, None).unwrap_or_else(|breach| panic!("{breach:?}"));
         let total = &mut *total.lock().unwrap();
         total.owed += tally.owed;
@@ -22,6 +26,11 @@ fn the_rules_hold_in_every_world() {
     let total = total.into_inner().unwrap();
     println!("{total:?}");
     assert!(total.delivered * 10 > total.owed * 8, "notices have stood for too much: {total:?}");
+}
+
+#[test]
+fn they_hold_too_if_the_desks_wall_clock_stops_while_it_reboots() {
+    for_each_seed(seeds(), |seed| _ = run_with_stopping_clock(seed).unwrap_or_else(|it| panic!("{it:?}")));
 }
 
 #[test]

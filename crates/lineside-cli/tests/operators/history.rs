@@ -205,6 +205,54 @@ fn a_hole_in_a_feed_waits_for_a_member_that_is_restarting() {
     assert_eq!(Vec::from_iter(parse_lines(&finish(desk).1).iter().filter_map(number)), Vec::from_iter(11..=110));
 }
 
+fn member(yard: &Yard, host: usize, after: u32) -> Process {
+    yard.publisher(host, &format!("--member m{host} --run 1 --alive-within 60s --after {after}"))
+}
+
+fn give(yard: &Yard, member: &mut Process, host: usize, numbers: RangeInclusive<u32>) {
+    feed(member, String::from_iter(numbers.clone().map(|it| format!("{it} <{it}>\n"))));
+    yard.await_on_disk(host, *numbers.end());
+}
+
+#[test]
+fn a_hole_in_a_feed_waits_long_for_a_known_member_and_briefly_for_one_that_was_never_heard() {
+    for (has_heard, away_seconds) in [(true, 15), (false, 3)] {
+        let yard = Yard::new("");
+        let mut first = member(&yard, 0, 0);
+        give(&yard, &mut first, 0, 1..=100);
+        let had = if has_heard { 10 } else { 0 };
+        has_heard.then(|| yard.expect_whole(1..=had));
+        first.crash().unwrap();
+        let mut second = member(&yard, 1, 100);
+        give(&yard, &mut second, 1, 101..=110);
+        let desk = yard.desk(&format!("--count {} --timeout 40s", 110 - had));
+        std::thread::sleep(Duration::from_secs(away_seconds));
+        let _restarted = member(&yard, 0, 110);
+        assert!(parse_lines(&finish(desk).1).iter().filter_map(number).eq(had + 1..=110), "heard: {has_heard}");
+    }
+}
+
+#[test]
+fn a_desk_that_resumes_does_not_miss_what_it_had_live_from_a_member_that_has_gone() {
+    let yard = Yard::new("--set window=3s");
+    let mut first = member(&yard, 0, 0);
+    give(&yard, &mut first, 0, 1..=1);
+    let mut desk = yard.desk("");
+    let mut events = follow(&mut desk);
+    events.find(|it| it["event"] == "current" && it["topic"] == "t.a").unwrap();
+    give(&yard, &mut first, 0, 2..=100);
+    let mut second = member(&yard, 1, 100);
+    give(&yard, &mut second, 1, 101..=110);
+    first.crash().unwrap();
+    events.find(|it| number(it) == Some(110)).unwrap();
+    give(&yard, &mut second, 1, 111..=111);
+    events.find(|it| number(it) == Some(111)).unwrap();
+    desk.terminate().unwrap();
+    desk.wait().unwrap();
+    give(&yard, &mut second, 1, 112..=120);
+    yard.expect_whole(112..=120);
+}
+
 #[test]
 fn it_works_under_a_key_and_takes_nothing_that_the_list_refuses() {
     let mut yard = Yard::new("");

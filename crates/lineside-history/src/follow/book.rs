@@ -1,5 +1,6 @@
 //! What a subscriber has handed to its application, publisher by publisher. A bookmark is a copy of it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -42,15 +43,31 @@ pub struct Bookmark {
     /// Nothing older than this is owed.
     #[serde(with = "nanos")]
     pub(super) origin: Instant,
+    /// The same by the wall clock, as that was before the first reboot. A clock that loses time in one makes `origin` too late.
+    #[serde(default)]
+    pub(super) origin_by_wall: Option<Time>,
     /// The live subscription had handed over, or named, all that was published before this.
     #[serde(with = "nanos")]
     pub(super) live_until: Instant,
     /// The epochs with no history that it was hearing then. That says nothing of any other.
     #[serde(default)]
     pub(super) heard: Vec<u64>,
+    /// Of all the epochs that it was hearing then. Their uptimes show whether a wall clock has lost time.
+    #[serde(default)]
+    pub(super) births: Vec<Birth>,
+    /// Those times have been carried across a reboot.
+    #[serde(default)]
+    pub(super) is_by_wall_clock: bool,
     /// Feeds' topics are numbered here, since members number them differently. Two feeds may have one run, so they share these.
     pub(super) next_id: u32,
     pub(super) authors: Vec<Author>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Birth {
+    pub epoch: u64,
+    #[serde(with = "nanos")]
+    pub by: Instant,
 }
 
 /// Why a bookmark cannot be used.
@@ -71,6 +88,9 @@ pub(super) struct Author {
     /// The names of a feed's members that have been known to keep a history, the latest last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members: Vec<String>,
+    /// For how long each of those has been unheard while another was heard.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub absences: BTreeMap<String, Duration>,
     /// In the order in which they were met.
     pub lives: Vec<Life>,
 }
@@ -146,8 +166,11 @@ impl Bookmark {
             patterns,
             taken: now,
             origin,
+            origin_by_wall: None,
             live_until: origin,
             heard: Vec::new(),
+            births: Vec::new(),
+            is_by_wall_clock: false,
             next_id: 0,
             authors: Vec::new(),
         }
@@ -176,12 +199,25 @@ impl Bookmark {
     /// Moves its times to the present clock, and gives the time from which the live subscription must begin.
     pub(super) fn bring_to(&mut self, now: Clocks) -> Instant {
         let then = std::mem::replace(&mut self.taken, now);
-        if then.boot.is_some() && then.boot == now.boot && then.monotonic <= now.monotonic {
-            return self.origin.max(self.live_until - MARGIN);
+        if then.boot.is_none() || then.boot != now.boot || then.monotonic > now.monotonic {
+            self.carry_across_reboot(then, now);
         }
+        self.origin.max(self.live_until - if self.is_by_wall_clock { WALL_CLOCK_MARGIN } else { MARGIN })
+    }
+
+    /// By how much the time away was taken too short, if this epoch's birth shows that a rewind to this time misses something.
+    pub(super) fn shortfall(&self, epoch: u64, born_by: Instant, rewound_to: Instant) -> Option<Duration> {
+        let short = self.births.iter().filter(|_| self.is_by_wall_clock).find(|it| it.epoch == epoch)?.by - born_by;
+        (short > self.live_until - MARGIN - rewound_to).then_some(short)
+    }
+
+    fn carry_across_reboot(&mut self, then: Clocks, now: Clocks) {
+        self.is_by_wall_clock = true;
+        self.origin_by_wall.get_or_insert(then.wall.saturating_sub((then.monotonic - self.origin).as_nanos() as u64));
         let away = Duration::from_nanos(now.wall.saturating_sub(then.wall));
         let shift = |at: &mut Instant| *at = now.monotonic - away - (then.monotonic - *at);
         [&mut self.origin, &mut self.live_until].into_iter().for_each(shift);
+        self.births.iter_mut().for_each(|it| shift(&mut it.by));
         for author in &mut self.authors {
             shift(&mut author.heard_at);
             let cursors = author.lives.iter_mut().flat_map(|it| it.cursors.values_mut());
@@ -191,7 +227,6 @@ impl Bookmark {
         if now.wall < then.wall {
             (self.origin, self.live_until) = Default::default();
         }
-        self.origin.max(self.live_until - WALL_CLOCK_MARGIN)
     }
 
     /// Its names go into events, and its numbers into sums.

@@ -53,7 +53,7 @@ pub(super) fn legs_of_plain(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
     order.sort_by_key(|&host| hosts[host].greeting.lives.last().map(|it| (!it.is_final, it.born_at)));
     let mut legs = VecDeque::<Leg>::new();
     for host in order {
-        let (lives, origin) = (&hosts[host].greeting.lives, hosts[host].witness.time_at(plan.origin));
+        let (lives, origin) = (&hosts[host].greeting.lives, plan.origin_at(&hosts[host].witness));
         let is_had = |legs: &VecDeque<Leg>, epoch| plan.is_over(epoch) || legs.iter().any(|it| it.epoch == epoch);
         let anchor = lives.iter().rposition(|it| plan.known(it.epoch).is_some() || is_had(&legs, it.epoch));
         // With none, the disk may have come back with lives that were read long ago, and have been forgotten.
@@ -90,7 +90,7 @@ pub(super) fn legs_of_feed(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
         let lives = hosts.iter().enumerate().flat_map(|(host, it)| it.greeting.lives.iter().map(move |it| (host, it)));
         lives.filter(move |it| it.1.epoch == run)
     };
-    let origin = |host: usize| hosts[host].witness.time_at(plan.origin);
+    let origin = |host: usize| plan.origin_at(&hosts[host].witness);
     // A member's disk may have a run that was set too high by mistake, and that none of them is in now.
     let last = hosts.iter().filter_map(|it| it.greeting.lives.last()).map(|it| it.epoch).max().unwrap_or(0);
     let runs =

@@ -21,13 +21,14 @@ use std::time::Duration;
 use lineside_proto::{Acquaintance, Cause, Epoch, Event, Instant, Loss, Seq, Source, member, topic};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::book::{Author, OVERLAP};
+use self::book::{Author, Birth, OVERLAP};
 pub use self::book::{BadBookmark, Bookmark, Clocks};
 use self::outbox::{Outbox, Stale};
 use self::parcel::Parcel;
 use self::tending::GRACE;
 use self::track::{Track, source_of};
 pub use self::visit::{Dialler, Plan, Step, Visit};
+use crate::format::Time;
 
 /// How often it must be [tended](Follower::tend).
 pub const TEND_EVERY: Duration = Duration::from_millis(25);
@@ -54,6 +55,7 @@ pub struct Peer {
     pub born_by: Instant,
     pub is_heard: bool,
     pub is_of_concern: bool,
+    pub feed_told_through: Option<(u64, u64)>,
 }
 
 /// What a follower asks of the process that it is in.
@@ -80,6 +82,7 @@ struct Context<'a> {
     has_settled: bool,
     has_heard_all: bool,
     origin: Instant,
+    origin_by_wall: Option<Time>,
     most_held_bytes: usize,
 }
 
@@ -93,6 +96,8 @@ pub struct Follower {
     /// The track whose turn it is.
     turn: usize,
     peers: Vec<Peer>,
+    /// Whether it has been given every live event that came before those were listed.
+    has_events_of_peers: bool,
     inbox: VecDeque<Parcel>,
     /// Live notices for epochs that were only heard of. Some history may turn out to have those.
     strays: VecDeque<Parcel>,
@@ -108,15 +113,27 @@ pub struct Follower {
     rewound_to: Instant,
     /// Of the epochs with no history that began before that: those that the bookmark had heard, or that have had a notice.
     accounted_for: FxHashSet<u64>,
+    has_found_clock_short: bool,
     forgot_at: Instant,
     most_held_bytes: usize,
 }
 
 impl From<Acquaintance<'_>> for Peer {
     fn from(it: Acquaintance<'_>) -> Self {
-        let Acquaintance { source, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern } = it;
+        let Acquaintance { source, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern, .. } = it;
         let (name, epoch) = (source.publisher.to_owned(), source.epoch.0);
-        Self { name, epoch, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern }
+        Self {
+            name,
+            epoch,
+            run,
+            keeps_history,
+            addresses,
+            hosts,
+            born_by,
+            is_heard,
+            is_of_concern,
+            feed_told_through: it.feed_told_through,
+        }
     }
 }
 
@@ -167,8 +184,10 @@ impl Follower {
             out,
             current,
             opened_at,
+            has_events_of_peers: false,
             has_asked_of_strays: false,
             has_settled: false,
+            has_found_clock_short: false,
             hearing_since: None,
             rewound_to: rewind_to,
             forgot_at,
@@ -192,10 +211,28 @@ impl Follower {
         source_of(&event).is_some_and(|it| self.track_of(it).is_none())
     }
 
+    /// Says that it has been given every live event that waited when it was last told its peers.
+    #[inline]
+    pub fn note_none_waits(&mut self) {
+        if !std::mem::replace(&mut self.has_events_of_peers, true) {
+            for track in self.tracks.iter_mut().filter(|it| it.author.is_feed) {
+                let members = self.peers.iter().filter(|it| it.is_of(&track.author));
+                track.live_through = members.filter_map(|it| it.feed_told_through).max();
+            }
+        }
+    }
+
     /// Takes the epochs that the live subscriber knows of now.
     pub fn set_peers(&mut self, peers: Vec<Peer>) {
+        // The wall clock has lost time, so the rewind falls short for every publisher.
+        if let Some(short) = peers.iter().find_map(|it| self.book.shortfall(it.epoch, it.born_by, self.rewound_to))
+            && !std::mem::replace(&mut self.has_found_clock_short, true)
+        {
+            self.accounted_for.clear();
+            self.out.push(Event::Blackout(short));
+        }
         // The rewind does not reach what one with no history published while an earlier run of this desk could not hear it.
-        let is_resumed = self.rewound_to > self.book.origin;
+        let is_resumed = self.rewound_to > self.book.origin || self.book.is_by_wall_clock;
         for peer in peers.iter().filter(|it| is_resumed && it.may_owe_live() && it.born_by < self.rewound_to) {
             if self.accounted_for.insert(peer.epoch) {
                 let source = Source { publisher: peer.author(), epoch: Epoch(peer.life()) };
@@ -207,7 +244,7 @@ impl Follower {
                 }
             }
         }
-        self.peers = peers;
+        (self.peers, self.has_events_of_peers) = (peers, false);
     }
 
     /// `lag` is the age of the oldest message that the live subscriber may still owe.
@@ -224,7 +261,9 @@ impl Follower {
         let level_at = self.hearing_since.filter(|_| self.is_hungry()).map(|_| now - lag);
         self.has_settled |= is_past_grace || level_at >= Some(self.opened_at);
         if let Some(at) = level_at.filter(|&at| is_level && self.has_heard_all() && at > self.book.live_until) {
-            self.book.live_until = at;
+            (self.book.live_until, self.book.is_by_wall_clock) = (at, false);
+            let heard = self.peers.iter().filter(|it| it.is_heard && it.is_of_concern);
+            self.book.births = heard.map(|it| Birth { epoch: it.epoch, by: it.born_by }).collect();
             self.book.heard = self.peers.iter().filter(|it| it.may_owe_live()).map(|it| it.epoch).collect();
         }
         // A feed's first visit may have met only some members, and the others' histories may have the strays.
@@ -348,12 +387,23 @@ impl Follower {
     #[inline]
     fn lend<'a>(&'a mut self, around: &'a mut dyn Surroundings) -> (&'a mut [Track], Context<'a>) {
         let has_heard_all = self.has_heard_all();
-        let Bookmark { patterns, origin, .. } = &self.book;
+        let Bookmark { patterns, origin, origin_by_wall, .. } = &self.book;
         let Self { opened_at, has_settled, most_held_bytes, .. } = *self;
-        let (out, peers, origin) = (&mut self.out, &self.peers[..], *origin);
+        let (out, peers, origin, origin_by_wall) = (&mut self.out, &self.peers[..], *origin, *origin_by_wall);
         (
             &mut self.tracks,
-            Context { out, around, peers, patterns, opened_at, has_settled, has_heard_all, origin, most_held_bytes },
+            Context {
+                out,
+                around,
+                peers,
+                patterns,
+                opened_at,
+                has_settled,
+                has_heard_all,
+                origin,
+                origin_by_wall,
+                most_held_bytes,
+            },
         )
     }
 
@@ -384,6 +434,7 @@ impl Follower {
                 // If it comes back, only what is new is owed. So it is for any other name that has yet to be met.
                 track.teller(epoch, &mut self.out).doubt_unnamed();
                 self.book.origin = self.book.origin.max(track.author.heard_at);
+                self.book.origin_by_wall = None;
             }
         }
         if self.tracks.len() < count {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lineside_proto::{Event, Instant, Loss};
 
-use super::book::{Life, OVERLAP};
+use super::book::{Author, Life, OVERLAP};
 use super::reading::Reading;
 use super::track::{Track, Visiting};
 use super::visit::{Failure, Found, Known, Plan};
@@ -14,8 +14,11 @@ use crate::wire::TopicSummary;
 /// Every publisher that is running has been heard by then.
 pub(super) const GRACE: Duration = Duration::from_secs(3);
 
-/// For so long, and so many tries, live events wait for a history that cannot be read. A hole waits as long for a member.
+/// For so long, and so many tries, live events wait for a history that cannot be read. A hole in a feed waits as long
+/// for a member that cannot be read, or that may exist and has never been heard.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A hole waits for a known member until that has been unheard for so long, which lets its host reboot.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(120);
 const LEAST_FAILURES: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -37,19 +40,17 @@ pub(super) struct Stuck {
     has_told: bool,
 }
 
-/// Live messages bear no position. So a publisher is asked now and then for its position and its topics' numbers, and the
+/// A plain publisher's live messages bear no position. So it is asked now and then for its position and its topics' numbers, and the
 /// floor moves there once the cursors have reached those.
 pub(super) struct Survey {
     due_at: Instant,
     errand: Option<(Box<dyn Errand>, u64, Vec<Peer>)>,
     answer: Option<(u64, u64, Vec<TopicSummary>)>,
-    /// An answer that lacks topics counts only once the live subscriber has had everything up to this time.
-    needs_level_at: Option<Instant>,
 }
 
 impl Survey {
     pub fn new(now: Instant) -> Self {
-        Self { due_at: now + SURVEY_EVERY, errand: None, answer: None, needs_level_at: None }
+        Self { due_at: now + SURVEY_EVERY, errand: None, answer: None }
     }
 }
 
@@ -75,13 +76,7 @@ impl Track {
         if is_heard {
             (self.author.heard_at, self.is_awaited) = (now, false);
         }
-        for member in own.iter().filter(|it| it.run.is_some() && it.keeps_history && it.is_of_concern) {
-            let members = &mut self.author.members;
-            if !members.contains(&member.name) {
-                members.drain(..members.len().saturating_sub(MAX_MEMBERS - 1));
-                members.push(member.name.clone());
-            }
-        }
+        self.tend_members(&own, now);
         // The live subscriber answers for one with no history, once it has heard it.
         for life in self.author.lives.iter_mut().filter(|it| !it.keeps_history) {
             life.is_joined |= own.iter().any(|it| it.life() == life.epoch && it.is_heard);
@@ -98,6 +93,7 @@ impl Track {
         if self.is_due && self.visit.is_none() {
             self.try_to_visit(&keepers, is_heard, context);
         } else if !self.is_busy() {
+            self.follow_live_position();
             self.tend_survey(&keepers, context);
         }
         if now - context.opened_at >= GRACE {
@@ -142,6 +138,7 @@ impl Track {
             stuck.heard = is_heard.then(|| stuck.heard.unwrap_or((now, 0)));
             let (heard_for, failures) = stuck.heard.map_or((Duration::ZERO, 0), |(at, failures)| (now - at, failures));
             let gives_up = match keepers {
+                _ if !self.author.absences.is_empty() => false,
                 [] => heard_for >= GRACE,
                 _ => heard_for >= PATIENCE && (failures >= LEAST_FAILURES || !is_reachable),
             };
@@ -209,7 +206,8 @@ impl Track {
             is_over: it.is_over,
             has_forgotten: it.has_forgotten,
         };
-        let is_missing = |name: &String| !context.peers.iter().any(|it| it.is_heard && it.name == *name);
+        let is_other = |it: &Peer| it.is_of(&self.author) && it.name != keepers[0].name;
+        let knows_a_second = self.author.members.len() > 1 || context.peers.iter().any(is_other);
         let mut peers = Vec::from_iter(keepers.iter().map(|&it| it.clone()));
         // Subscribers spread themselves over a feed's members.
         let turn = context.opened_at.as_nanos() as usize / 1000 % peers.len();
@@ -219,15 +217,47 @@ impl Track {
             peers,
             is_feed: self.author.is_feed,
             origin: context.origin,
+            origin_by_wall: context.origin_by_wall.filter(|_| self.author.latest_birth.is_none()),
             was_away: context.origin + Duration::from_secs(1) < context.opened_at,
             latest_birth: self.author.latest_birth,
             // One that has had only a notice, and no message, is still to be read from its start.
             known: self.author.lives.iter().filter(|it| it.floor.is_some() || it.is_announced).map(known).collect(),
             highest_epoch: self.author.lives.iter().map(|it| it.epoch).max().unwrap_or(0),
+            awaits_member: !self.author.absences.is_empty(),
             is_patient: self.lacks_member_since.is_none_or(|at| context.out.now - at < PATIENCE),
-            may_lack_peers: !context.has_heard_all || self.author.members.iter().any(is_missing),
+            may_lack_peers: !context.has_heard_all || !knows_a_second,
             survey: None,
         }
+    }
+
+    /// Keeps the list of a feed's members, and drops one that has been away for too long.
+    fn tend_members(&mut self, own: &[&Peer], now: Instant) {
+        // A desk that was itself paused or cut off has seen nobody's absence.
+        let passed = (now - std::mem::replace(&mut self.tended_at, now)).min(Duration::from_secs(1));
+        let passed = if own.iter().any(|it| it.is_heard) { passed } else { Duration::ZERO };
+        let Author { members, absences, .. } = &mut self.author;
+        for member in own.iter().filter(|it| it.run.is_some() && it.can_be_visited()) {
+            if !members.contains(&member.name) {
+                members.drain(..members.len().saturating_sub(MAX_MEMBERS - 1));
+                members.push(member.name.clone());
+            }
+        }
+        let before = std::mem::take(absences);
+        members.retain(|name| {
+            let is_heard = own.iter().any(|it| it.is_heard && it.name == *name);
+            let absence = (!is_heard).then(|| before.get(name).map_or(passed, |it| it.saturating_add(passed)));
+            absences.extend(absence.filter(|&it| it < LONGEST_ABSENCE).map(|it| (name.clone(), it)));
+            absence < Some(LONGEST_ABSENCE)
+        });
+        self.lacks_member_since.take_if(|_| !absences.is_empty());
+    }
+
+    /// A feed's live messages bear their positions, so its floor follows the live subscriber. Nothing may be held back.
+    fn follow_live_position(&mut self) {
+        let Some((run, number)) = self.live_through.take() else { return };
+        let follows_on = |it: &&mut Life| it.epoch == run && it.is_joined && !it.has_skipped && it.floor.is_some();
+        let Some(life) = self.author.lives.iter_mut().find(follows_on) else { return };
+        life.floor = life.floor.max(Some(number));
     }
 
     fn tend_survey(&mut self, keepers: &[&Peer], context: &mut Context<'_>) {
@@ -235,17 +265,12 @@ impl Track {
         if let Some((errand, epoch, peers)) = &mut self.survey.errand {
             let (epoch, Some(step)) = (*epoch, errand.poll()) else { return };
             let has_skipped = self.author.lives.iter().any(|it| it.epoch == epoch && it.has_skipped);
-            let is_partial = matches!(step.0, Found::PartialSurvey(..));
             match step.0 {
-                Found::Survey(Some((position, mut topics, witness)))
-                | Found::PartialSurvey(position, mut topics, witness)
-                    if !has_skipped =>
-                {
-                    self.survey.needs_level_at = is_partial.then_some(now + PATIENCE);
+                Found::Survey(Some((position, mut topics, witness))) if !has_skipped => {
                     topics.retain(|it| context.around.permits(&peers[witness.peer], &it.topic.name));
                     (self.survey.answer, self.survey.due_at) = (Some((epoch, position, topics)), now + SURVEY_LASTS);
                 }
-                Found::Survey(_) | Found::PartialSurvey(..) => self.is_due = true,
+                Found::Survey(_) => self.is_due = true,
                 _ => {}
             }
             self.survey.errand = None;
@@ -253,18 +278,15 @@ impl Track {
         if let Some((epoch, position, topics)) = &mut self.survey.answer
             && let Some(life) = self.author.lives.iter_mut().find(|it| it.epoch == *epoch)
         {
-            let is_feed = self.author.is_feed;
             let is_reached = |life: &Life, it: &TopicSummary| {
-                let seq = if is_feed { it.position } else { it.topic.last_seq };
                 life.cursors
                     .get(&it.topic.name)
-                    .is_some_and(|cursor| !cursor.is_before(is_feed, it.topic.id, seq, it.is_retired))
+                    .is_some_and(|cursor| !cursor.is_before(false, it.topic.id, it.topic.last_seq, it.is_retired))
             };
-            if self.survey.needs_level_at.is_none() && topics.iter().all(|it| is_reached(life, it)) {
+            if topics.iter().all(|it| is_reached(life, it)) {
                 life.floor = life.floor.max(Some(*position));
                 for it in topics.iter().filter(|it| it.is_retired) {
-                    let is_the_same = |id, seq| if is_feed { seq == it.position } else { id == it.topic.id };
-                    let cursor = life.cursors.get_mut(&it.topic.name).filter(|it| is_the_same(it.id, it.seq));
+                    let cursor = life.cursors.get_mut(&it.topic.name).filter(|cursor| cursor.id == it.topic.id);
                     cursor.and_then(|it| it.retired.as_mut()).into_iter().for_each(|it| it.is_below_floor = true);
                 }
                 self.survey = Survey::new(now);
@@ -274,6 +296,8 @@ impl Track {
             |life: &&Life| life.is_joined && !life.is_over && keepers.iter().any(|it| it.life() == life.epoch);
         if now >= self.survey.due_at
             && let Some(life) = self.author.lives.iter().rfind(is_served)
+            // A feed is asked only whether its history can be read again.
+            && (life.has_skipped || !self.author.is_feed)
         {
             let keepers = Vec::from_iter(keepers.iter().copied().filter(|it| it.life() == life.epoch));
             let plan = Plan { survey: Some((life.epoch, life.floor.unwrap_or(0))), ..self.plan(&keepers, context) };
@@ -330,10 +354,6 @@ impl Track {
     /// what it has from `rewound_to` on.
     pub fn forget(&mut self, peers: &[Peer], level_at: Instant, rewound_to: Instant) {
         let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
-        let is_surveyed = |it: &Life| self.survey.answer.as_ref().is_some_and(|answer| answer.0 == it.epoch);
-        if self.author.lives.iter().any(|it| is_surveyed(it) && is_running(it)) {
-            self.survey.needs_level_at.take_if(|at| *at <= level_at);
-        }
         for life in &mut self.author.lives {
             let live_until = if is_running(life) { level_at } else { rewound_to };
             let (is_full, keeps_history) = (life.cursors.len() > MAX_CURSORS, life.keeps_history);
@@ -343,15 +363,16 @@ impl Track {
                 continue;
             }
             let (mut has_forgotten, newest) = (false, if is_full { Instant::NEVER } else { live_until - OVERLAP });
-            let mut highest = life.forgotten_through;
+            let (mut highest, feeds_floor) = (life.forgotten_through, life.floor.filter(|_| self.author.is_feed));
             life.cursors.retain(|_, cursor| {
                 let Some(retired) = cursor.retired.filter(|it| it.at < newest) else { return true };
-                let is_needed = keeps_history && !retired.is_below_floor;
+                let is_below_floor = retired.is_below_floor || Some(cursor.seq) <= feeds_floor;
+                let is_needed = keeps_history && !is_below_floor;
                 // A member that keeps a history may yet join a feed that has none.
                 if !is_needed || is_full {
                     highest = highest.max(cursor.seq);
                 }
-                has_forgotten |= !retired.is_below_floor && (is_full || !is_needed);
+                has_forgotten |= !is_below_floor && (is_full || !is_needed);
                 is_needed && !is_full
             });
             life.has_forgotten |= has_forgotten;

@@ -33,9 +33,12 @@ pub(super) struct Track {
     /// Since when live events have been held back.
     pub held_up_since: Option<Instant>,
     pub stuck: Option<Stuck>,
-    /// Since when a hole has waited for a member.
+    /// Since when a hole has waited for a member that cannot be read, or is unknown.
     pub lacks_member_since: Option<Instant>,
     pub survey: Survey,
+    /// In a feed: the run and the number up to which the live subscriber has given it all events.
+    pub live_through: Option<(u64, u64)>,
+    pub tended_at: Instant,
     /// The lives that were in its histories at the last visit. Those that the book lacks are owed nothing.
     pub seen: FxHashSet<u64>,
     /// It is in the bookmark, and has not been heard since.
@@ -74,6 +77,8 @@ impl Track {
             stuck: None,
             lacks_member_since: None,
             survey: Survey::new(now),
+            live_through: None,
+            tended_at: now,
             seen: FxHashSet::default(),
             is_awaited,
             doubts_told: Vec::new(),
@@ -141,8 +146,10 @@ impl Track {
         let is_heard = |life: &Life| {
             context.peers.iter().any(|it| it.is_heard && it.life() == life.epoch && it.is_of(&self.author))
         };
+        // Two plain publishers may share a name, but a feed's runs take turns.
+        let is_overtaken = |life: &Life| !is_heard(life) || (self.author.is_feed && self.is_busy());
         let is_owed =
-            |it: &&Life| !it.is_over && !it.is_in_doubt && (it.keeps_history || !it.is_joined) && !is_heard(it);
+            |it: &&Life| !it.is_over && !it.is_in_doubt && (it.keeps_history || !it.is_joined) && is_overtaken(it);
         let owed = Vec::from_iter(self.author.lives.iter().filter(is_owed).map(|it| it.epoch));
         owed.iter().for_each(|&epoch| self.doubt(epoch, context.out));
         !owed.is_empty()
@@ -294,7 +301,7 @@ impl Track {
             // If it seemed to have no history, its live events have not waited.
             _ if reader.teller.life.is_over => true,
             Found::Block(block, witness) => {
-                self.stuck = None;
+                (self.stuck, self.lacks_member_since) = (None, None);
                 reader.block(block, *witness)
             }
             &mut Found::Life { floor, .. } => {
@@ -322,7 +329,7 @@ impl Track {
                     }
                 }
             }
-            Found::Met { .. } | Found::Survey(_) | Found::PartialSurvey(..) | Found::Done | Found::Failed(_) => true,
+            Found::Met { .. } | Found::Survey(_) | Found::Done | Found::Failed(_) => true,
         };
         if is_dealt_with {
             visit.step = None;

@@ -29,15 +29,19 @@ pub struct Plan {
     pub(super) peers: Vec<Peer>,
     pub(super) is_feed: bool,
     pub(super) origin: Instant,
+    /// After a reboot, and only for a name whose history has never been read.
+    pub(super) origin_by_wall: Option<Time>,
     /// Whether that was before the live subscriber opened.
     pub(super) was_away: bool,
     pub(super) latest_birth: Option<Time>,
     pub(super) known: Vec<Known>,
     /// Of all the lives in the book, read or not.
     pub(super) highest_epoch: u64,
-    /// Whether a hole in a feed waits for a member that cannot be reached.
+    /// Whether a member that is known is unheard. A hole in the feed waits for it.
+    pub(super) awaits_member: bool,
+    /// Whether a hole also waits for a member that cannot be read, or is unknown.
     pub(super) is_patient: bool,
-    /// Whether a member is missing, or may have yet to be heard.
+    /// Whether a member may have yet to be heard.
     pub(super) may_lack_peers: bool,
     /// If present, it only asks what has moved in this epoch since this position.
     pub(super) survey: Option<(u64, u64)>,
@@ -83,8 +87,6 @@ pub(super) enum Found {
     Head(Vec<TopicSummary>, Witness),
     /// The answer to a survey: the present position, and the topics that have moved. It may be that nobody knows those.
     Survey(Option<(u64, Vec<TopicSummary>, Witness)>),
-    /// The same from a feed's member that has restarted, and knows only the topics that have moved since then.
-    PartialSurvey(u64, Vec<TopicSummary>, Witness),
     /// The last step of a visit that succeeds.
     Done,
     /// The last step of one that does not.
@@ -104,6 +106,13 @@ pub(super) struct Witness {
     answered_at: Instant,
 }
 
+impl Plan {
+    /// The origin by a publisher's clock. If there are two ways to tell, the earlier leaves nothing out.
+    pub(super) fn origin_at(&self, witness: &Witness) -> Time {
+        witness.time_at(self.origin).min(self.origin_by_wall.unwrap_or(Time::MAX))
+    }
+}
+
 impl Step {
     /// For a visit that has ended without its last step.
     pub fn failure() -> Self {
@@ -119,7 +128,7 @@ impl Witness {
     }
 
     /// What its clock showed at a time of ours. It errs early, unless the clocks have drifted apart by over a second.
-    pub fn time_at(&self, at: Instant) -> Time {
+    fn time_at(&self, at: Instant) -> Time {
         let ago = self.answered_at - at;
         self.time.saturating_sub((ago + (ago / 2000).min(Duration::from_secs(1))).as_nanos() as u64)
     }
@@ -188,7 +197,7 @@ impl Visit {
             return None;
         }
         let found = self.find(dialler).unwrap_or_else(Found::Failed);
-        self.is_over = matches!(found, Found::Survey(_) | Found::PartialSurvey(..) | Found::Done | Found::Failed(_));
+        self.is_over = matches!(found, Found::Survey(_) | Found::Done | Found::Failed(_));
         Some(Step(found))
     }
 
@@ -199,7 +208,12 @@ impl Visit {
         if self.legs.is_none() {
             self.greet_all(dialler)?;
             let legs = if self.plan.is_feed { legs_of_feed } else { legs_of_plain };
-            self.legs = Some(legs(&self.plan, &self.hosts));
+            let legs = self.legs.insert(legs(&self.plan, &self.hosts));
+            // No earlier run is read once a later one has been.
+            let unfinished = self.plan.known.iter().max_by_key(|it| it.epoch).filter(|it| !it.is_over);
+            if self.plan.awaits_member && legs.front().zip(unfinished).is_some_and(|(leg, run)| leg.epoch > run.epoch) {
+                return Err(Failure::LacksMember);
+            }
             let greetings = self.hosts.iter().map(|it| &it.greeting);
             let epochs = greetings.clone().flat_map(|it| it.lives.iter().map(|it| &it.epoch).chain(&it.processes));
             let is_latest = |life: &LifeSummary| match self.plan.is_feed {
@@ -215,6 +229,9 @@ impl Visit {
         let Some(leg) = self.legs.as_mut().and_then(VecDeque::pop_front) else {
             return Ok(Found::Done);
         };
+        if self.plan.awaits_member && leg.follows_unknown {
+            return Err(Failure::LacksMember);
+        }
         let floor = match leg.start {
             Start::After(floor) | Start::SkippingFrom(floor) => floor,
             Start::AtOrigin => self.locate(&leg)?,
@@ -263,10 +280,7 @@ impl Visit {
                 Some(position) if greeting.topics_after <= after => {
                     return Ok(Found::Survey(Some((position, greeting.topics, witness))));
                 }
-                Some(position) if self.plan.is_feed => {
-                    outcome = Ok(Found::PartialSurvey(position, greeting.topics, witness))
-                }
-                _ => outcome = outcome.or(Ok(Found::Survey(None))),
+                _ => outcome = Ok(Found::Survey(None)),
             }
         }
         outcome
@@ -276,7 +290,7 @@ impl Visit {
     fn locate(&mut self, leg: &Leg) -> Result<u64, Failure> {
         leg.hosts.iter().try_fold(0, |best, &(host, _)| {
             let Host { connection, witness, .. } = &mut self.hosts[host];
-            connection.ask(&Request::Locate { epoch: leg.epoch, time: witness.time_at(self.plan.origin) })?;
+            connection.ask(&Request::Locate { epoch: leg.epoch, time: self.plan.origin_at(witness) })?;
             let Reply::Position(position) = connection.reply()? else { return Err(Failure::Broken) };
             Ok(position.max(best))
         })
@@ -330,7 +344,8 @@ impl Visit {
     }
 
     fn check_nobody_is_missed(&self) -> Result<(), Failure> {
-        if self.has_missed_a_peer && self.plan.is_patient { Err(Failure::LacksMember) } else { Ok(()) }
+        let is_missed = self.plan.awaits_member || (self.has_missed_a_peer && self.plan.is_patient);
+        if is_missed { Err(Failure::LacksMember) } else { Ok(()) }
     }
 }
 

@@ -293,6 +293,12 @@ impl Merge {
         self.subscriptions.iter().any(|it| it.id == id && it.unnamed().is_some_and(|unnamed| unnamed.is_empty))
     }
 
+    /// The lowest of all cursors, once every subscription has started. All that is owed up to there has been told.
+    pub fn lowest_position(&self) -> Option<Position> {
+        let wanted = self.topics.iter().filter(|it| it.is_wanted).map(|it| Some(it.cursor.at));
+        self.subscriptions().map(|it| it.1).chain(wanted).min()?
+    }
+
     /// What the records that wait for their turn count for against [`Config::max_held_bytes`].
     pub fn held_bytes(&self) -> usize {
         self.delivery.held_bytes

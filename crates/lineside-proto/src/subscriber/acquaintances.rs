@@ -2,6 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use lineside_merge::Position;
+
 use super::parts::Subscriber;
 use super::state_source::StateSource;
 use crate::Source;
@@ -25,6 +27,8 @@ pub struct Acquaintance<'a> {
     pub is_heard: bool,
     /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
     pub is_of_concern: bool,
+    /// For a member: the run and the number up to which all that is wanted of its feed is among the events so far.
+    pub feed_told_through: Option<(u64, u64)>,
 }
 
 impl Subscriber {
@@ -36,7 +40,8 @@ impl Subscriber {
 
     /// Every epoch in its table, living or not.
     pub fn acquaintances(&self, now: crate::Instant) -> impl Iterator<Item = Acquaintance<'_>> {
-        self.feeds.iter().flatten().map(move |it| Acquaintance {
+        let epochs = self.feeds.iter().enumerate().filter_map(|(slot, it)| Some((slot, it.as_ref()?)));
+        epochs.map(move |(slot, it)| Acquaintance {
             source: it.source(),
             run: it.discovery.run,
             keeps_history: it.discovery.keeps_history,
@@ -45,6 +50,11 @@ impl Subscriber {
             born_by: it.contact.born_by(),
             is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
             is_of_concern: !it.is_of_no_concern(),
+            feed_told_through: (self.desk.merger.member(slot))
+                .and_then(|_| self.desk.merger.feed_named(crate::member::feed_of(it.source().publisher)?))
+                .and_then(|feed| feed.merge.lowest_position())
+                .filter(|it| it.number < Position::END)
+                .map(|it| (it.run, it.number)),
         })
     }
 }

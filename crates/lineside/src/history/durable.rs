@@ -217,11 +217,14 @@ impl DurableSubscriber {
 
     /// Says how many live events it has taken.
     fn pull(&mut self, timeout: Duration) -> Result<usize> {
-        let batch = self.around.live.poll_at_most(PULL_AT_MOST, timeout)?;
+        let mut batch = self.around.live.poll_at_most(PULL_AT_MOST, timeout)?;
         let (now, mut count, mut needs_peers) = (clock::now(), 0, false);
-        for event in batch {
+        for event in &mut batch {
             needs_peers |= self.follower.take_live(now, event);
             count += 1;
+        }
+        if count < PULL_AT_MOST && batch.is_used_up() {
+            self.follower.note_none_waits();
         }
         if needs_peers {
             self.list_peers();

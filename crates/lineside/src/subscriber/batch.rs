@@ -139,6 +139,11 @@ impl<'a> Batch<'a> {
         self.left() == 0
     }
 
+    /// Whether all that was lent has been taken. It can be empty without that, if it has ended early.
+    pub(crate) fn is_used_up(&self) -> bool {
+        self.lent.left() == 0
+    }
+
     /// For bindings: how many events are left, unless a notice is put in or withdrawn.
     #[doc(hidden)]
     #[inline]
