@@ -32,6 +32,10 @@ fn main() {
     cores[..cores.len().div_ceil(2)].iter().for_each(|&it| ours.set(it).unwrap());
     sched_setaffinity(Pid::from_raw(0), &ours).unwrap();
     let theirs = Vec::from_iter(cores[cores.len() / 2..].iter().map(usize::to_string));
+    if std::env::var("CROWD").is_ok_and(|it| it == "apart") {
+        // SAFETY: there is no other thread yet.
+        unsafe { std::env::set_var("READER_CORES", theirs.join(",")) };
+    }
     let (network, folder) = (Network::with_hosts(3).unwrap(), tempfile::tempdir().unwrap());
     network.turn_offloads_on().unwrap();
     let config = Config { history_dir: Some(folder.path().into()), history_bytes: 8 << 30, ..settings() };
@@ -61,17 +65,29 @@ fn main() {
         print!("one desk: {}", std::io::read_to_string(lone.stdout.take().unwrap()).unwrap());
         phase.store(1, Relaxed);
         std::thread::sleep(time);
+        let before = waits();
         phase.store(2, Relaxed);
         let (count, resumed_at) = (sent.load(Relaxed) / TOPICS as u64 * 10, Instant::now());
         crowd.iter_mut().for_each(|it| tell(it, count));
         let whole = crowd.iter_mut().filter_map(|it| it.wait().ok()).filter(|it| it.success()).count();
         println!("{whole} of {desks} desks had {count} messages each, with no loss, in {:.1?}", resumed_at.elapsed());
+        let after = waits();
+        println!("run-queue ms/switches: {:?}", Vec::from_iter(after.iter().map(|(k, v)| { let b = before.get(k).copied().unwrap_or_default(); format!("{} {}/{}", k.1, (v.0 - b.0) / 1_000_000, v.1 - b.1) })));
         is_over.store(true, Relaxed);
         for (name, delays) in ["alone", "while they resumed"].iter().zip(&healthy.join().unwrap()[1..]) {
             let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|it| delays.value_at_quantile(it));
             println!("healthy desk {name}: p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {} us", delays.max());
         }
     });
+}
+
+fn waits() -> std::collections::BTreeMap<(String, String), (u64, u64)> {
+    let read = |it: std::fs::DirEntry| {
+        let (name, stat) = (std::fs::read_to_string(it.path().join("comm")).ok()?, std::fs::read_to_string(it.path().join("schedstat")).ok()?);
+        let numbers = Vec::from_iter(stat.split_whitespace().map(|it| it.parse::<u64>().unwrap()));
+        (!name.contains("reader") && numbers[2] > 2000).then(|| ((it.file_name().to_string_lossy().into_owned(), name.trim().replace("lineside-", "")), (numbers[1], numbers[2])))
+    };
+    std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(read).collect()
 }
 
 fn settings() -> Config {
@@ -107,20 +123,36 @@ fn measure(began_at: Instant, phase: &AtomicU64, is_over: &AtomicBool) -> [Histo
     let (mut subscriber, mut delays) =
         (Subscriber::open(&settings()).unwrap(), [(); 3].map(|()| Histogram::new(3).unwrap()));
     subscriber.subscribe("live.>").unwrap();
+    let (mut worst, mut since) = (Vec::<u64>::new(), None);
     while !is_over.load(Relaxed) {
         for event in subscriber.poll(Duration::from_millis(100)).unwrap() {
             assert!(!matches!(event, Event::Loss(_)), "{event:?}");
             if let Event::Message(message) = event {
                 let sent_at = u64::from_le_bytes(*message.payload.first_chunk().unwrap());
+                if phase.load(Relaxed) == 2 {
+                    let slot = since.get_or_insert_with(Instant::now).elapsed().as_millis() as usize / 250;
+                    worst.resize(worst.len().max(slot + 1), 0);
+                    worst[slot] = worst[slot].max((began_at.elapsed().as_micros() as u64 - sent_at) / 1000);
+                }
                 delays[phase.load(Relaxed) as usize].record(began_at.elapsed().as_micros() as u64 - sent_at).unwrap();
             }
         }
     }
+    println!("worst ms each 250 ms: {}", Vec::from_iter(worst.iter().map(u64::to_string)).join(" "));
     delays
 }
 
 /// Reads so many messages from the beginning, and checks their numbers.
 fn resume(pattern: &str, count: u64) {
+    let mode = std::env::var("CROWD").unwrap_or_default();
+    if mode == "idle" && pattern != "t.>" {
+        let (mut it, began) = (Subscriber::open(&settings()).unwrap(), Instant::now());
+        it.subscribe(pattern).unwrap();
+        while began.elapsed() < Duration::from_secs(3) {
+            it.poll(Duration::from_millis(100)).unwrap().for_each(drop);
+        }
+        return;
+    }
     let start = Start::At(SystemTime::now() - Duration::from_secs(3600));
     let (mut subscriber, began_at) = (DurableSubscriber::open(&settings(), &[pattern], start).unwrap(), Instant::now());
     let (mut last, mut had) = ([0; TOPICS], 0);

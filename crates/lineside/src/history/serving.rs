@@ -167,6 +167,11 @@ impl Shared {
         let converse = move || {
             let _connection = Counted(&shared.connections);
             sys::yield_to_other_threads();
+            if let Ok(cores) = std::env::var("READER_CORES") {
+                let mut set = nix::sched::CpuSet::new();
+                cores.split(',').for_each(|it| set.set(it.parse().unwrap()).unwrap());
+                nix::sched::sched_setaffinity(nix::unistd::Pid::from_raw(0), &set).unwrap();
+            }
             let channel = shared.shake_hands(stream);
             shared.note_proof(from.ip());
             _ = channel.and_then(|channel| shared.converse(channel));
