@@ -480,7 +480,7 @@ impl Lans {
     pub fn review(&mut self, now: Instant) -> bool {
         let is_due = now >= self.review_at;
         if is_due {
-            self.review_at = now + REVIEW_EVERY;
+            self.review_at = now + REVIEW_EVERY.mul_f64(crate::tuning::trial!("T_LAN_REVIEW", 1.0));
             self.review_peers();
         }
         is_due && self.are_two()

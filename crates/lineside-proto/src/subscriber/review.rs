@@ -131,6 +131,9 @@ impl Subscriber {
             }
             signs.queue = signs.queue.max(own_queue.if_lasting());
         }
+        if signs.is_fetching && self.desk.hold.bytes() > self.desk.hold.limit_bytes() / 2 && signs.queue <= STANDING_QUEUE {
+            signs.floor = signs.floor.max(crate::tuning::trial!("T_FULL_HOLD", 0.0));
+        }
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);
         if is_whole {

@@ -89,7 +89,7 @@ impl RemoteEpoch {
 
     /// What it sends while a loss is mended.
     pub fn mending_bytes(&self) -> f64 {
-        let time = if self.is_stale() { Duration::ZERO } else { self.contact.round_trip() * ROUND_TRIPS_IN_HOLD };
+        let time = if self.is_stale() { Duration::ZERO } else { self.contact.round_trip() * crate::tuning::trial!("T_TRIPS", ROUND_TRIPS_IN_HOLD as f64) as u32 };
         self.recovery.catch_up.wanted_rate * time.as_secs_f64()
     }
 

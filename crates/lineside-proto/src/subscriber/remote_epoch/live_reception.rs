@@ -171,7 +171,10 @@ impl LiveReception {
             step: self.step,
             is_mild: self.is_mild,
             is_making_up: self.is_making_up,
-            is_congested: self.calm.is_congested(now),
+            is_congested: self.calm.is_congested(now)
+                && (self.step.is_longest()
+                    || recovery.catch_up.returned_at < Duration::from_millis(1000)
+                    || recovery.catch_up.latest >= recovery.catch_up.returned_at + Duration::from_secs_f64(crate::tuning::trial!("T_AFTER_OUTAGE", 0.0))),
             is_starved: is_starved || is_policed,
             loss: controller.loss.recent(),
             has_backlog: recovery.catch_up.has_large_debt

@@ -68,7 +68,7 @@ impl ReorderBuffer {
     /// Keeps a record that is not here yet, in place of farther ones if need be. Returns how many records were dropped.
     pub fn put(&mut self, record: &Record<'_>, hold: &mut Hold) -> u64 {
         let mut dropped = 0;
-        while self.bytes >= hold.free_bytes_for(record).saturating_mul(GREED) {
+        while self.bytes >= hold.free_bytes_for(record).saturating_mul(crate::tuning::trial!("T_GREED", GREED as f64) as usize) {
             let Some(farthest) = self.runs.pop_back_if(|last| last.span.start > record.position) else {
                 return dropped + 1;
             };
