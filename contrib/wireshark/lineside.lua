@@ -44,7 +44,7 @@ local layouts = {
             [30] = "request_delay time", [31] = "report_delay time", [32] = "complaint_delay time",
             [40] = "digest Digest", [41] = "skips_beats flag", [42] = "forwarded *Forwarded",
             [44] = "opening Opening", [45] = "quotes Quotes",
-            [50] = "is_stalling flag",
+            [50] = "is_stalling flag", [55] = "skips_two_beats flag",
         },
     },
     Forwarded = { "other_epoch tag", "other_address address", "other_port number", "other_uptime time", "other_topics number", "other_digest bytes" },

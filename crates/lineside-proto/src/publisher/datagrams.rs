@@ -244,7 +244,7 @@ impl Publisher {
         }
         self.witness.hear(now, from, epoch, beat);
         if self.witness.has_answered(epoch) {
-            self.forwarder.hear(now, (from, epoch), beat, beat.ttl >= self.settings.ttl.into());
+            self.forwarder.hear(now - waited, (from, epoch), beat);
         }
         if beat.name != self.name {
             self.newcomers.hear(now, epoch, beat.uptime);

@@ -74,8 +74,16 @@ impl Publisher {
 
     /// Whether desks can do without the beat that is due. One that is sent copies may get none from other publishers.
     fn is_beat_spare(&self, now: Instant) -> bool {
-        self.skips_beats()
-            && self.may_skip_list(now)
+        let timer = &self.heartbeat_timer;
+        let is_needless = match timer.may_skip_two {
+            true => {
+                timer.may_put_off_list(now, self.window.stream_count(), self.map.group_range.publishers())
+                    && self.forwarder.is_last_beat_carried(timer.skipped)
+            }
+            false => self.may_skip_list(now),
+        };
+        is_needless
+            && self.skips_beats()
             && self.forwarder.is_carried(now)
             && self.roster.takers(Group::CONTROL).is_empty()
     }
@@ -310,6 +318,7 @@ impl Publisher {
             last_end: None,
             digest: None,
             skips_beats: self.skips_beats(),
+            skips_two_beats: self.spares_desks(),
             forwarded: List::default(),
             opening: None,
             quotes: List::default(),
@@ -345,9 +354,16 @@ impl Publisher {
     fn write_heartbeat(&mut self, now: Instant, buffer: &mut [u8]) -> usize {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         self.opening.quote_next(now);
-        let forwarded = &mut [0; forwarder::MOST_BYTES];
-        let has_room = buffer.len() >= forwarder::MOST_BYTES * 3 / 2;
-        let forwarded = List::new(if has_room { self.forwarder.take(forwarded) } else { &[] });
+        // The later pages of a list are not forwarded.
+        self.heartbeat_timer.may_skip_two = self.spares_desks() && self.heartbeat_timer.is_between_beats();
+        let for_others = match buffer.len() >= forwarder::MOST_BYTES * 3 / 2 {
+            true if self.may_skip_list(now) => forwarder::MOST_BYTES,
+            // They must not push a short list onto a second page.
+            true => forwarder::MOST_BYTES / 2,
+            false => 0,
+        };
+        let forwarded = &mut [0; forwarder::MOST_BYTES][..for_others];
+        let forwarded = List::new(self.forwarder.take(now, now - self.born_at, forwarded));
         let heartbeat = Heartbeat { forwarded: forwarded.clone(), ..self.multicast_heartbeat(now, named, neighbour) };
         let room = buffer.len().saturating_sub(heartbeat.encoded_len() + Digest::HEADER_BYTES);
         let len = if room >= Move::MAX_BYTES && self.may_skip_list(now) {
@@ -390,7 +406,7 @@ impl Publisher {
 
     /// With no key a desk needs the date only to order a closed life after one that it has followed, so most heartbeats spare it.
     fn is_dated(&self, now: Instant) -> bool {
-        let interval = HEARTBEAT_INTERVAL * if self.skips_beats() { 2 } else { 1 };
+        let interval = HEARTBEAT_INTERVAL * (1 + u32::from(self.skips_beats()) + u32::from(self.spares_desks()));
         let begins_a_second = (now - self.born_at).subsec_nanos() < interval.subsec_nanos();
         self.life != Life::Open || begins_a_second
     }

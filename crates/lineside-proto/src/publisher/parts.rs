@@ -147,7 +147,7 @@ impl Publisher {
             tree_pace: quiet_start.is_some().then(|| TreePace::new(now, epoch)),
             quiet_start,
             digest: Digest::default(),
-            forwarder: Forwarder::new(epoch),
+            forwarder: Forwarder::new(epoch, settings.ttl),
             audience: Audience::new(rng.random()),
             receipts: Receipts::default(),
             status: StatusCache::new(),

@@ -115,6 +115,8 @@ layout! {
         45 => pub quotes: List<'a, Quote>,
         /// It has lately had to wait for a core, so its packets may leave well after the time that they state.
         50 => pub is_stalling: bool,
+        /// Present with `skips_beats`, while most of its subscribers are short of CPU: it may leave out the next two beats.
+        55 => pub skips_two_beats: bool,
     }
 }
 
@@ -147,7 +149,7 @@ impl Heartbeat<'_> {
 
     /// How much longer than usual the wait for the next heartbeat may be.
     pub fn extra_interval(&self) -> Duration {
-        if self.skips_beats { HEARTBEAT_INTERVAL } else { Duration::ZERO }
+        HEARTBEAT_INTERVAL * (u32::from(self.skips_beats) + u32::from(self.skips_two_beats))
     }
 
     /// If it is from a member of a feed: the run, and what the member has read of it.

@@ -18,6 +18,14 @@ fn crowded_bus() -> (Bus, Vec<Node>, Node) {
     (bus, feeds, desk)
 }
 
+/// The same, with a desk that is short of CPU, for which publishers leave out two beats of three.
+fn bus_with_a_napping_desk() -> (Bus, Vec<Node>, Node) {
+    let (mut bus, feeds, desk) = crowded_bus();
+    bus.subscriber(desk).0.note_naps(true);
+    bus.run(ms(10_000));
+    (bus, feeds, desk)
+}
+
 fn start(bus: &mut Bus, number: usize) -> Node {
     let feed = bus.start_publisher(&format!("feed{number}"));
     (0..25).map(|n| format!("t.{number}.{n}")).for_each(|topic| bus.declare(feed, &topic, &[&topic]));
@@ -211,4 +219,80 @@ fn a_publisher_that_crashes_and_restarts_is_followed_within_300_ms() {
     bus.publish(successor, "t.0.0", 1);
     bus.run(ms(300));
     bus.assert_got_all(desk, successor, "t.0.0");
+}
+
+#[test]
+fn desks_that_are_short_of_cpu_get_a_third_of_the_beats_until_they_have_enough_again() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    let beats = beats_of(&mut bus, &feeds, desk);
+    assert!(beats.iter().all(|it| (13..=16).contains(it)), "{beats:?}");
+    bus.subscriber(desk).0.note_naps(false);
+    bus.run(ms(10_000));
+    let beats = beats_of(&mut bus, &feeds, desk);
+    assert!(beats.iter().all(|it| (20..=26).contains(it)), "{beats:?}");
+}
+
+#[test]
+fn a_minute_at_two_percent_loss_brings_no_alarm_at_a_third_of_the_beats() {
+    let (mut bus, _, desk) = bus_with_a_napping_desk();
+    let (signs, story) = (bus.screen(desk).signs.len(), bus.story(desk));
+    bus.net.lose_at_random(0.02);
+    bus.run(ms(60_000));
+    assert_eq!((&bus.screen(desk).signs[signs..], bus.story(desk)), (&[][..], story));
+}
+
+#[test]
+fn two_lost_heartbeats_in_a_row_raise_no_alarm_at_a_third_of_the_beats() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    let (signs, story) = (bus.screen(desk).signs.len(), bus.story(desk));
+    for &feed in &feeds {
+        lose_skipping_beats(&mut bus, (feed, desk), 2);
+        bus.run(ms(930));
+    }
+    assert_eq!((&bus.screen(desk).signs[signs..], bus.story(desk)), (&[][..], story));
+}
+
+#[test]
+fn lost_lists_raise_no_alarm_at_a_third_of_the_beats() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    let (signs, feed) = (bus.screen(desk).signs.len(), feeds[0]);
+    let is_list = |body: Body<'_>| matches!(body, Body::Heartbeat(beat) if beat.digest.is_none());
+    bus.net.lose(move |it| (it.from, it.to) == (feed, desk) && is_list(it.body()));
+    bus.run(ms(5000));
+    assert_eq!(&bus.screen(desk).signs[signs..], &[][..]);
+}
+
+#[test]
+fn a_publisher_that_stops_is_behind_within_250_ms_and_silent_in_time_at_a_third_of_the_beats() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    for (number, &feed) in feeds.iter().enumerate().take(8) {
+        bus.pause(feed);
+        bus.run(ms(250));
+        assert!(bus.screen(desk).is_behind(&format!("t.{number}.0")));
+        bus.run(ms(200));
+        assert_eq!(bus.story_of(desk, feed), [NewEpoch(feed), Silent(feed)]);
+        bus.resume(feed);
+        bus.run(ms(1537));
+        assert!(!bus.screen(desk).is_behind(&format!("t.{number}.0")));
+    }
+}
+
+#[test]
+fn a_publisher_that_is_no_longer_forwarded_raises_no_alarm_at_a_third_of_the_beats() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    let (signs, feed) = (bus.screen(desk).signs.len(), feeds[0]);
+    bus.net.lose(move |it| it.from == feed && it.to != desk);
+    bus.run(ms(150));
+    assert!(beats_of(&mut bus, &feeds, desk)[0] >= 40);
+    assert_eq!(&bus.screen(desk).signs[signs..], &[][..]);
+}
+
+#[test]
+fn a_forgotten_lane_is_found_at_a_third_of_the_beats() {
+    let (mut bus, feeds, desk) = bus_with_a_napping_desk();
+    let feed = feeds[0];
+    bus.net.lose(move |it| (it.from, it.to) == (feed, desk) && it.is_multicast && !is_beat(it));
+    bus.keep_publishing(feed, "t.0.0", 60, ms(50));
+    bus.run(ms(3000));
+    assert!(bus.subscriber(desk).0.counters().silent_lanes > 0);
 }

@@ -161,7 +161,7 @@ impl RemoteEpoch {
     /// It stands in for a heartbeat that was lost, and for nothing more: it neither ends a silence nor moves a clock.
     /// Says whether it was news.
     pub fn handle_forwarded(&mut self, now: Instant, beat: &Forwarded<'_>, desk: &Desk) -> bool {
-        let is_news = self.liveness.may_take_forwarded(beat.uptime)
+        let is_news = self.liveness.may_take_forwarded(beat.uptime, &self.contact)
             && self.is_live()
             && beat.uptime <= self.contact.uptime_at(now) + ONE_BEAT;
         let Some(digest) = is_news.then(|| beat.digest()).flatten() else { return false };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::parts::{CLOCK_HELLOS, RemoteEpoch};
 use crate::Instant;
+use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, Standing};
@@ -81,7 +82,8 @@ impl RemoteEpoch {
             || self.discovery.lookup.is_waiting()
             || self.discovery.locator.is_waiting()
             || self.discovery.questions.is_waiting();
-        self.request_timeout.review(is_asking, read.length, self.liveness.quiet());
+        let quiet = self.liveness.quiet().saturating_sub(self.contact.extra_interval.saturating_sub(HEARTBEAT_INTERVAL));
+        self.request_timeout.review(is_asking, read.length, quiet);
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(&mut desk.hold);
         }
