@@ -61,7 +61,8 @@ pub fn collect_delays(directory: &Path) -> anyhow::Result<Vec<Delays>> {
 }
 
 fn read_all<T: DeserializeOwned>(directory: &Path, extension: &str) -> anyhow::Result<Vec<T>> {
-    let list = |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>();
+    let list =
+        |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>();
     let mut paths = Vec::new();
     for folder in list(directory)?.into_iter().filter(|it| it.is_dir()) {
         paths.extend(list(&folder)?);

@@ -82,7 +82,8 @@ impl RemoteEpoch {
             || self.discovery.lookup.is_waiting()
             || self.discovery.locator.is_waiting()
             || self.discovery.questions.is_waiting();
-        let quiet = self.liveness.quiet().saturating_sub(self.contact.extra_interval.saturating_sub(HEARTBEAT_INTERVAL));
+        let quiet =
+            self.liveness.quiet().saturating_sub(self.contact.extra_interval.saturating_sub(HEARTBEAT_INTERVAL));
         self.request_timeout.review(is_asking, read.length, quiet);
         if self.request_timeout.has_expired() && desk.hold.is_crowded() {
             self.streams.abandon_stuck_assemblies(&mut desk.hold);
