@@ -3,6 +3,7 @@
 //! It reads its [`Orders`] from standard input and answers with a first [`Status`] line when it is ready. Then it reads
 //! the clock's origin, waits for its life to begin, and works until SIGTERM or the end of the run.
 
+mod bare;
 mod desk;
 mod meter;
 mod publisher;
@@ -107,11 +108,13 @@ pub fn main() -> anyhow::Result<()> {
         }
         clock.sleep_until(worker.span.from.min(clock.now() + STATUS_EVERY));
     }
-    match worker.orders.process {
-        Process::Publisher(index) => publisher::run(&mut worker, index),
-        Process::Subscriber(index) => desk::run(&mut worker, index),
-    }
-    .with_context(|| worker.plan.name_of(worker.orders.process).to_string())
+    let outcome = match (worker.orders.process, std::env::var("LAB_BARE")) {
+        (_, Ok(orders)) => bare::run(&mut worker, &orders),
+        (Process::Publisher(index), _) => publisher::run(&mut worker, index),
+        (Process::Subscriber(index), _) => desk::run(&mut worker, index),
+    };
+    super::census::save(&worker.path, matches!(worker.orders.process, Process::Subscriber(_)));
+    outcome.with_context(|| worker.plan.name_of(worker.orders.process).to_string())
 }
 
 /// What publishers and desks have in common.
