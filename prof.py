@@ -20,7 +20,7 @@ def short(name):
     name = re.sub(r"::h[0-9a-f]{16}|\.llvm.*|::_?\{\{closure\}\}|<impl [^>]*>::|\$LT\$impl.*?\$GT\$::", "", name)
     return ".".join(re.sub(r"<[^<>]*>", "", re.sub(r" as [^>]*>|^<", "", name)).split("::")[-2:])[-34:]
 def kind(comm, k):
-    if not k: return "user:" + comm[9:13]
+    if not k: return "user:" + (comm[9:13] or "app")
     if "net_rx_action" in k:
         top = k[:k.index("net_rx_action")]
         if any("igmp" in it for it in top): return "net:igmp"
@@ -36,7 +36,7 @@ def kind(comm, k):
     return "k:" + comm[:7]
 def show(title, names, most):
     counts = collections.Counter(names)
-    unit = 199 * (hi - lo)
+    unit = int(os.environ.get("HZ", 199)) * (hi - lo)
     print(title, f"{sum(counts.values()) / unit:.1f}:", ", ".join(f"{name} {n / unit:.2f}".replace(" 0.", " .") for name, n in counts.most_common(most)))
 for what in sys.argv[4:]:
     what, most = what.rsplit("=", 1)
