@@ -5,7 +5,7 @@ sed "s/^duration_s = .*/duration_s = $2/" $here/workloads/${W:-peak}.toml > $t/w
 steal() { awk '/^cpu /{print $9}' /proc/stat; }; s=$(steal)
 [ -n "$P" ] && WRAP="perf record -q ${CPUS:--a} ${G:--g} -F ${HZ:-199} -k mono -m 1024 -o $P --"
 LAB_CENSUS=1 timeout -k 5 100 $WRAP ${BIN:-$here/target/release/lineside-lab} run $t/w.toml --net multicast --rate-div ${R:-1000} --desk-div $1 --seed $RANDOM > $t/out 2> $t/err
-if [ -n "$BRIEF" ]; then sed -n '/^joiner/p; /^STEADY/,/END CENSUS/p' $t/out | grep -E '^(joiner|STEADY|desk|feed| in)' | sed -E 's/ (hello|welcome|greeting|beacon|catalog|replay) [0-9]+//g' | tr -d '\n'; echo
+if [ -n "$BRIEF" ]; then sed -n '/^joiner/p; /^STEADY/,/END CENSUS/p' $t/out | grep -E '^(joiner|STEADY|desk|feed| in| work)' | sed -E 's/ (hello|welcome|greeting|beacon|catalog|replay) [0-9]+//g' | tr -d '\n'; echo
 else sed '/END CENSUS/,$d' $t/out | grep . | tail -n +2; fi
 sed '1,/END CENSUS/d' $t/out > $t/rep
 grep -E "^(all|to the worst)" $t/rep | sed -E 's/to the worst, [^ ]* *[0-9,]+/w/; s/(\.[0-9])[0-9]+/\1/g' | tr -s ' ' | tr '\n' ' '

@@ -105,6 +105,7 @@ impl Load {
         if self.gathered >= self.most_gathered {
             self.crowding = self.crowding * 7 / 8;
         }
+        self.crowding = self.crowding.max(lineside_proto::trial_ms!("LEAST", 0));
         let for_others = if is_hurried { Duration::ZERO } else { self.crowding.saturating_sub(FORGIVEN) };
         // A full batch means that more are waiting already.
         self.next_read = if datagrams < BATCH { now + self.read_interval.max(for_others) } else { now };
@@ -132,7 +133,7 @@ impl Load {
         // A busy desk already reads in batches, so longer naps would save it little.
         let is_quiet = self.read_interval.is_zero();
         self.crowding = if is_quiet && late_by >= LATE {
-            (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP)
+            (self.crowding + NAP_STEP).min(FORGIVEN + lineside_proto::trial_ms!("NAP", LONGEST_NAP.as_millis() as u64))
         } else if is_quiet && self.crowding > FORGIVEN {
             self.crowding - NAP_STEP / PROMPT_WAKE_UPS_PER_STEP
         } else {

@@ -128,6 +128,7 @@ impl Publisher {
             self.heartbeat_timer.list_all();
         }
         self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
+        self.heartbeat_timer.has_crowd = crate::trial!("first") && self.opening.to_wire().is_some_and(|it| it.has_crowd);
         self.lanes.is_crowd_starting = self.opening.to_wire().is_some_and(|it| it.has_crowd);
     }
 
@@ -318,7 +319,7 @@ impl Publisher {
             last_end: None,
             digest: None,
             skips_beats: self.skips_beats(),
-            skips_two_beats: self.spares_desks(),
+            skips_two_beats: crate::trial!("two") && self.spares_desks(),
             forwarded: List::default(),
             opening: None,
             quotes: List::default(),
@@ -355,7 +356,7 @@ impl Publisher {
         let (named, neighbour) = (self.witness.name_next(now), self.roll_call.name_next(now));
         self.opening.quote_next(now);
         // The later pages of a list are not forwarded.
-        self.heartbeat_timer.may_skip_two = self.spares_desks() && self.heartbeat_timer.is_between_beats();
+        self.heartbeat_timer.may_skip_two = crate::trial!("two") && self.spares_desks() && self.heartbeat_timer.is_between_beats();
         let for_others = match buffer.len() >= forwarder::MOST_BYTES * 3 / 2 {
             true if self.may_skip_list(now) => forwarder::MOST_BYTES,
             // They must not push a short list onto a second page.

@@ -101,6 +101,8 @@ impl Subscriber {
         self.rests.begin_review(now, elapsed, read);
         let is_whole = self.rests.count() == 0 || !self.are_all_settled(now);
         let since_whole = is_whole.then(|| self.rests.begin_whole_review(read));
+        crate::trial::count(0, true);
+        crate::trial::count(1, is_whole);
         if is_whole {
             self.forget_feeds(now);
         }
@@ -145,9 +147,10 @@ impl Subscriber {
             Some((_, read)) => self.review_whole(now, read),
             None => self.desk.groups.review(now),
         }
-        self.desk.rest = self.plan_rests(now, &signs);
+        self.desk.rest = self.plan_rests(now, &signs).max(self.least_rest());
         let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
-        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
+        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO }.max(self.least_rest()));
+        self.monitor.least_rest = self.least_rest();
         if surveys_rest && is_whole {
             // The two then share a wake-up.
             self.monitor.survey_by(now);
@@ -228,6 +231,8 @@ impl Subscriber {
     fn plan_rests(&mut self, now: Instant, signs: &Signs) -> Duration {
         let is_in_doubt =
             self.hearsay.seeks_any() || self.blind_since.is_some() || self.is_discovering() || self.has_rivals;
+        crate::trial::count(6, signs.has_large_debt);
+        crate::trial::count(7, is_in_doubt);
         // The rate of catch-up goes by what every epoch shows of the path.
         if self.desk.counters.publishers < MANY_PUBLISHERS as u64 || is_in_doubt || signs.has_large_debt {
             self.rests.end_all();
@@ -238,7 +243,7 @@ impl Subscriber {
             if !self.rests.has(slot) {
                 match feed.rests_until(now).filter(|&until| until > now + STEP) {
                     Some(until) => self.rests.begin(now, slot, until, feed.contact.extra_interval),
-                    None => are_all_resting = false,
+                    None => { feed.count_unrest(now); are_all_resting = false }
                 }
             }
         }
@@ -256,7 +261,11 @@ impl Subscriber {
 
     /// The next review is not put off any longer.
     pub(super) fn review_soon(&mut self, now: Instant) {
-        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP)).max(self.least_rest());
+    }
+
+    fn least_rest(&self) -> Duration {
+        if self.desk.naps { crate::trial_ms!("RARE", 0) } else { Duration::ZERO }
     }
 
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {

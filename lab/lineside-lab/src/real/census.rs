@@ -35,7 +35,7 @@ pub const DELAY: usize = 142;
 pub const EMPTY: usize = 143;
 const JOIN_US: usize = 144;
 const FAULTS: usize = 145;
-const COLUMNS: usize = 146;
+const COLUMNS: usize = 162;
 
 static COUNTS: [[AtomicU64; COLUMNS]; SECONDS] = [const { [const { AtomicU64::new(0) }; COLUMNS] }; SECONDS];
 static READ_FOR: AtomicI64 = AtomicI64::new(0);
@@ -82,6 +82,7 @@ pub fn sample(now: Nanos, groups: impl FnOnce() -> u64) {
         for row in &COUNTS[before + 1..=this] {
             row[CPU_US].store((usage.user_time() + usage.system_time()).num_microseconds() as u64, Relaxed);
             row[SLEEPS].store(usage.voluntary_context_switches() as u64, Relaxed);
+            (0..16).for_each(|it| row[146 + it].store(lineside_proto::trial::COUNTS[it].load(Relaxed), Relaxed));
             row[GROUPS].store(groups, Relaxed);
         }
     }
@@ -132,7 +133,7 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
         }
         sum.iter_mut().flatten().for_each(|it| *it /= count);
         for index in 0..SECONDS - 1 {
-            [CPU_US, SLEEPS, GROUPS].into_iter().for_each(|column| {
+            [CPU_US, SLEEPS, GROUPS].into_iter().chain(146..162).for_each(|column| {
                 sum[index][column] = sum[index + 1][column] - if column == GROUPS { 0.0 } else { sum[index][column] }
             });
         }
@@ -163,6 +164,11 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
                 "{role} {:.1}ms {:.0}wk",
                 of(CPU_US) / 1e3, of(SLEEPS),
             );
+            if role == "desk" {
+                text += " work";
+                (0..16).filter(|it| of(146 + it) >= 0.5).for_each(|it| _ = write!(text, " {} {:.0}", lineside_proto::trial::NAMES[it], of(146 + it)));
+                text += "\n";
+            }
             for (way, offset) in [("in", 0), ("out", SENT)].into_iter().skip(usize::from(role == "feed")) {
                 _ = write!(text, " {way} {:.0}:", (0..64).map(|kind| of(offset + kind)).sum::<f64>());
                 for (kind, name) in KINDS.into_iter().filter(|it| of(offset + it.0) >= 0.5) {

@@ -35,6 +35,16 @@ impl RemoteEpoch {
             .then(|| self.liveness.beat_came_at + HEARTBEAT_INTERVAL * 3 + self.contact.extra_interval)
     }
 
+    pub fn count_unrest(&self, now: Instant) {
+        use crate::trial::count;
+        count(8, self.discovery.lookup.is_waiting() || self.discovery.locator.is_waiting());
+        count(9, now - self.life.answered_at < SETTLED_AFTER);
+        count(10, self.streams.routes().is_moving());
+        count(11, self.live.silent_lanes.has_suspects());
+        count(12, self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way());
+        count(13, self.is_fetching());
+    }
+
     #[inline]
     pub fn is_fetching(&self) -> bool {
         self.recovery.catch_up.is_fetching()
