@@ -12,5 +12,6 @@ grep -E "^(all|to the worst)" $t/rep | sed -E 's/to the worst, [^ ]* *[0-9,]+/w/
 grep -oE "^(FAILED|PASSED|LATE)|lost [0-9]+ more|took [0-9]+" $t/rep | tr '\n' ' '
 [ -n "$KEEP" ] && cp $t/rep $KEEP; grep -A8 "^Violations by" $t/rep | grep -E '^ +[A-Za-z]+: ' | tr -s ' ' | tr "\n" " "; echo "steal $(( ($(steal)-s)/100 ))s"
 grep -E "^  (Early|Wrong|Resumed|Unsettled|FalseAl|Skip|Stale|TooY)[A-Za-z]* at" $t/rep | awk "!s[\$1]++" | cut -c1-190
+grep -c TRACE $t/err | grep -v "^0"; grep TRACE $t/err | shuf -n 5
 [ -s $t/rep ] || grep -v "^ " $t/err | tail -6
 [ -n "$P" ] && cp $t/err $P.err; rm -rf $t

@@ -43,6 +43,11 @@ impl RemoteEpoch {
             && !desk.merger.accounts_for(&self.name)
             && !std::mem::replace(&mut overdue.is_told, true)
         {
+            let t = self.survey.trace;
+            if now - t.0 < window || now - self.life.found_at < window {
+                let line = format!("TRACE up {:.1?} lag {lag:.1?} ok {:.1?} ago: listed {:.1?} age {:.1?} {:?}; listed {:.1?} found {:.1?} beat {:.1?} ans {:.1?} names {}/{}\n", now - desk.started_at, now - t.0, t.1, t.2, t.3.map(u8::from), self.survey.listed_until(&self.streams), now - self.life.found_at, now - self.liveness.beat_came_at, now - self.life.answered_at, self.directory().topic_count(), self.discovery.lookup.declared);
+                eprint!("{line}");
+            }
             desk.counters.loss_notices += 1;
             desk.inbox.push(self.notices.slot, QueuedEvent::LossOfUnnamed(Cause::Overdue));
         }

@@ -152,6 +152,10 @@ impl RemoteEpoch {
         self.survey.update(now, self.is_over(), &mut self.streams, &desk.inbox, monitor);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
+        if unnamed.is_none_or(|it| !monitor.is_too_much(it)) {
+            let listed = self.survey.listed_until(&self.streams);
+            self.survey.trace = (now, listed, self.survey.clock.age(now, listed), [self.contact.token().is_some(), self.notices.has_told_of_unnamed, self.may_lack_wanted_names(), self.liveness.is_silent(), self.is_of_no_concern()]);
+        }
         desk.counters.behind_notices += self.survey.report(now, &mut self.streams, unnamed, (monitor, notices));
         if self.is_long_dead(now) && unnamed.is_none() {
             self.reckon_debt(now);
