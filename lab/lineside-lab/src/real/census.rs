@@ -92,7 +92,7 @@ pub fn save(record: &Path, is_desk: bool) {
     if *IS_ON {
         COUNTS[0][FAULTS].store(getrusage(UsageWho::RUSAGE_SELF).unwrap().minor_page_faults() as u64, Relaxed);
         let bytes = Vec::from_iter(COUNTS.iter().flatten().flat_map(|it| it.load(Relaxed).to_le_bytes()));
-        _ = std::fs::write(record.with_extension(if is_desk { "desk" } else { "feed" }), bytes);
+        _ = std::fs::write(format!("{}.{}", record.parent().unwrap().display(), if is_desk { "desk" } else { "feed" }), bytes);
     }
 }
 
@@ -112,6 +112,7 @@ pub fn watch_cores(clock: RunClock, seconds: usize) -> std::thread::JoinHandle<V
                     sum.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
                 }
             }
+            sum[4] = std::fs::read_to_string("/proc/net/softnet_stat").unwrap().lines().map(|it| u64::from_str_radix(it.split(' ').nth(1).unwrap(), 16).unwrap() as f64 / 1e3).sum();
             (clock.now() as f64 / 1e9, sum)
         };
         let readings = Vec::from_iter((0..=seconds).map(read));
@@ -143,11 +144,11 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
     let total = |row: &[f64; COLUMNS], from: usize| row[from..from + 64].iter().sum::<f64>();
     let cpus = std::thread::available_parallelism().unwrap().get() as f64;
     text += "s usr sys irq idl|desk ms wait in out nak fet/cong/empty hel join leave/shad/cure/rem msg old|pub ms wait adv in out\n";
-    for (index, [user, system, irq, idle, _]) in cores.iter().enumerate().filter(|it| [0, 1, 2, 3, 5, 8].contains(&it.0)) {
+    for (index, [user, system, irq, idle, drops]) in cores.iter().enumerate().filter(|it| [0, 1, 2, 3, 5, 8].contains(&it.0)) {
         let (d, f) = (&desk[index], &feed[index]);
         _ = writeln!(
             text,
-            "{} {user:.0} {system:.0} {irq:.0} {idle:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}",
+            "{} {user:.0} {system:.0} {irq:.0} {idle:.0} d{drops:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0} {:.0} {:.0} {:.0}/{:.0}/{:.0}/{:.0} {:.0} {:.0}|{:.0} {:.0} {:.0} {:.0} {:.0} {:.0}/{:.0}",
             index as i64 - 1, d[CPU_US] / 1e3, d[WAITED] / 1e3 / total(d, 0), total(d, 0), total(d, SENT), d[SENT + 5], d[SENT + 32], d[CONGESTED], d[EMPTY], d[SENT + 17], d[JOINS], d[LEAVES], d[SHADOW_LEAVES], d[STEP_OUTS], d[REMINDERS],
             d[MESSAGES], d[OLD_MESSAGES], f[CPU_US] / 1e3, f[WAITED] / 1e3 / total(f, 0), f[DELAY] / f[SENT + 16], total(f, 0), total(f, SENT), f[SENT + 1], f[MESSAGES],
         );
@@ -164,7 +165,7 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
                 "{role} {:.1}ms {:.0}wk",
                 of(CPU_US) / 1e3, of(SLEEPS),
             );
-            if role == "desk" {
+            {
                 text += " work";
                 (0..16).filter(|it| of(146 + it) >= 0.5).for_each(|it| _ = write!(text, " {} {:.0}", lineside_proto::trial::NAMES[it], of(146 + it)));
                 text += "\n";

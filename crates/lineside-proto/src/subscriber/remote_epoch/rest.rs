@@ -37,8 +37,7 @@ impl RemoteEpoch {
 
     pub fn count_unrest(&self, now: Instant) {
         use crate::trial::count;
-        count(8, self.discovery.lookup.is_waiting() || self.discovery.locator.is_waiting());
-        count(9, now - self.life.answered_at < SETTLED_AFTER);
+        _ = now;
         count(10, self.streams.routes().is_moving());
         count(11, self.live.silent_lanes.has_suspects());
         count(12, self.is_stale() || self.path.needs().call_for_service() || self.path.size_check.is_under_way());

@@ -171,7 +171,9 @@ impl Worker {
         self.next_status = now + self.status_every;
         let (naks_sent, repairs_sent) = self.meter.naks_and_repairs_sent();
         let timeline_bytes = status.timeline_bytes + self.meter.timeline_bytes();
-        tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status })
+        let outcome = tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status });
+        lineside_proto::trial::COUNTS[8].fetch_add(((self.clock.now() - now) / MILLISECOND) as u64, Ordering::Relaxed);
+        outcome
     }
 
     fn save_is_due(&self, now: Nanos) -> bool {
@@ -186,7 +188,9 @@ impl Worker {
         let next_stop = stops.map(|fault| fault.span.from).min().filter(|_| self.span.until < FOREVER);
         let danger_begins = next_stop.map_or(FOREVER, |stop| stop - 2 * SECOND);
         self.next_save = danger_begins.max(now + STATUS_EVERY).min(self.plan.duration.max(now + self.status_every));
-        records::save(&self.path, &record, &self.meter.usage(counters)?)
+        let outcome = records::save(&self.path, &record, &self.meter.usage(counters)?);
+        lineside_proto::trial::COUNTS[9].fetch_add(((self.clock.now() - now) / MILLISECOND) as u64, Ordering::Relaxed);
+        outcome
     }
 }
 
