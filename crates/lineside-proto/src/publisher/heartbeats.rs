@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::catch_up::ShadowRoom;
 use super::parts::{Life, Publisher};
@@ -95,6 +96,7 @@ impl Publisher {
 
     /// A desk has asked for the list of streams.
     pub(super) fn list_on_request(&mut self) {
+        crate::trial::count(7, true);
         if self.spares_desks() { self.heartbeat_timer.list_sooner() } else { self.heartbeat_timer.list_all() }
     }
 
@@ -174,6 +176,8 @@ impl Publisher {
         self.lanes.playhead.pacer.publishers = self.map.group_range.publishers();
         let have_shadows_moved =
             room.is_some_and(|room| self.catch_up.map_shadows(now, self.map.branches(), room, &self.window));
+        crate::trial::count(5, have_shadows_moved);
+        crate::trial::count(6, !self.map.is_settled());
         if have_shadows_moved || !self.map.is_settled() || self.life != Life::Open {
             self.heartbeat_timer.list_all();
         }
@@ -203,6 +207,11 @@ impl Publisher {
     /// Whether to put off the first map until more of the other publishers are known.
     #[inline]
     pub(super) fn awaits_neighbours(&self, now: Instant) -> bool {
+        let (age, delay) = (now - self.born_at, self.request_pace.request_delay());
+        if crate::trial!("meet") && !self.map.is_ready() && self.counters.messages_published == 0 && age < ms(900)
+            && (now - self.map.group_range.met_at < delay * 3 || (!delay.is_zero() && self.audience.size() < 8)) {
+            return true;
+        }
         !self.map.is_ready()
             && match self.newcomers.are_a_crowd(now) {
                 true => {
@@ -213,6 +222,15 @@ impl Publisher {
                 }
                 false => self.map.is_meeting_neighbours(now, now - self.born_at),
             }
+    }
+
+    fn awaits_crowd(&self, now: Instant) -> bool {
+        let times = crate::trial_ms!("HOLD", 0).as_millis() as u32;
+        let wait = (self.request_pace.request_delay() * times).min(crate::trial_ms!("MOST", 2500));
+        self.lanes.is_crowd_starting
+            && self.counters.data_sent == 0
+            && (self.counters.bytes_published as f64) < LEAST_FEED
+            && now - self.born_at < wait
     }
 
     /// Goes through every stream. Returns the room that their lanes leave for shadows.
@@ -254,7 +272,16 @@ impl Publisher {
             if self.map.tend(now, now - self.born_at, live_topics, &self.audience, &mut self.lanes) {
                 self.heartbeat_timer.hurry();
             }
-            if self.map.is_ready() {
+            if self.map.is_ready() && crate::trial::COUNTS[0].load(Relaxed) == 0 {
+                crate::trial::COUNTS[0].store(self.map.group_range.publishers() as u64, Relaxed);
+                crate::trial::COUNTS[1].store(self.audience.size() as u64, Relaxed);
+                crate::trial::COUNTS[2].store((now - self.born_at).as_millis() as u64, Relaxed);
+                crate::trial::COUNTS[10].store(self.request_pace.request_delay().as_millis() as u64, Relaxed);
+            }
+            if self.awaits_crowd(now) {
+                crate::trial::COUNTS[3].store((now - self.born_at).as_millis() as u64, Relaxed);
+                self.lanes.playhead.hold(now);
+            } else if self.map.is_ready() {
                 self.lanes.playhead.release(now);
             }
         }
@@ -376,6 +403,8 @@ impl Publisher {
             self.heartbeat_timer.list_skipped(now);
             len
         } else {
+            crate::trial::count(4, true);
+            crate::trial::count(11, !self.heartbeat_timer.is_between_beats());
             let (len, listed) = self.write_page(now, heartbeat, buffer);
             self.heartbeat_timer.page_sent(now, listed, self.window.stream_count());
             if self.heartbeat_timer.is_between_beats() && self.heartbeat_timer.needs_digest() {
