@@ -187,6 +187,7 @@ impl Subscriber {
         self.desk.groups.review(now);
         // Only what has been read counts as silence.
         let mut reminders = self.roll_call.listeners_reminders(read.until);
+        reminders.retain(|_| !self.is_meeting_publishers(now));
         // Each draws a query from the switch, which every host must read.
         reminders.retain(|_| self.desk.ration.try_spend(now, Urgency::Needed));
         reminders.iter_mut().for_each(|it| *it = it.naming_only(|host| self.is_kept_from(now, host)));

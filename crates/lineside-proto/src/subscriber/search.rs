@@ -11,6 +11,7 @@ use super::path::Path;
 use super::path_notices::PathNotices;
 use super::presence::Urgency;
 use super::remote_epoch::RemoteEpoch;
+use crate::settings::OPENING;
 use crate::lans::Lans;
 use crate::time::ms;
 use crate::wire::Service;
@@ -118,12 +119,20 @@ impl Subscriber {
     /// [standby group](crate::Settings::standby_group) first, and leaves that last. With no sources named, it listens for [beacons](crate::Group::BEACON).
     pub fn mind_control_group(&mut self, now: Instant) {
         let doubt = match (self.desk.counters.publishers, self.desk.counters.without_multicast) {
+            (0, _) if self.is_meeting_publishers(now) => Doubt::None,
             (publishers, missing) if missing >= publishers => Doubt::Deaf,
             (_, 0) if self.desk.counters.unheard_hosts == 0 => Doubt::None,
             _ => Doubt::MissesSome,
         };
         self.desk.groups.listen_for_beacons();
         self.standby.review(now, doubt, &mut self.desk.groups);
+    }
+
+    /// Whether a new desk hears heartbeats by multicast, and only their proof is still to come. That takes seconds in a
+    /// crowd. A reminder would take it out of the control group for as long as the kernel is busy with everyone's joins.
+    pub(super) fn is_meeting_publishers(&self, now: Instant) -> bool {
+        let is_heard = |it: &RemoteEpoch| it.path.reception.has_had_multicast() && !it.liveness.is_silent();
+        crate::trial!("stay") && now - self.desk.started_at < OPENING && self.desk.counters.publishers == 0 && self.active_feeds().any(is_heard)
     }
 
     pub(super) fn review_paths(&mut self, now: Instant) {

@@ -167,7 +167,7 @@ pub fn report(directory: &Path, cores: &[[f64; 5]]) -> String {
             );
             {
                 text += " work";
-                (0..16).filter(|it| of(146 + it) >= 0.5).for_each(|it| _ = write!(text, " {} {:.0}", if role == "desk" { lineside_proto::trial::NAMES[it] } else { ["pubs", "heard", "mapms", "holdms", "list", "shad", "unset", "asked", "tell", "save", "delay", "page2", "hurry", "all", "", ""][it] }, of(146 + it)));
+                (0..16).filter(|it| of(146 + it) >= if *it == 9 { 0.005 } else { 0.5 }).for_each(|it| _ = write!(text, " {} {:.*}", if role == "desk" { lineside_proto::trial::NAMES[it] } else { ["pubs", "heard", "mapms", "holdms", "list", "shad", "unset", "asked", "tell", "save", "delay", "page2", "hurry", "all", "", ""][it] }, if it == 9 { 2 } else { 0 }, of(146 + it)));
                 text += "\n";
             }
             for (way, offset) in [("in", 0), ("out", SENT)].into_iter().skip(usize::from(role == "feed")) {

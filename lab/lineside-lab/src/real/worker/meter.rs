@@ -144,6 +144,7 @@ impl Transport for Metered {
     fn change_soon(&mut self, change: lineside::transport::Membership) -> io::Result<()> {
         use lineside::transport::Membership::*;
         let column = match change {
+            Remind(group, _) | Leave(group) if group.0 == 0 => { lineside_proto::trial::count(9, true); census::REMINDERS }
             Join(_) | JoinSource(..) => census::JOINS,
             Remind(..) => census::REMINDERS,
             StepOut(_) => census::STEP_OUTS,

@@ -189,7 +189,6 @@ impl Worker {
         let danger_begins = next_stop.map_or(FOREVER, |stop| stop - 2 * SECOND);
         self.next_save = danger_begins.max(now + STATUS_EVERY).min(self.plan.duration.max(now + self.status_every));
         let outcome = records::save(&self.path, &record, &self.meter.usage(counters)?);
-        lineside_proto::trial::COUNTS[9].fetch_add(((self.clock.now() - now) / MILLISECOND) as u64, Ordering::Relaxed);
         outcome
     }
 }
