@@ -78,7 +78,7 @@ impl Publisher {
         let timer = &self.heartbeat_timer;
         let is_needless = match timer.may_skip_two {
             true => {
-                timer.may_put_off_list(now, self.window.stream_count(), self.map.group_range.publishers())
+                timer.may_put_off_list(now, self.window.stream_count(), self.streams_on_bus())
                     && self.forwarder.is_last_beat_carried(timer.skipped)
             }
             false => self.may_skip_list(now),
@@ -101,7 +101,15 @@ impl Publisher {
     }
 
     fn may_skip_list(&self, now: Instant) -> bool {
-        self.heartbeat_timer.may_skip_list(now, self.window.stream_count(), self.map.group_range.publishers())
+        self.heartbeat_timer.may_skip_list(now, self.window.stream_count(), self.streams_on_bus())
+    }
+
+    /// As if every publisher had as many as this one. In a crowd a small publisher counts the others' topics, so that it
+    /// can skip beats too: a desk reviews all its epochs as often as the quickest of them beats.
+    fn streams_on_bus(&self) -> usize {
+        let (own, range) = (self.window.stream_count(), &self.map.group_range);
+        let in_crowd = if self.is_one_of_a_crowd() && own > 0 { own + range.neighbours_topics() } else { 0 };
+        in_crowd.max(own * range.publishers())
     }
 
     fn end_beat(&mut self, now: Instant) {
