@@ -69,6 +69,7 @@ impl Subscriber {
             self.check_freshness(sockets.now());
             return Ok(());
         }
+        crate::trial::count(15, true);
         self.allow_deliveries(sockets.now(), S::DELIVERED_FROM_HOLD_BYTES);
         // Datagrams come before timers: what looks overdue may be waiting in the socket.
         let Received { drained_at, overflowed } = sockets.receive(self)?;

@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::catch_up::ShadowRoom;
 use super::parts::{Life, Publisher};
@@ -136,6 +137,7 @@ impl Publisher {
             self.heartbeat_timer.list_all();
         }
         self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
+        self.heartbeat_timer.has_crowd = crate::trial!("first") && self.opening.to_wire().is_some_and(|it| it.has_crowd);
         self.lanes.is_crowd_starting = self.opening.to_wire().is_some_and(|it| it.has_crowd);
     }
 
@@ -160,7 +162,7 @@ impl Publisher {
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
         let are_many_in_debt = self.audience.do_most_nap() && self.catch_up.askers >= CROWD / 4;
-        if self.request_pace.request_delay() > STARVED_DELAY || are_many_in_debt {
+        if self.request_pace.request_delay() > STARVED_DELAY || are_many_in_debt || (crate::trial!("stand") && self.audience.do_most_nap()) {
             self.map.starved_at = Some(now);
         }
         self.audience.take_census(now);
@@ -210,6 +212,11 @@ impl Publisher {
     /// Whether to put off the first map until more of the other publishers are known.
     #[inline]
     pub(super) fn awaits_neighbours(&self, now: Instant) -> bool {
+        let (age, delay) = (now - self.born_at, self.request_pace.request_delay());
+        if crate::trial!("meet") && !self.map.is_ready() && self.counters.messages_published == 0 && age < ms(900)
+            && (now - self.map.group_range.met_at < delay * 3 || (!delay.is_zero() && self.audience.size() < 8)) {
+            return true;
+        }
         !self.map.is_ready()
             && match self.newcomers.are_a_crowd(now) {
                 true => {
@@ -237,7 +244,7 @@ impl Publisher {
         let awaits_joins = self.opening.awaits_joins(now, self.request_pace.request_delay())
             && self.counters.data_sent == 0
             && (self.counters.bytes_published as f64) < LEAST_FEED.min(self.settings.window_bytes as f64 / 4.0)
-            && now - self.born_at < self.settings.window / 3;
+            && now - self.born_at < self.settings.window / 2;
         let published_bytes = self.published.per_second() * f64::from(self.mean_message_bytes());
         if let Some(pace) = &mut self.tree_pace {
             if let Some(start) = &self.quiet_start {
@@ -268,6 +275,12 @@ impl Publisher {
             }
             if self.map.is_ready() {
                 self.lanes.playhead.release(now);
+                if crate::trial::COUNTS[0].load(Relaxed) == 0 {
+                crate::trial::COUNTS[0].store(self.map.group_range.publishers() as u64, Relaxed);
+                crate::trial::COUNTS[1].store(self.audience.size() as u64, Relaxed);
+                crate::trial::COUNTS[2].store((now - self.born_at).as_millis() as u64, Relaxed);
+                }
+                if awaits_joins { crate::trial::COUNTS[3].store((now - self.born_at).as_millis() as u64, Relaxed); }
                 self.lanes.put_off_opening(now, awaits_joins);
             }
         }

@@ -101,6 +101,8 @@ impl Subscriber {
         self.rests.begin_review(now, elapsed, read);
         let is_whole = self.rests.count() == 0 || !self.are_all_settled(now);
         let since_whole = is_whole.then(|| self.rests.begin_whole_review(read));
+        crate::trial::count(0, true);
+        crate::trial::count(1, is_whole);
         if is_whole {
             self.forget_feeds(now);
         }
@@ -145,9 +147,10 @@ impl Subscriber {
             Some((_, read)) => self.review_whole(now, read),
             None => self.desk.groups.review(now),
         }
-        self.desk.rest = self.plan_rests(now, &signs);
+        self.desk.rest = self.plan_rests(now, &signs).max(self.least_rest());
         let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
-        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
+        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO }.max(self.least_rest()));
+        self.monitor.least_rest = self.least_rest();
         if surveys_rest && is_whole {
             // The two then share a wake-up.
             self.monitor.survey_by(now);
@@ -257,7 +260,11 @@ impl Subscriber {
 
     /// The next review is not put off any longer.
     pub(super) fn review_soon(&mut self, now: Instant) {
-        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP)).max(self.least_rest());
+    }
+
+    fn least_rest(&self) -> Duration {
+        if self.desk.naps { crate::trial_ms!("RARE", 0) } else { Duration::ZERO }
     }
 
     fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
