@@ -308,3 +308,15 @@ fn a_publisher_of_few_topics_skips_beats_among_others_of_many() {
     bus.run(ms(200));
     bus.assert_got_all(desk, small, "t.small");
 }
+
+#[test]
+fn lost_heartbeats_draw_no_reminder_of_the_control_group_while_others_come() {
+    let (mut bus, feeds, _) = bus_with_a_napping_desk();
+    for (number, &feed) in feeds.iter().enumerate() {
+        bus.keep_publishing(feed, &format!("t.{number}.0"), 60, ms(100));
+    }
+    let before = bus.net.control_reminders;
+    bus.net.lose_at_random(0.01);
+    bus.run(ms(10_000));
+    assert_eq!(bus.net.control_reminders, before);
+}

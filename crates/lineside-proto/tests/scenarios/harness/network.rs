@@ -64,6 +64,8 @@ pub enum Fate {
 type Filter = Box<dyn FnMut(&Datagram, &mut ChaCha8Rng) -> Fate>;
 
 pub struct Network {
+    /// How often any node has reported the control group again.
+    pub control_reminders: usize,
     /// The host of the processes that start next.
     pub host: u8,
     /// The port of the next one alone. Otherwise ports count up.
@@ -89,6 +91,7 @@ impl Network {
             host: 1,
             port: None,
             has_igmp_v2: false,
+            control_reminders: 0,
             router: None,
             nodes: Vec::new(),
             groups: Vec::new(),
@@ -185,6 +188,7 @@ impl Network {
     }
 
     pub fn change_membership(&mut self, node: Node, change: Membership) {
+        self.control_reminders += usize::from(matches!(change, Membership::Remind(Group::CONTROL, _)));
         if let Membership::Join(group) | Membership::Remind(group, _) = change {
             let shares_it = |it: &&Node| it.1 == node.1 && **it != node && self.groups[it.0].contains(&group);
             let neighbour = self.nodes.iter().find(shares_it).filter(|_| self.has_igmp_v2);
