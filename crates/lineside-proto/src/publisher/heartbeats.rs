@@ -159,8 +159,8 @@ impl Publisher {
         self.lanes.forget_old_packets(now, &self.window);
         self.request_pace.note_wait(self.replies.longest_wait(now).max(now - self.heartbeat_timer.deadline()));
         self.request_pace.review(self.audience.size_with_newcomers());
-        let are_many_in_debt = self.audience.do_most_nap() && self.catch_up.askers >= CROWD / 4;
-        if self.request_pace.request_delay() > STARVED_DELAY || are_many_in_debt {
+        let is_crowd_starved = self.audience.do_most_nap() && self.audience.size() >= usize::from(CROWD / 4);
+        if self.request_pace.request_delay() > STARVED_DELAY || is_crowd_starved {
             self.map.starved_at = Some(now);
         }
         self.audience.take_census(now);
