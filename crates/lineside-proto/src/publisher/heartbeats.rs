@@ -20,6 +20,7 @@ const CLOSING_ROUNDS: u32 = 4;
 
 /// Births may never cease, and a publisher must have lanes.
 const LONGEST_WAIT_FOR_CROWD: Duration = ms(600);
+const LONGEST_WAIT_WHEN_SLOW: Duration = ms(900);
 
 /// From so many publishers on, their heartbeats are most of what a desk reads of thin feeds.
 const CROWD_OF_PUBLISHERS: usize = 2 * MANY_PUBLISHERS;
@@ -212,6 +213,7 @@ impl Publisher {
     pub(super) fn awaits_neighbours(&self, now: Instant) -> bool {
         !self.map.is_ready()
             && match self.newcomers.are_a_crowd(now) {
+                _ if self.is_slow_to_meet(now) => true,
                 true => {
                     // As long again as the births have taken so far.
                     let births_took = self.map.group_range.met_at - self.born_at;
@@ -220,6 +222,18 @@ impl Publisher {
                 }
                 false => self.map.is_meeting_neighbours(now, now - self.born_at),
             }
+    }
+
+    /// If it is short of CPU, so may others be that start with it, and their first heartbeats and its first reports are late.
+    /// A map that is made without them takes groups that are not its own, and mixes streams that no desk wants together.
+    fn is_slow_to_meet(&self, now: Instant) -> bool {
+        let (delay, range) = (self.request_pace.request_delay(), &self.map.group_range);
+        let may_meet_more = now - range.met_at < delay * 3 || self.audience.size() < usize::from(CROWD / 8);
+        !delay.is_zero()
+            && may_meet_more
+            && range.publishers() > MANY_PUBLISHERS / 4
+            && self.counters.messages_published == 0
+            && now - self.born_at < LONGEST_WAIT_WHEN_SLOW
     }
 
     /// Goes through every stream. Returns the room that their lanes leave for shadows.
@@ -259,7 +273,7 @@ impl Publisher {
             start.awaits_trees = self.map.do_most_await_trees(now, &self.audience);
             self.map.observe_rates(now - self.born_at, &self.lanes);
         } else if self.awaits_neighbours(now) {
-            if !self.newcomers.are_a_crowd(now) {
+            if !self.newcomers.are_a_crowd(now) && !self.is_slow_to_meet(now) {
                 self.heartbeat_timer.hurry();
             }
         } else {
