@@ -35,7 +35,7 @@ pub(crate) use self::options::{
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::signals::{HeldSignals, wait_readable};
-pub(crate) use self::threads::{spawn_without_signals, yield_to_other_threads};
+pub(crate) use self::threads::{ask_for_short_slices, spawn_without_signals, yield_to_other_threads};
 
 /// One descriptor that is readable whenever one of these is.
 pub(crate) fn any_readable<const N: usize>(fds: [BorrowedFd<'_>; N]) -> io::Result<Epoll> {

@@ -24,3 +24,19 @@ pub(crate) fn yield_to_other_threads() {
     // SAFETY: it takes no pointers.
     _ = unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, 5) };
 }
+
+/// Asks the scheduler to run this thread soon after it wakes, and then only briefly. Its share of the CPU stays the same.
+/// Linux before 6.12 ignores that.
+pub(crate) fn ask_for_short_slices() {
+    const SLICE_NANOS: u64 = 300_000;
+    // SAFETY: a C structure of integers, valid when zeroed. Both calls are given its size, and keep no pointer to it.
+    unsafe {
+        let (mut attributes, size): (libc::sched_attr, _) = (std::mem::zeroed(), size_of::<libc::sched_attr>() as u32);
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0
+            && attributes.sched_policy == libc::SCHED_OTHER as u32
+        {
+            attributes.sched_runtime = SLICE_NANOS;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}

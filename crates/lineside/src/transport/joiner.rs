@@ -118,6 +118,8 @@ impl Joiner {
         if self.queue.is_none() {
             let ((queue, changes), shared) = (sync_channel(MAX_WAITING), Arc::clone(&self.shared));
             let thread = sys::spawn_without_signals("lineside-join", move || {
+                // The kernel hands its lock to a waiter that may have to queue for a core, and nobody can join meanwhile.
+                sys::ask_for_short_slices();
                 let mut was_failing = false;
                 for change in changes {
                     let failure = shared.apply(change).err();
