@@ -132,9 +132,9 @@ impl Load {
         // A busy desk already reads in batches, so longer naps would save it little.
         let is_quiet = self.read_interval.is_zero();
         self.crowding = if is_quiet && late_by >= LATE {
-            (self.crowding + NAP_STEP).min(FORGIVEN + LONGEST_NAP)
+            (self.crowding + NAP_STEP).min(FORGIVEN + lineside_proto::trial_ms!("NAP", LONGEST_NAP.as_millis() as u64))
         } else if is_quiet && self.crowding > FORGIVEN {
-            self.crowding - NAP_STEP / PROMPT_WAKE_UPS_PER_STEP
+            self.crowding - NAP_STEP / lineside_proto::trial_ms!("PROMPT", PROMPT_WAKE_UPS_PER_STEP.into()).as_millis() as u32
         } else {
             self.crowding.saturating_sub(NAP_STEP)
         };

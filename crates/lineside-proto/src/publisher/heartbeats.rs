@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::catch_up::ShadowRoom;
 use super::parts::{Life, Publisher};
@@ -137,6 +138,7 @@ impl Publisher {
             self.heartbeat_timer.list_all();
         }
         self.lanes.has_unseen_listeners = self.opening.may_have_unseen_listeners(now);
+        self.heartbeat_timer.has_crowd = crate::trial!("first") && self.opening.to_wire().is_some_and(|it| it.has_crowd);
         self.lanes.is_crowd_starting = self.opening.to_wire().is_some_and(|it| it.has_crowd);
     }
 
@@ -282,6 +284,12 @@ impl Publisher {
             }
             if self.map.is_ready() {
                 self.lanes.playhead.release(now);
+                if crate::trial::COUNTS[0].load(Relaxed) == 0 {
+                crate::trial::COUNTS[0].store(self.map.group_range.publishers() as u64, Relaxed);
+                crate::trial::COUNTS[1].store(self.audience.size() as u64, Relaxed);
+                crate::trial::COUNTS[2].store((now - self.born_at).as_millis() as u64, Relaxed);
+                }
+                if awaits_joins { crate::trial::COUNTS[3].store((now - self.born_at).as_millis() as u64, Relaxed); }
                 self.lanes.put_off_opening(now, awaits_joins);
             }
         }

@@ -99,6 +99,7 @@ impl Subscriber {
 
     fn survey(&mut self, now: Instant) {
         self.has_moved_on = false;
+        crate::trial::count(3, true);
         self.monitor.begin(now);
         self.judge_inbox(now);
         self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));

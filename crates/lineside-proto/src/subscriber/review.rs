@@ -106,6 +106,8 @@ impl Subscriber {
         self.rests.begin_review(now, elapsed, read);
         let is_whole = self.rests.count() == 0 || !self.are_all_settled(now);
         let since_whole = is_whole.then(|| self.rests.begin_whole_review(read));
+        crate::trial::count(0, true);
+        crate::trial::count(1, is_whole);
         if is_whole {
             self.forget_feeds(now);
         }
@@ -153,9 +155,10 @@ impl Subscriber {
             Some((_, read)) => self.review_whole(now, read),
             None => self.desk.groups.review(now),
         }
-        self.desk.rest = self.plan_rests(now, &signs);
+        self.desk.rest = self.plan_rests(now, &signs).max(self.least_rest());
         let surveys_rest = self.rests.count() > 0 && self.are_all_settled(now);
-        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO });
+        self.monitor.set_rest(now, if surveys_rest { self.rests.ends_at() - (now + STEP) } else { Duration::ZERO }.max(self.least_rest()));
+        self.monitor.least_rest = self.least_rest();
         if surveys_rest && is_whole {
             // The two then share a wake-up.
             self.monitor.survey_by(now);
@@ -265,7 +268,11 @@ impl Subscriber {
 
     /// The next review is not put off any longer.
     pub(super) fn review_soon(&mut self, now: Instant) {
-        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
+        self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP)).max(self.least_rest());
+    }
+
+    fn least_rest(&self) -> Duration {
+        if self.desk.naps { crate::trial_ms!("RARE", 0) } else { Duration::ZERO }
     }
 
     /// Whether much waits behind gaps, and nothing but the desk's own queue speaks against fetching those quickly.

@@ -15,7 +15,7 @@ use lineside_workload::{Effect, MARGIN, Nanos, Plan, Process, START, seconds};
 
 use self::link_faults::{LinkFaults, is_delay_made};
 use crate::real::resources::CPU_WAIT_COUNTER;
-use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
+use crate::real::{Attachment, Crew, RunClock, Setup, View, census, records};
 
 /// What a frame takes on a wire beyond what a port counts: preamble, checksum and gap.
 const FRAMING_BYTES: u64 = 24;
@@ -61,6 +61,8 @@ pub fn run(
     };
     let crew = Crew::hire(plan.clone(), setup)?;
     let clock = RunClock::starting_soon();
+    let cores = census::IS_ON.then(|| census::watch_cores(clock, (plan.duration / lineside_workload::SECOND).min(60) as usize + 1));
+    census::IS_ON.then(|| eprintln!("census begins, with time 0 at {:.3} s of the monotonic clock", clock.origin_ns as f64 / 1e9));
     let operator = operator.map(|command| operator::start(command, plan, &network)).transpose()?;
     let (mut run, changed_at) = thread::scope(|scope| {
         // Changing a link takes a process start, which must not make a signal late.
@@ -85,6 +87,21 @@ pub fn run(
     })?;
 
     drop(operator);
+    if let Some(cores) = cores {
+        println!("{}", census::report(directory.path(), &cores.join().expect("it only reads")));
+        for (is_desk, names) in [
+            (true, &["packets_missed", "packets_mended", "records_duplicate", "times_forgotten", "socket_overflow_drops", "without_multicast", "groups", "dropped_stale"][..]),
+            (false, &["naks_redundant", "naks_refused", "dropped_too_frequent", "socket_overflow_drops", "cheapest", "lanes", "copies_sent", "catch_up_shared"][..]),
+        ] {
+            let of_role = Vec::from_iter(run.usage.iter().filter(|it| matches!(it.process, Process::Subscriber(_)) == is_desk));
+            for name in names {
+                let mean = of_role.iter().filter_map(|it| it.counters.get(*name)).sum::<u64>() as f64 / of_role.len() as f64;
+                if mean >= 0.05 { print!("{} {mean:.1} ", &name[name.len().saturating_sub(11)..]); }
+            }
+            print!("| ");
+        }
+        println!("\nEND CENSUS");
+    }
     run.network = "kernel multicast, one machine".to_owned();
     run.wall_s = began.elapsed().as_secs_f64();
     run.caveats = caveats(plan);

@@ -4,6 +4,7 @@
 //! use only the public API, and leave [`records`] for the checker. Faults of the network are the network's business.
 
 mod attachment;
+pub mod census;
 mod clock;
 mod crew;
 pub mod delays;

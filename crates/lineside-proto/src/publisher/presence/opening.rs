@@ -112,7 +112,7 @@ impl Opening {
     /// Once for each beat, with the time for which requests now wait. Says whether many desks have probably yet to join its lanes.
     pub fn awaits_joins(&mut self, now: Instant, request_delay: Duration) -> bool {
         self.request_delay = self.request_delay.max(request_delay);
-        self.has_crowd && now - self.born_at < (self.request_delay * JOINS_TAKE_DELAYS).min(LONGEST_WAIT_FOR_JOINS)
+        self.has_crowd && now - self.born_at < (self.request_delay * crate::trial_ms!("HOLD", JOINS_TAKE_DELAYS.into()).as_millis() as u32).min(crate::trial_ms!("MOST", LONGEST_WAIT_FOR_JOINS.as_millis() as u64))
     }
 
     /// Whether to multicast the names again.

@@ -23,6 +23,7 @@ const ONE_BEAT: std::time::Duration = ms(4);
 impl RemoteEpoch {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
+        crate::trial::count(4, beat.digest.is_none());
         let was_silent = self.liveness.is_silent();
         let begins_beat = beat.first_stream.index() == 0 || beat.uptime > self.liveness.beat_uptime + ONE_BEAT;
         if self.liveness.quiet() > HEARTBEAT_INTERVAL * 3 + beat.extra_interval() {

@@ -14,6 +14,7 @@ impl RemoteEpoch {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last,
     /// which was put off by `rest`.
     pub fn review(&mut self, now: Instant, listened: Duration, read: Listened, rest: Duration, desk: &mut Desk) {
+        crate::trial::count(2, true);
         let (was_silent, was_stale) = (self.liveness.is_silent(), self.is_stale());
         self.liveness.review(now, listened, read, &self.contact);
         (self.contact.reviewed_at, self.contact.read_until) = (now, read.until);

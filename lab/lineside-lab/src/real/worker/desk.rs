@@ -12,7 +12,7 @@ use lineside_workload::{Effect, FOREVER, MILLISECOND, Nanos, Plan, Process, SECO
 use super::{Status, Worker};
 use crate::real::delays::Tracer;
 use crate::real::records::{self, Record};
-use crate::real::{Attachment, RunClock};
+use crate::real::{Attachment, RunClock, census};
 
 /// How often a desk looks whether it knows all of its topics' publishers yet.
 const LOOK_EVERY: Nanos = 10 * MILLISECOND;
@@ -154,13 +154,18 @@ impl Desk<'_> {
                 self.checker.polled(began);
             }
             match event {
-                Event::Behind(it) => self.checker.freshness(now, named(it.topic), true),
+                Event::Behind(it) => {
+                    census::add(now, census::BEHIND, 1);
+                    self.checker.freshness(now, named(it.topic), true);
+                }
                 Event::Blackout(length) => self.checker.blackout(now, length.as_nanos() as Nanos),
                 Event::Current(it) => self.checker.freshness(now, named(it.topic), false),
                 Event::Message(message) => {
                     let (publisher, epoch) = (message.source.publisher, message.source.epoch.0);
                     let (topic, seq, payload) = (message.topic, message.seq.0, message.payload);
                     let age = message.age.as_nanos() as Nanos + (now - before);
+                    census::add(now, census::MESSAGES, 1);
+                    census::add(now, census::OLD_MESSAGES, u64::from(age > 250 * MILLISECOND));
                     self.checker.message(now, Delivery { publisher, epoch, topic, seq, payload, age });
                     if let Some(tracer) = &mut self.tracer {
                         tracer.delivered(now, self.checker.progress().latest_latency, seq, payload);

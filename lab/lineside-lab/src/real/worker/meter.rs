@@ -15,7 +15,7 @@ use lineside_workload::{Network, Process};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
-use crate::real::RunClock;
+use crate::real::{RunClock, census};
 use crate::real::resources::{CPU_WAIT_COUNTER, Resources, time_waiting_for_a_cpu};
 
 #[derive(Clone)]
@@ -78,6 +78,7 @@ impl Metered {
     fn count_sent(&self, batch: &[Datagram<'_>]) {
         let (now, mut tally) = (self.meter.clock.now(), self.meter.tally());
         for datagram in batch {
+            census::packet(now, census::SENT, datagram.bytes);
             let wire_bytes = datagram.bytes.len() + Network::WIRE_OVERHEAD_BYTES;
             tally.usage.sent(now, reported_as(datagram.purpose), 1, wire_bytes as u64);
             tally.naks += u64::from(datagram.purpose == Purpose::Nak);
@@ -102,6 +103,14 @@ impl Transport for Metered {
     }
 
     fn receive_on_lans(&mut self, deliver: &mut DeliverOnLan<'_>) -> io::Result<usize> {
+        let now = self.meter.clock.now();
+        census::sample(now, || self.transport.counters().groups_joined);
+        let deliver = &mut |lan: usize, from: SocketAddrV4, bytes: &[u8], read: &lineside_proto::Read<'_>| {
+            census::packet(now, 0, bytes);
+            census::add(now, census::WAITED, read.waited.as_micros() as u64);
+            census::add(now, census::BYTES, bytes.len() as u64);
+            deliver(lan, from, bytes, read);
+        };
         if !self.meter.hears_naks {
             return self.transport.receive_on_lans(deliver);
         }
@@ -133,6 +142,16 @@ impl Transport for Metered {
     }
 
     fn change_soon(&mut self, change: lineside::transport::Membership) -> io::Result<()> {
+        use lineside::transport::Membership::*;
+        let column = match change {
+            Remind(group, _) | Leave(group) if group.0 == 0 => { lineside_proto::trial::count(9, true); census::REMINDERS }
+            Join(_) | JoinSource(..) => census::JOINS,
+            Remind(..) => census::REMINDERS,
+            StepOut(_) => census::STEP_OUTS,
+            Leave(group) if group.0 >= 1024 => census::SHADOW_LEAVES,
+            _ => census::LEAVES,
+        };
+        census::add(self.meter.clock.now(), column, 1);
         self.transport.change_soon(change)
     }
 

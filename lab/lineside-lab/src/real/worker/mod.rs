@@ -3,6 +3,7 @@
 //! It reads its [`Orders`] from standard input and answers with a first [`Status`] line when it is ready. Then it reads
 //! the clock's origin, waits for its life to begin, and works until SIGTERM or the end of the run.
 
+mod bare;
 mod desk;
 mod meter;
 mod publisher;
@@ -107,11 +108,13 @@ pub fn main() -> anyhow::Result<()> {
         }
         clock.sleep_until(worker.span.from.min(clock.now() + STATUS_EVERY));
     }
-    match worker.orders.process {
-        Process::Publisher(index) => publisher::run(&mut worker, index),
-        Process::Subscriber(index) => desk::run(&mut worker, index),
-    }
-    .with_context(|| worker.plan.name_of(worker.orders.process).to_string())
+    let outcome = match (worker.orders.process, std::env::var("LAB_BARE")) {
+        (_, Ok(orders)) => bare::run(&mut worker, &orders),
+        (Process::Publisher(index), _) => publisher::run(&mut worker, index),
+        (Process::Subscriber(index), _) => desk::run(&mut worker, index),
+    };
+    super::census::save(&worker.path, matches!(worker.orders.process, Process::Subscriber(_)));
+    outcome.with_context(|| worker.plan.name_of(worker.orders.process).to_string())
 }
 
 /// What publishers and desks have in common.
@@ -168,7 +171,9 @@ impl Worker {
         self.next_status = now + self.status_every;
         let (naks_sent, repairs_sent) = self.meter.naks_and_repairs_sent();
         let timeline_bytes = status.timeline_bytes + self.meter.timeline_bytes();
-        tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status })
+        let outcome = tell(self.orders.process, &Status { naks_sent, repairs_sent, timeline_bytes, ..status });
+        lineside_proto::trial::COUNTS[8].fetch_add(((self.clock.now() - now) / MILLISECOND) as u64, Ordering::Relaxed);
+        outcome
     }
 
     fn save_is_due(&self, now: Nanos) -> bool {
@@ -183,7 +188,8 @@ impl Worker {
         let next_stop = stops.map(|fault| fault.span.from).min().filter(|_| self.span.until < FOREVER);
         let danger_begins = next_stop.map_or(FOREVER, |stop| stop - 2 * SECOND);
         self.next_save = danger_begins.max(now + STATUS_EVERY).min(self.plan.duration.max(now + self.status_every));
-        records::save(&self.path, &record, &self.meter.usage(counters)?)
+        let outcome = records::save(&self.path, &record, &self.meter.usage(counters)?);
+        outcome
     }
 }
 

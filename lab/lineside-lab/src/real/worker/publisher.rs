@@ -44,6 +44,7 @@ pub fn run(worker: &mut Worker, index: usize) -> anyhow::Result<()> {
                     Ok(_) => {
                         record.published(message.at, began, clock.now());
                         published += 1;
+ crate::real::census::add(clock.now(), crate::real::census::MESSAGES, 1);
                         schedule.next();
                     }
                     Err(error) => {
