@@ -232,10 +232,16 @@ impl Publisher {
         let (delay, range) = (self.request_pace.request_delay(), &self.map.group_range);
         let may_meet_more = now - range.met_at < delay * 3 || self.audience.size() < usize::from(CROWD / 8);
         !delay.is_zero()
+            && self.may_most_desks_nap()
             && may_meet_more
             && range.publishers() > MANY_PUBLISHERS / 4
             && self.counters.messages_published == 0
             && now - self.born_at < LONGEST_WAIT_WHEN_SLOW
+    }
+
+    /// Whether most desks are short of CPU, or none has yet found time to say.
+    fn may_most_desks_nap(&self) -> bool {
+        self.audience.do_most_nap() || self.audience.size() == 0
     }
 
     /// Goes through every stream. Returns the room that their lanes leave for shadows.
@@ -251,6 +257,7 @@ impl Publisher {
         self.map.set_merging(now, is_small && could_gain && self.lanes.is_cheapest());
         // Each desk that is late to join would fetch the first messages by itself. A busy feed cannot wait for that.
         let awaits_joins = self.opening.awaits_joins(now, self.request_pace.request_delay())
+            && self.may_most_desks_nap()
             && self.counters.data_sent == 0
             && (self.counters.bytes_published as f64) < LEAST_FEED.min(self.settings.window_bytes as f64 / 4.0)
             && now - self.born_at < self.settings.window / 3;
