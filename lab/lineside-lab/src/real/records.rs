@@ -32,8 +32,15 @@ pub fn scratch_directory() -> std::io::Result<TempDir> {
     builder.tempdir_in("/dev/shm").or_else(|_| builder.tempdir())
 }
 
-pub fn path(directory: &Path, plan: &Plan, process: Process, life: usize) -> PathBuf {
-    directory.join(format!("{}.{life}.{EXTENSION}", plan.name_of(process)))
+/// Makes the folder for one process's records. If all shared one, a thousand workers would queue for its lock, each
+/// behind others that wait for a core, and would neither publish nor poll for seconds.
+pub fn make_folder(directory: &Path, plan: &Plan, process: Process) -> std::io::Result<PathBuf> {
+    let folder = directory.join(plan.name_of(process));
+    fs::create_dir_all(&folder).map(|()| folder)
+}
+
+pub fn path(folder: &Path, life: usize) -> PathBuf {
+    folder.join(format!("{life}.{EXTENSION}"))
 }
 
 pub fn save(path: &Path, record: &Record, usage: &Usage) -> anyhow::Result<()> {
@@ -54,7 +61,12 @@ pub fn collect_delays(directory: &Path) -> anyhow::Result<Vec<Delays>> {
 }
 
 fn read_all<T: DeserializeOwned>(directory: &Path, extension: &str) -> anyhow::Result<Vec<T>> {
-    let mut paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    let list =
+        |folder: &Path| fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<Vec<_>>>();
+    let mut paths = Vec::new();
+    for folder in list(directory)?.into_iter().filter(|it| it.is_dir()) {
+        paths.extend(list(&folder)?);
+    }
     paths.retain(|path| path.extension().is_some_and(|it| it == extension));
     paths.sort();
     let read =

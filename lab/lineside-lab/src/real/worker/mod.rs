@@ -81,6 +81,7 @@ pub fn main() -> anyhow::Result<()> {
     if is_in_crowd && matches!(orders.process, Process::Subscriber(_)) {
         rustix::process::nice(NICENESS_IN_CROWD)?;
     }
+    let folder = records::make_folder(&orders.directory, &plan, orders.process)?;
     tell(orders.process, &Status::default())?;
 
     let clock = RunClock { origin_ns: input.next().context("no starting time")??.parse()? };
@@ -88,7 +89,7 @@ pub fn main() -> anyhow::Result<()> {
     let mut lives = plan.lives(orders.process).into_iter().enumerate().skip(orders.life);
     let Some((life, span)) = lives.find(|(_, span)| span.until > now) else { return Ok(()) };
     let mut worker = Worker {
-        path: records::path(&orders.directory, &plan, orders.process, life),
+        path: records::path(&folder, life),
         meter: Meter::new(orders.process, clock),
         span: Span { from: span.from.max(now), until: span.until },
         status_every: if is_in_crowd { STATUS_IN_CROWD_EVERY } else { STATUS_EVERY },
