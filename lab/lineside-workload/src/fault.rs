@@ -93,6 +93,10 @@ pub struct Link {
     pub stall: f64,
     #[serde(default)]
     pub stall_ms: f64,
+    #[serde(default)]
+    pub steal: f64,
+    #[serde(default)]
+    pub steal_ms: f64,
 }
 
 /// A mean rate, and how much of it may come at once.
@@ -150,7 +154,7 @@ impl Effect {
                 allow(&[
                     "dir", "loss", "burst_ms", "duplicate", "reorder", "reorder_ms", "gbit", "buffer_kib", "delay_us",
                     "mtu", "drops", "policer_gbit", "policer_burst_kib", "other_gbit", "other_burst_kib", "lan",
-                    "stall", "stall_ms",
+                    "stall", "stall_ms", "steal", "steal_ms",
                 ])?;
                 Effect::Link(Link::read(table)?)
             }
@@ -243,6 +247,8 @@ impl Link {
             other_traffic: Bursts::read(table, "other_gbit", "other_burst_kib", 1.5)?,
             stall: table.or("stall", 0.0, within(0.0..=0.9))?,
             stall_ms: table.or("stall_ms", 1.0, positive)?,
+            steal: table.or("steal", 0.0, within(0.0..=0.9))?,
+            steal_ms: table.or("steal_ms", 1.0, positive)?,
         })
     }
 }

@@ -45,7 +45,7 @@ enum Net {
 
 pub fn main(Arguments { options, net, operator, settle, pin_desks, many }: Arguments) -> anyhow::Result<ExitCode> {
     let plan = Arc::new(options.plan()?);
-    let is_simulated_only = |effect| matches!(effect, Effect::Link(link) if link.policer.is_some() || link.other_traffic.is_some() || link.stall > 0.0);
+    let is_simulated_only = |effect| matches!(effect, Effect::Link(link) if link.policer.is_some() || link.other_traffic.is_some() || link.stall + link.steal > 0.0);
     anyhow::ensure!(
         !plan.faults_on_any_lan().any(|fault| is_simulated_only(fault.effect)),
         "the real networks cannot make `policer_gbit`, `other_gbit` or `stall`; run this workload with `lineside-lab sim`"

@@ -8,6 +8,7 @@ use super::Route;
 use super::lower_class::LowerClass;
 use super::other_traffic::OtherTraffic;
 use super::policer::Policer;
+use super::steal::StolenQueue;
 use crate::chance::chance;
 use crate::layout::LEAST_DELAY;
 use crate::time::{Phases, micros, millis};
@@ -26,6 +27,8 @@ pub(crate) struct Link {
     drained_at: Nanos,
     bucket_bytes: f64,
     lower_class: Option<LowerClass>,
+    /// It takes the place of the queue, and has one class.
+    stolen: Option<StolenQueue>,
     policers: Vec<Policer>,
     other_traffic: OtherTraffic,
     /// The bus's setting, by which it tells shadows from lanes.
@@ -97,6 +100,10 @@ impl Link {
             drained_at: START,
             bucket_bytes: 0.0,
             lower_class: (network.classes > 1).then(LowerClass::new),
+            stolen: StolenQueue::new(
+                faults.iter().map(|&(_, span, link)| (span, link)),
+                chance(plan.seed, "steal", [place, 2 * lan + direction as usize]),
+            ),
             policers: faults.iter().filter_map(|&(_, span, link)| Some(Policer::new(span, link.policer?))).collect(),
             other_traffic: OtherTraffic::new(
                 faults.iter().filter_map(|&(_, span, link)| Some((span, link.other_traffic?))),
@@ -200,6 +207,9 @@ impl Link {
         }
         let shape = self.shape.current();
         let length = (f64::from(wire_bytes) * shape.nanos_per_byte + 0.5) as Nanos;
+        if let Some(stolen) = &mut self.stolen {
+            return stolen.enqueue(now, length, shape.depth).inspect(|&sent_at| self.drained_at = sent_at);
+        }
         if let Some(lower) = &mut self.lower_class {
             if is_lower {
                 return lower.enqueue(self.drained_at, length, shape.depth);
@@ -228,7 +238,7 @@ impl Damage {
 
 /// Spells of one length take a share of the time, with exponential gaps between them. `spell` is the current or next one.
 #[inline]
-fn is_in_spell(spell: &mut Span, now: Nanos, (share, length_ms): (f64, f64), rng: &mut Rng) -> bool {
+pub(super) fn is_in_spell(spell: &mut Span, now: Nanos, (share, length_ms): (f64, f64), rng: &mut Rng) -> bool {
     while spell.until <= now {
         let gap_ms = -(1.0 - rng.f64()).ln() * length_ms * (1.0 - share) / share;
         let from = spell.until.saturating_add(millis(gap_ms));
@@ -350,6 +360,15 @@ mod tests {
         assert!(arrivals.len() == 500_000 && arrivals.is_sorted());
         assert!((40_000..60_000).contains(&waits().filter(|&wait| wait > 50_000).count()));
         assert_eq!(waits().max().unwrap() / MILLISECOND, 5);
+    }
+
+    #[test]
+    fn stolen_time_narrows_a_link_and_overflows_it_in_runs() {
+        // A packet takes 0.1 ms, and one comes every 0.125.
+        let arrivals = arrivals(&mut link("gbit = 0.08\nbuffer_kib = 100\nsteal = 0.5\nsteal_ms = 5"), 80_000, 125_000);
+        assert!((47_000..53_000).contains(&arrivals.len()), "{}", arrivals.len());
+        assert!(arrivals.windows(2).all(|pair| pair[1].0 - pair[0].0 >= 80_000));
+        assert!(arrivals.windows(2).any(|pair| pair[1].1 - pair[0].1 >= 40));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod other_traffic;
 mod packet;
 mod policer;
 mod rack;
+mod steal;
 
 pub(crate) use group_table::GroupChange;
 pub(crate) use link::{Direction, Link};
