@@ -55,6 +55,11 @@ pub trait Sockets {
     /// Joins or leaves a group.
     fn change(&mut self, membership: Membership);
 
+    /// Whether this turn should make few events, so that the application can catch up.
+    fn gives_way(&self) -> bool {
+        false
+    }
+
     /// Whether to [mind the control group](Subscriber::mind_control_group).
     fn shares_memberships(&self) -> bool;
 }
@@ -69,7 +74,9 @@ impl Subscriber {
             self.check_freshness(sockets.now());
             return Ok(());
         }
-        self.allow_deliveries(sockets.now(), S::DELIVERED_FROM_HOLD_BYTES);
+        if !sockets.gives_way() {
+            self.allow_deliveries(sockets.now(), S::DELIVERED_FROM_HOLD_BYTES);
+        }
         // Datagrams come before timers: what looks overdue may be waiting in the socket.
         let Received { drained_at, overflowed } = sockets.receive(self)?;
         self.let_go_of_read_buffer();

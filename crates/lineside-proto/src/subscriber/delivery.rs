@@ -45,6 +45,16 @@ impl Subscriber {
         Events::new(now, &self.desk.inbox, self.epochs())
     }
 
+    /// How many events have ever been consumed, but for the notices that overtake.
+    pub fn events_taken(&self) -> u64 {
+        self.desk.inbox.read()
+    }
+
+    /// Whether messages whose gap has been filled wait for a later turn to become events.
+    pub fn has_deferred_deliveries(&self) -> bool {
+        self.desk.hold.has_deferred
+    }
+
     /// Discards the oldest events.
     pub fn consume_events(&mut self, count: usize) {
         let notices = &mut self.desk.inbox.notices;

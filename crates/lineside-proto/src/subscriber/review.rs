@@ -120,12 +120,21 @@ impl Subscriber {
         signs.queue = catch_up::Queue::of_desk(self.awake_feeds().filter_map(RemoteEpoch::queue));
         // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
         let own_queue = self.desk.unread.review();
-        if !self.desk.controller.has_just_stopped() {
-            let is_at_edge = self.desk.swamp.is_at_edge(now, self.desk.counters.messages_lost);
-            signs.queue = signs.queue.max(if is_at_edge { own_queue.wait } else { own_queue.if_lasting() });
+        if !self.desk.controller.has_just_stopped() && !self.desk.swamp.keeps_off_lanes() {
+            signs.queue = signs.queue.max(own_queue.if_lasting());
         }
+        if std::env::var_os("T_C").is_some() && self.desk.unread.has_waited_long() { signs.floor = signs.floor.max(0.5); } // TRIAL
         self.desk.controller.review(now, signs);
         self.review_swamp(now, elapsed, own_queue, &signs);
+        // DBG
+        if std::env::var_os("DBG").is_some() {
+            let c = &self.desk.counters;
+            eprintln!("{:.3} el={} off={} fits={} stop={} q={} ow={} lw={} sp={:.2} used={:.2} big={} del={} rec={} dup={} unh={} lost={} pk={} miss={} mend={} nak={} fet={} heldk={} inb={} shad={}",
+                now.as_nanos() as f64 / 1e9, elapsed.as_millis(), self.desk.swamp.keeps_off_lanes() as u8, self.desk.controller.runs_in_fits() as u8, self.desk.controller.has_just_stopped() as u8,
+                signs.queue.as_millis(), own_queue.wait.as_millis(), self.desk.unread.last_wait().as_millis(), self.desk.controller.speed(), signs.used, signs.has_large_debt as u8,
+                c.messages_delivered, c.records_received, c.records_duplicate, c.records_unheld, c.messages_lost, c.packets_received, c.packets_missed, c.packets_mended, c.naks_sent, c.fetches_sent, self.desk.hold.bytes() >> 10, self.desk.inbox.waiting().len(), c.on_shadows);
+        }
+        // GBD
         if is_whole {
             let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
             self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
@@ -263,14 +272,15 @@ impl Subscriber {
         if self.desk.controller.has_just_stopped() {
             self.desk.swamp.note_stop();
         }
-        if let Some(room) = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt) {
-            let unit =
-                self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
-            match room {
-                Room::AtLeast(rate) => self.desk.controller.begin_at(now, rate / unit),
-                Room::AtMost(rate) => self.desk.controller.ease_towards(rate / unit),
-            }
+        let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
+        let unit =
+            || self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
+        match room {
+            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / unit()),
+            Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit()),
+            None => {}
         }
+        self.desk.controller.most_speed = self.desk.swamp.most_fetched().map_or(f64::INFINITY, |rate| rate / unit());
     }
 
     fn review_width(&mut self, now: Instant, elapsed: Duration, rest: Duration, read: Listened) {

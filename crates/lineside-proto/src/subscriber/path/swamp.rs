@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::OwnQueue;
 use crate::Instant;
-use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, STEP, USUAL_AFTER};
+use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, USUAL_AFTER};
 
 /// A desk that is this far behind in its own sockets, and still losing ground, leaves its lanes before anything overflows.
 const LONGEST_OWN_QUEUE: Duration = Duration::from_secs(1);
@@ -16,8 +16,15 @@ const LONGEST_OWN_QUEUE: Duration = Duration::from_secs(1);
 /// A desk that is still overloaded has a large debt again this long after it has given one up.
 const SHED_FOR: Duration = Duration::from_millis(400);
 
-/// While a queue stands, a desk that is off its lanes asks for this part of what it handles.
-const DRAINING_SHARE: f64 = 0.9;
+/// A desk that is off its lanes aims for a queue this long in its own sockets, so that it never waits for work.
+const WANTED_QUEUE: Duration = Duration::from_millis(40);
+
+/// It asks for so much less than it handles that the rest of a longer one is gone in this time, but for at least the second part.
+const DRAINS_IN: Duration = Duration::from_millis(400);
+const LEAST_SHARE: f64 = 0.5;
+
+/// While it has no queue, what it may ask for grows by this part in each step.
+const GROWTH: f64 = 0.1;
 
 #[derive(Debug, Default, Clone, Copy)]
 struct Tally {
@@ -69,10 +76,10 @@ pub struct Swamp {
     read_on_lanes: Option<f64>,
     /// The bytes a second that it has read in the last few steps off them.
     fetched: f64,
+    /// The most that it may ask for there.
+    most_fetched: f64,
     /// It has left its lanes with a long queue. Its debt shows only after that has been handled, and by this time.
     empties_until: Instant,
-    /// How many messages it has lost in all, and until when the last of them counts as recent.
-    losses: (u64, Instant),
     /// It has given up its debt, so until then neither a small one nor a lull shows that it should rejoin its lanes.
     shed_until: Instant,
     /// Fetching brought far less than that, so until then it stays on them.
@@ -103,13 +110,9 @@ impl Swamp {
         self.read_on_lanes.is_some()
     }
 
-    /// Whether it is off its lanes and a whole window behind. A message that waits in its socket is then reported lost by
-    /// the next heartbeat, and has been sent in vain, so it can afford no queue at all.
-    pub fn is_at_edge(&mut self, now: Instant, messages_lost: u64) -> bool {
-        if messages_lost > self.losses.0 {
-            self.losses = (messages_lost, now + USUAL_AFTER);
-        }
-        self.keeps_off_lanes() && now < self.losses.1
+    /// In bytes a second, while it is off its lanes.
+    pub fn most_fetched(&self) -> Option<f64> {
+        self.keeps_off_lanes().then_some(self.most_fetched)
     }
 
     pub fn has_overflowed_lately(&self, now: Instant) -> bool {
@@ -119,6 +122,7 @@ impl Swamp {
     /// Ends a step.
     pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
         let step = Tally { time, had_queue: own_queue.wait > STANDING_QUEUE * 2, ..std::mem::take(&mut self.step) };
+        self.steer(step, own_queue.wait);
         let own_queue = own_queue.if_long();
         if step.dropped > 0.0 {
             self.lasts_until = now + LIMIT_LASTS;
@@ -154,6 +158,21 @@ impl Swamp {
         }
     }
 
+    /// Its own queue is known exactly, and so is the rate at which that is served. So there is no limit to search for.
+    fn steer(&mut self, step: Tally, wait: Duration) {
+        if step.time.is_zero() {
+            return;
+        }
+        self.fetched += (step.bytes_per_second() - self.fetched) * step.time.div_duration_f64(USUAL_AFTER).min(1.0);
+        self.most_fetched = match wait.checked_sub(WANTED_QUEUE) {
+            Some(excess) => self.fetched * (1.0 - excess.div_duration_f64(DRAINS_IN)).max(LEAST_SHARE),
+            None if self.keeps_off_lanes() => {
+                self.most_fetched.max(self.fetched) * (1.0 + GROWTH * (1.0 - wait.div_duration_f64(WANTED_QUEUE)))
+            }
+            None => self.fetched,
+        };
+    }
+
     fn review_on_lanes(&mut self, step: Tally, may_leave: bool) -> Option<Room> {
         let before = std::mem::take(&mut self.spell);
         if step.dropped == 0.0 {
@@ -170,14 +189,12 @@ impl Swamp {
     }
 
     fn review_off_lanes(&mut self, now: Instant, step: Tally, on_lanes: f64) -> Option<Room> {
-        self.fetched += (step.bytes_per_second() - self.fetched) * STEP.div_duration_f64(USUAL_AFTER);
         let spell = std::mem::take(&mut self.spell).followed_by(step);
-        if spell.time < USUAL_AFTER * 2 {
+        if spell.time < USUAL_AFTER * 8 {
             self.spell = spell;
         } else if spell.bytes_per_second() < on_lanes * CUT && !spell.is_heavy() && !spell.had_queue {
             (self.read_on_lanes, self.stays_until) = (None, now + LIMIT_LASTS);
         }
-        let share = if step.had_queue { DRAINING_SHARE } else { 1.0 };
-        (step.had_queue || step.is_heavy()).then(|| Room::AtMost(step.bytes_per_second() * share))
+        step.is_heavy().then(|| Room::AtMost(step.bytes_per_second()))
     }
 }

@@ -255,6 +255,7 @@ impl RemoteEpoch {
         if fetch.is_on_shadows && desk.unread.may_be_any() {
             fetch.echo = fetch.echo.min(self.live.multicast_echo);
         }
+        fetch.echo = self.recovery.catch_up.limit_echo(fetch.echo, desk.unread_replays());
         fetch.is_congested |= self.live.is_cheapest() && self.live.calm.has_had_queue(now, true);
         fetch.is_congested &= self.recovery.catch_up.would_give_way(&desk.controller);
         if desk.controller.runs_in_fits() {

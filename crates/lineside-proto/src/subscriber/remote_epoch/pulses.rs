@@ -109,7 +109,7 @@ impl RemoteEpoch {
             self.streams.needs_tuning |= may_be_mistuned && now >= self.live.tuned_at + RETUNE_INTERVAL;
             self.live.is_hurried = beat.is_hurried && is_wanted;
             let clocks = Clocks { contact: &self.contact, proven: &self.survey.clock };
-            self.streams.learn_states(beat, clocks, &mut desk.sink());
+            self.streams.learn_states(beat, desk.unread_replays(), clocks, &mut desk.sink());
         }
         if beat.digest.is_some() && !(was_silent || lacks_list || self.has_work()) {
             self.wake_at = self.wake_at.min(self.contact.hello_due_at());

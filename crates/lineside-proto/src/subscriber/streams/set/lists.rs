@@ -110,8 +110,15 @@ impl Streams {
         messages > 0
     }
 
-    /// Takes in a heartbeat's list, and gives up on whatever has left the window.
-    pub fn learn_states(&mut self, beat: &Heartbeat<'_>, clocks: Clocks<'_>, sink: &mut Sink<'_>) {
+    /// Takes in a heartbeat's list, and gives up on whatever has left the window. It may have overtaken so long a
+    /// queue of unread replays.
+    pub fn learn_states(
+        &mut self,
+        beat: &Heartbeat<'_>,
+        unread_for: Duration,
+        clocks: Clocks<'_>,
+        sink: &mut Sink<'_>,
+    ) {
         self.directory.window = beat.window;
         let outlet = &mut sink.outlet(&self.directory, self.slot);
         let knows_all_names = beat.topics <= self.directory.topic_count();
@@ -133,11 +140,11 @@ impl Streams {
                 stream.pass_over(state.newest);
             }
             let oldest = (state.newest + 1).saturating_sub(state.repairable);
-            stream.learn_of_window(oldest, edge, outlet);
+            stream.learn_of_window(oldest, edge, unread_for, outlet);
             let settled = stream.progress.settled(stream.next().seq);
             stream.bounds.review(settled, beat.window, clocks);
         }
-        self.expire_lacked(edge, sink);
+        self.expire_lacked(edge.saturating_sub(unread_for), sink);
         self.routes.add_up(beat);
     }
 

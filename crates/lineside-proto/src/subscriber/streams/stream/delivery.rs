@@ -18,8 +18,8 @@ impl Stream {
         }
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
-        if record.position.seq > self.next.seq && outlet.is_member() {
-            self.pass_copies(record, outlet);
+        if record.position.seq > self.next.seq {
+            self.pass_gap(record, outlet);
         }
         if self.interest == Interest::Following && self.next.seq < self.stop && self.deliver(record, outlet) {
             if !self.held.is_empty() {
@@ -32,8 +32,18 @@ impl Stream {
         }
     }
 
-    /// For a member's stream: passes over the messages before this record that other members have supplied.
+    /// Passes over the messages before this record that will not come.
     #[inline(never)]
+    fn pass_gap(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        if outlet.is_member() {
+            self.pass_copies(record, outlet);
+        }
+        if self.next.seq < self.oldest && self.stop == u64::MAX {
+            self.settle_before(self.oldest.min(record.position.seq), Cause::Expired, outlet);
+        }
+    }
+
+    /// For a member's stream: passes over the messages before this record that other members have supplied.
     fn pass_copies(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
         let is_following = self.interest == Interest::Following;
         let Some(seq) = is_following.then(|| outlet.first_needed(self.id, self.next.seq, record)).flatten() else {

@@ -9,9 +9,15 @@ use crate::{Cause, Instant, Position};
 
 impl Stream {
     /// By a heartbeat, the window begins with message `oldest`, and none that follows is older than this uptime.
-    pub fn learn_of_window(&mut self, oldest: u64, uptime: Duration, outlet: &mut Outlet<'_>) {
+    ///
+    /// Replays that were sent before it may lie unread for so long in another socket. What they can bring is given up
+    /// only when a later record comes, or that time has passed.
+    pub fn learn_of_window(&mut self, oldest: u64, uptime: Duration, unread_for: Duration, outlet: &mut Outlet<'_>) {
         self.oldest = oldest;
         self.skips.expire_before(self.rewind.as_ref().map_or(oldest, |rewind| rewind.within.start));
+        if !unread_for.is_zero() && self.next.seq < oldest && self.stop == u64::MAX {
+            return self.expire_before(uptime.saturating_sub(unread_for), outlet);
+        }
         self.settle_before(oldest, Cause::Expired, outlet);
         if self.interest == Interest::Following {
             self.progress.note_expiry(uptime);
