@@ -125,6 +125,13 @@ impl Subscriber {
         }
         if std::env::var_os("T_C").is_some() && self.desk.unread.has_waited_long() { signs.floor = signs.floor.max(0.5); } // TRIAL
         self.desk.controller.review(now, signs);
+        if crate::tracing() {
+            let c = &self.desk.controller;
+            let m = |d: Duration| d.as_millis();
+            let (k, note) = (&self.desk.counters, crate::NOTE.take());
+            let note = if (now.as_nanos() / 25_000_000) % 8 == 0 { note.as_str() } else { note.rsplit("] ").next().unwrap() };
+            eprint!("{}", format!("T {:x} {:.2} sp {:.2} sh {:.2} q {} anyq {} mw {} used {:.2} div {:.1} floor {:.2} need {:.2} loss {:.3} cong {} fits {} off {} rx {} miss {} lost {} | {}\n", (self as *const Self as usize >> 4) & 0xfffff, now.as_nanos() as f64 / 1e9, c.speed(), signs.shadow_speed, m(signs.queue), m(signs.any_queue), m(signs.mean_wait), signs.used, signs.divisor, signs.floor, signs.needed, c.loss.recent(), c.is_congested(now) as u8, c.runs_in_fits() as u8, self.desk.swamp.keeps_off_lanes() as u8, k.packets_received, k.packets_missed, k.messages_lost, note));
+        }
         self.review_swamp(now, elapsed, own_queue, &signs);
         // DBG
         if std::env::var_os("DBG").is_some() {
