@@ -114,6 +114,8 @@ impl Subscriber {
             self.review_width(now, since, self.desk.rest + since.saturating_sub(elapsed), read);
         }
         self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
+        self.desk.controller.is_behind = crate::x('j') && self.desk.unread.wait() > ms(50);
+        self.desk.controller.is_off = crate::x('o') && self.desk.swamp.keeps_off_lanes();
         let mut signs = Signs::default();
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
@@ -124,6 +126,7 @@ impl Subscriber {
             signs.queue = signs.queue.max(own_queue.if_lasting());
         }
         if std::env::var_os("T_C").is_some() && self.desk.unread.has_waited_long() { signs.floor = signs.floor.max(0.5); } // TRIAL
+        if crate::x('r') && (self.desk.swamp.keeps_off_lanes() || !own_queue.if_lasting().is_zero()) { signs.round_trip = signs.round_trip.min(signs.empty_trip + STEP); }
         self.desk.controller.review(now, signs);
         if crate::tracing() {
             let c = &self.desk.controller;
@@ -279,11 +282,13 @@ impl Subscriber {
         if self.desk.controller.has_just_stopped() {
             self.desk.swamp.note_stop();
         }
+        let was_off = self.desk.swamp.keeps_off_lanes();
         let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
+        if crate::x('b') && was_off && !self.desk.swamp.keeps_off_lanes() { self.desk.controller.start_again(); }
         let unit =
             || self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>() / signs.divisor.max(1.0);
         match room {
-            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / unit()),
+            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / unit() / if crate::x('d') { signs.divisor.max(1.0) } else { 1.0 }),
             Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit()),
             None => {}
         }

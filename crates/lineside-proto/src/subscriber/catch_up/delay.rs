@@ -188,7 +188,7 @@ impl Delay {
 
     /// Ends a step, and says whether the path has been found to be longer. A full queue is level too, but loses packets.
     pub fn review(&mut self, now: Instant, controller: &Controller) -> bool {
-        let (before, is_slight) = (self.delay, controller.is_slight() && controller.loss.is_usual());
+        let (before, is_slight) = (self.delay, controller.is_slight() && controller.loss.is_usual() && !controller.is_behind);
         self.base = self.base.saturating_add(STEP.as_nanos() as i64 / DRIFT).min(self.least);
         if self.least == i64::MAX || (self.waits.1 < FEWEST_SAMPLES && now - self.measured_at < USUAL_AFTER) {
             return false;
@@ -208,6 +208,9 @@ impl Delay {
             // What has been put down to the route or to jitter was this queue.
             (self.route.length, self.usual, self.jitter) = (self.base, Duration::ZERO, Jitter::default());
         }
+        if controller.is_behind {
+            self.route.length = self.route.length.min(self.base.saturating_add(self.usual.as_nanos() as i64));
+        }
         let detour = Duration::from_nanos(self.route.length.saturating_sub(self.base).max(0) as u64);
         let has_jumped = detour.min(self.delay) > self.usual + STANDING_QUEUE;
         self.usual = self.usual.max(detour).min(self.delay);
@@ -220,7 +223,7 @@ impl Delay {
             self.level = (self.delay, now);
         }
         // Whoever began a queue, one that overflows must be yielded to. On a tight link even slight fetching makes it swing.
-        self.is_overflowing = is_full || controller.loss.is_heavy();
+        self.is_overflowing = is_full || controller.loss.is_heavy() || controller.is_off;
         if self.is_overflowing {
             self.foreign = Duration::ZERO;
         }
@@ -228,9 +231,9 @@ impl Delay {
         // Loss that the lanes mend by themselves is no sign that the bus overflows the queue.
         let light_loss = if controller.is_fetching() { HEAVY_LOSS / 2.0 } else { HEAVY_LOSS };
         let is_others_doing = is_slight || (controller.is_slight() && controller.loss.recent() < light_loss);
-        self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped());
+        self.watch_for_swing(now, is_others_doing && !controller.has_just_stopped() && !controller.is_behind);
         // A queue that nobody holds at its limit wanders by many packets in a step.
-        let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.loss.is_usual();
+        let is_flat = self.delay.abs_diff(before) < EMPTY_QUEUE / 2 && controller.loss.is_usual() && !controller.is_behind;
         self.flat_steps = self.flat_steps.saturating_add(1) * u8::from(is_flat);
         if self.queue() <= STANDING_QUEUE {
             self.low_at = now;
@@ -263,7 +266,7 @@ impl Delay {
         let (most, jump) = (std::mem::replace(&mut self.most, i64::MIN), std::mem::take(&mut self.route.jump));
         let [most, jump] =
             [most.saturating_sub(self.base), jump].map(|nanos| Duration::from_nanos(nanos.max(0) as u64));
-        if !controller.has_just_stopped() {
+        if !controller.has_just_stopped() && !controller.is_behind {
             let (least, was_idle) = (self.delay, controller.is_slight());
             self.jitter.review(now, Spread { least, most: most.max(least), sudden: self.usual + jump, was_idle });
         }
