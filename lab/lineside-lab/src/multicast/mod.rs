@@ -3,7 +3,7 @@
 mod link_faults;
 mod operator;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -19,6 +19,9 @@ use crate::real::{Attachment, Crew, RunClock, Setup, View, records};
 
 /// What a frame takes on a wire beyond what a port counts: preamble, checksum and gap.
 const FRAMING_BYTES: u64 = 24;
+
+/// Handing a packet to another CPU takes an interrupt, which costs about as much as this many copies.
+const COPIES_FOR_AN_INTERRUPT: usize = 4;
 
 /// Builds the network, runs the plan on it and takes it down. `watch` is called a few times a second.
 ///
@@ -37,9 +40,10 @@ pub fn run(
     let network = Network::build(&lineside_testnet::Plan { hosts: hosts.collect(), mtu: plan.network.mtu as u32 })?;
     let second = (plan.network.lans > 1).then(|| network.second_lan()).transpose()?;
     let lans = || [&network].into_iter().chain(&second);
-    let switching = match lans().try_for_each(Network::spread_racks_over_cpus) {
-        Ok(()) => "each rack's packets are copied on CPUs of its own",
-        Err(_) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
+    let switching = match has_full_racks(plan).then(|| lans().try_for_each(Network::spread_racks_over_cpus)) {
+        Some(Ok(())) => "each rack's packets are copied on CPUs of its own",
+        Some(Err(_)) => "senders pay for every copy of their packets, since only real root may hand that to other CPUs",
+        None => "senders pay for every copy of their packets, since racks have few desks",
     };
     let mut link_faults = Vec::from_iter(lans().enumerate().map(|(lan, network)| LinkFaults::new(plan, lan, network)));
     link_faults.iter_mut().try_for_each(|faults| faults.apply(START))?;
@@ -97,6 +101,12 @@ pub fn run(
         fault.span.until = changed_at.get(&fault.span.until).copied().unwrap_or(fault.span.until);
     }
     Ok((as_run, run))
+}
+
+/// Whether the racks that have desks have enough of them for their copying to be worth handing to other CPUs.
+fn has_full_racks(plan: &Plan) -> bool {
+    let desks = &plan.hosts[plan.publishers.len()..];
+    desks.len() > COPIES_FOR_AN_INTERRUPT * BTreeSet::from_iter(desks.iter().map(|host| host.rack)).len()
 }
 
 /// The format gives each desk a core of its own. This says how far the machine fell short of that.
