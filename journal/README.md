@@ -65,7 +65,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 ## How it is tested
 
 - **The lab.** [The checker](checker.md) · [scoring against physics](scoring.md) · [the simulator](simulator.md), [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [blind spots](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) · [the members' oracle](the-oracle-over-the-protocol.md) and [its long search](a-hundred-thousand-worlds.md)
-- **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the soak and fuzzers](long-checks.md)
+- **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the whole check on the redesigns](outside-check-of-the-redesigns.md) · [the soak and fuzzers](long-checks.md)
 - **The tests themselves.** [Exact expected failures](exact-expected-failures.md) · [unsteady tests](unsteady-tests.md) · [the test that hung](hanging-test.md)
 - **Readings.** [A newcomer follows the guide](a-newcomer-follows-the-guide.md), and [does each job from it](the-jobs-from-the-guide.md) · the transport [against the kernel](the-transport-against-the-kernel.md), and [again](transport-second-reading.md)
 - **Checks of the promises,** newest first: [audit logs, and the last check](promise-check-final.md) · [requests and histories](promise-check-requests-and-histories.md) · [the old reproductions](promise-check-of-old-scripts.md) · [the merge by position](promise-check-merge-by-position.md) · [wire format 10](promise-check-wire-format-10.md) · [9a082615](promise-check-9a082615.md) · [a3cc20fb](promise-check-a3cc20fb.md)

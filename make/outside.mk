@@ -7,7 +7,7 @@ GATE_SCENES = $(shell sed 's/$(HASH).*//' outside/gate)
 
 .PHONY: outside outside-gate finds outside-programs
 
-outside: outside-programs ## Hold real processes against outside/promises.md while they fail (root, 6 idle cores, 35 minutes); SCENES='rack-*' runs a part
+outside: outside-programs ## Hold real processes against outside/promises.md while they fail (root, 6 idle cores, about an hour); SCENES='rack-*' runs a part
 	$(RUN_SCENES) $(SCENES); scenes=$$?; $(if $(SCENES),,$(SUDO) outside/probe $(OUTSIDE_LIB) &&) exit $$scenes
 
 outside-gate: outside-programs ## Only the scenes in outside/gate, which must always pass (root, 6 idle cores)
