@@ -222,7 +222,7 @@ impl Track {
             peers,
             is_feed: self.author.is_feed,
             origin: context.origin,
-            origin_by_wall: context.origin_by_wall,
+            origin_by_wall: context.origin_by_wall.unwrap_or(u64::MAX),
             was_away: context.origin + Duration::from_secs(1) < context.opened_at,
             latest_birth: self.author.latest_birth,
             // One that has had only a notice, and no message, is still to be read from its start.

@@ -29,8 +29,9 @@ pub struct Plan {
     pub(super) peers: Vec<Peer>,
     pub(super) is_feed: bool,
     pub(super) origin: Instant,
-    /// Present after a reboot.
-    pub(super) origin_by_wall: Option<Time>,
+    /// The same by the wall clock after a reboot, and otherwise the end of time. With an `Option`, the compiler compares the
+    /// absent value ahead of its tag, and valgrind reports that in every C program.
+    pub(super) origin_by_wall: Time,
     /// Whether that was before the live subscriber opened.
     pub(super) was_away: bool,
     pub(super) latest_birth: Option<Time>,
@@ -111,7 +112,7 @@ pub(super) struct Witness {
 impl Plan {
     /// The origin by a publisher's clock. If there are two ways to tell, the earlier leaves nothing out.
     fn earliest_origin_at(&self, witness: &Witness) -> Time {
-        witness.time_at(self.origin).min(self.origin_by_wall.unwrap_or(Time::MAX))
+        witness.time_at(self.origin).min(self.origin_by_wall)
     }
 
     /// The same for choosing lives, where clocks that disagree must not lead back before the latest that has been read.
