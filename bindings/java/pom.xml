@@ -4,7 +4,7 @@
 
   <groupId>org.lineside</groupId>
   <artifactId>lineside</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <name>Lineside</name>
   <description>A brokerless publish/subscribe bus on reliable IP multicast</description>
   <licenses>
