@@ -6,6 +6,7 @@
 //!
 //! - [`mod@format`] is what is on a [`Disk`].
 //! - [`store`] takes what a publisher accepts, writes it, and answers the requests in [`wire`].
+//! - [`retention`] counts the ages by which segments are deleted.
 //! - [`follow`] reads histories, joins them to the live events, and keeps the [`Bookmark`].
 //! - [`channel`] encrypts those requests and answers for a byte stream.
 //!
@@ -16,6 +17,7 @@ pub mod channel;
 mod disk;
 pub mod follow;
 pub mod format;
+pub mod retention;
 pub mod store;
 pub mod wire;
 

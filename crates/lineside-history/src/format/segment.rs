@@ -150,6 +150,11 @@ impl Segment {
         Ok(segment)
     }
 
+    /// The time of its last event, or of its publisher's close.
+    pub fn last_time(&self) -> Time {
+        self.footer.ending.map_or(self.footer.through, |it| it.at).time
+    }
+
     pub(super) fn note_block(&mut self, offset: u64, block: &Block) {
         let footer = &mut self.footer;
         if footer.landmarks.last().is_none_or(|last| offset - last.offset >= LANDMARK_EVERY_BYTES) {

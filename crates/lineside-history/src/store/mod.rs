@@ -32,7 +32,7 @@ pub struct Options {
     pub run: Option<u64>,
     /// The wall clock at its birth.
     pub born_at: Time,
-    /// Segments go once all their events are this old.
+    /// Segments go once all their events are this old, in [running time](crate::retention).
     pub keep_for: Duration,
     /// The oldest also go while they take more than this together.
     pub keep_bytes: u64,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::shelf::Shelf;
 use super::{Options, Store, lock};
 use crate::format::{Block, Ending, Follows, Header, Segment, SegmentWriter, Time, Unreadable};
+use crate::retention::Ages;
 use crate::{Disk, Stamp};
 
 /// Each run of a publisher takes one at least. Beyond this the oldest go.
@@ -27,6 +28,7 @@ pub struct Writer {
     next_number: u64,
     /// The numbers and sizes of files with no header that can be read. They go in their turn.
     damaged: VecDeque<(u64, u64)>,
+    ages: Ages,
 }
 
 /// What a folder had when it was opened.
@@ -74,13 +76,15 @@ impl Writer {
             _ if is_new && last_number.is_none() => Follows::Nothing,
             _ => Follows::Unknown,
         };
-        let born_at = segments.iter().map(|it| last_time(it).saturating_add(1)).fold(options.born_at, Time::max);
+        let born_at = segments.iter().map(|it| it.last_time().saturating_add(1)).fold(options.born_at, Time::max);
+        let mut ages = Ages::new(born_at);
+        segments.iter().rev().for_each(|it| ages.add_earlier(it));
         let shelf = Shelf::new(&options, born_at, follows, segments);
         let life = shelf.own_life();
         let header =
             Header { salt: 0, name, process, epoch: life.epoch, is_member, born_at, follows, after: life.through };
         let store = Arc::new(Store { disk, options, born_at, unpacked: Mutex::default(), shelf: Mutex::new(shelf) });
-        Self { store, header, current: None, next_number: last_number.unwrap_or(0) + 1, damaged }
+        Self { store, header, current: None, next_number: last_number.unwrap_or(0) + 1, damaged, ages }
     }
 
     /// What it shares with the publisher and the readers.
@@ -153,7 +157,7 @@ impl Writer {
             let bytes: u64 = shelf.segments.iter().map(|it| it.size).chain(self.damaged.iter().map(|it| it.1)).sum();
             let is_over = bytes > keep_bytes
                 || shelf.segments.len() + self.damaged.len() > MAX_SEGMENTS
-                || u128::from(now.saturating_sub(last_time(oldest))) > keep_for.as_nanos();
+                || self.ages.of(oldest.number, oldest.last_time(), now) > keep_for;
             let damaged = self.damaged.front().map(|it| it.0).filter(|&it| it < oldest.number);
             if !is_over || (damaged.is_none() && shelf.segments.len() == 1) {
                 return Ok(());
@@ -167,10 +171,6 @@ impl Writer {
             }
         }
     }
-}
-
-fn last_time(segment: &Segment) -> Time {
-    segment.footer.ending.map_or(segment.footer.through, |it| it.at).time
 }
 
 /// A footer only spares later lives the reading of it all.
