@@ -1,28 +1,10 @@
-# Python and Java: bindings/. The tests build them with Cargo's dev profile, as they do everything else.
+# Python and Java: bindings/. The tests run on the wheel and the jar that `make dist` releases.
 
 BINDINGS := target/bindings
 PYTHON_BIN := $(BINDINGS)/python/bin
 PYTHON_SOURCES := $(addprefix bindings/,python/python python/examples tests/peers tests/desks tests/scenes) examples/nats-bridge/bridge.py
 MAVEN := mvn --batch-mode --quiet --file bindings/java/pom.xml
 C_PROGRAMS := $(wildcard crates/lineside-c/examples/*.c bindings/tests/*/*.c)
-
-# $(call install-wheel,FLAGS) builds the wheel with these flags for maturin, and installs it where the tests' Python finds it.
-define install-wheel
-rm -rf $(BINDINGS)/wheel
-PATH=$(CURDIR)/$(PYTHON_BIN):$$PATH maturin build --quiet --manifest-path bindings/python/Cargo.toml $(1) --out $(BINDINGS)/wheel
-$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --force-reinstall --no-index $(BINDINGS)/wheel/*.whl
-endef
-
-# $(call install-jar,FLAGS) builds the jar with these flags for Maven, and the programs that use it.
-define install-jar
-$(call need,default-jdk-headless maven)
-$(MAVEN) package $(1)
-install -D -m 644 bindings/java/target/lineside-$(VERSION).jar $(BINDINGS)/lineside.jar
-javac --release 17 -Xlint:all -Werror -cp $(BINDINGS)/lineside.jar -d $(BINDINGS)/java \
-	bindings/java/examples/*.java bindings/tests/*/*.java
-endef
-
-JAVA_TEST_FLAGS := -Dcargo.profile=dev -Dcargo.output=$(CURDIR)/target/debug
 
 .PHONY: wheel jar bench-bindings test-python test-python-lints test-judge test-java test-languages
 .PHONY: test-build-python test-build-java test-build-languages
@@ -31,20 +13,28 @@ FAKE_CLOCK_TESTS += test-python-lints test-judge
 REAL_CLOCK_TESTS += test-python test-java test-languages
 
 # Zig links against an older C library than this machine's, and maturin refuses a wheel that needs a newer one.
-wheel: $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist, for glibc 2.28 (RHEL 8) and later
-	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check ziglang==0.17.1
-	$(call install-wheel,--release --zig --compatibility manylinux_2_28)
-	install -D -m 644 -t $(DIST) $(BINDINGS)/wheel/*.whl
+# Zig would also link in an unwinder of its own, which crashes when Python ends a daemon thread with the system's.
+# So the system's is named first, in a folder that has no other library of this machine.
+wheel: tools $(PYTHON_BIN)/.ready ## Build the Python wheel into target/dist, for glibc 2.28 (RHEL 8) and later
+	install -D -m 644 -C -t $(BINDINGS)/unwinder $$($(CC) -print-file-name=libgcc_s.so.1)
+	rm -f $(DIST)/*.whl
+	PATH=$(CURDIR)/$(PYTHON_BIN):$$PATH maturin build --quiet --manifest-path bindings/python/Cargo.toml --release --zig \
+		--compatibility manylinux_2_28 --out $(DIST) -- -L native=$(CURDIR)/$(BINDINGS)/unwinder -l dylib:+verbatim=libgcc_s.so.1
+	$(PYTHON_BIN)/pip install --quiet --disable-pip-version-check --force-reinstall --no-index $(DIST)/*.whl
 
-jar: ## Build the Java library and its documentation into target/dist
-	$(call install-jar,-DskipTests)
+jar: tools ## Build the Java library and its documentation into target/dist
+	$(call need,default-jdk-headless maven)
+	$(MAVEN) package -DskipTests
+	rm -f $(DIST)/*.jar
 	install -D -m 644 -t $(DIST) bindings/java/target/lineside-$(VERSION)*.jar
+	install -D -m 644 $(DIST)/lineside-$(VERSION).jar $(BINDINGS)/lineside.jar
+	javac --release 17 -Xlint:all -Werror -cp $(BINDINGS)/lineside.jar -d $(BINDINGS)/java \
+		bindings/java/examples/*.java bindings/tests/*/*.java
 
 bench-bindings: tools wheel jar ## A full desk's load in Rust, Java and Python; BINDINGS_FLAGS="2 10" doubles it, for 10 s
 	$(AS_ROOT) $(CARGO) bench --quiet --locked -p lineside-interop --bench desks -- $(BINDINGS_FLAGS)
 
-test-build-python: tools $(PYTHON_BIN)/.ready
-	$(call install-wheel,--profile dev)
+test-build-python: wheel
 
 test-python-lints: test-build-python
 	$(PYTHON_BIN)/ruff check --no-cache bindings bench outside crates lab examples
@@ -58,11 +48,10 @@ test-python: test-build-python
 test-judge: $(PYTHON_BIN)/.ready
 	$(PYTHON_BIN)/pytest --quiet -p no:cacheprovider outside
 
-test-build-java: tools
-	$(call install-jar,$(JAVA_TEST_FLAGS) -DskipTests)
+test-build-java: jar
 
 test-java: test-build-java
-	$(MAVEN) surefire:test $(JAVA_TEST_FLAGS)
+	$(MAVEN) surefire:test -Dtested.classes=$(CURDIR)/$(DIST)/lineside-$(VERSION).jar
 	@grep -h 'Tests run' bindings/java/target/surefire-reports/*.txt
 
 # C is built against the installed Debian package.

@@ -26,7 +26,6 @@ doc: ## Build the Rust API's documentation into target/doc; any warning is an er
 settings: ## Regenerate docs/settings.md and the manual page from the code
 	UPDATE_SETTINGS=1 $(CARGO) test --locked -p lineside --test settings
 
-test-deb: test-build-rust
-	$(call need,$(PACKAGING_TOOLS) man-db)
-	packaging/build-deb target/debug target/debug/deb
-	$(AS_ROOT) packaging/test-deb target/debug/deb/lineside_$(VERSION)_*.deb $(INSTALL_ROOT)
+test-deb: deb
+	$(call need,man-db)
+	$(AS_ROOT) packaging/test-deb $(DIST)/lineside_$(VERSION)_*.deb $(INSTALL_ROOT)

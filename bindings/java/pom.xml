@@ -14,9 +14,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Cargo's profile for the native half, and the directory that it builds into. -->
-    <cargo.profile>release</cargo.profile>
-    <cargo.output>${project.basedir}/../../target/release</cargo.output>
+    <!-- `make test-java` names the released jar here. -->
+    <tested.classes>${project.build.outputDirectory}</tested.classes>
   </properties>
 
   <dependencies>
@@ -41,7 +40,7 @@
             <goals><goal>exec</goal></goals>
             <configuration>
               <executable>cargo</executable>
-              <commandlineArgs>build --locked --profile ${cargo.profile} --package lineside-jni</commandlineArgs>
+              <commandlineArgs>build --locked --release --package lineside-jni</commandlineArgs>
             </configuration>
           </execution>
           <execution>
@@ -52,7 +51,7 @@
               <executable>install</executable>
               <arguments>
                 <argument>-Ds</argument>
-                <argument>${cargo.output}/liblineside_jni.so</argument>
+                <argument>${project.basedir}/../../target/release/liblineside_jni.so</argument>
                 <argument>--target-directory=${project.build.outputDirectory}/org/lineside/${os.name}-${os.arch}</argument>
               </arguments>
             </configuration>
@@ -72,6 +71,7 @@
         <version>3.5.3</version>
         <configuration>
           <jvm>${project.basedir}/src/test/bin/java</jvm>
+          <classesDirectory>${tested.classes}</classesDirectory>
           <argLine>-Xcheck:jni</argLine>
           <useModulePath>false</useModulePath>
         </configuration>

@@ -9,7 +9,6 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
-use crate::collector::Collector;
 use crate::error::exception;
 use crate::handle::{Handle, closed};
 use crate::reading::{Claim, RECEIVER, Reading, Source};
@@ -17,12 +16,11 @@ use crate::reading::{Claim, RECEIVER, Reading, Source};
 #[pyclass(frozen, subclass, module = "lineside._native")]
 pub struct Receiver {
     handle: Handle<Reading>,
-    collector: Collector,
 }
 
 impl Receiver {
-    pub fn new(py: Python<'_>, source: impl Source) -> PyResult<Self> {
-        Ok(Self { handle: Handle::new(Reading::new(source)), collector: Collector::new(py)? })
+    pub fn new(source: impl Source) -> Self {
+        Self { handle: Handle::new(Reading::new(source)) }
     }
 
     /// Makes a call that may take a while, and lets other Python threads run meanwhile.
@@ -37,7 +35,7 @@ impl Receiver {
 
     /// It is `None` once this is closed.
     pub fn read<R>(&self, py: Python<'_>, read: impl FnOnce(&mut Reading) -> PyResult<R>) -> PyResult<Option<R>> {
-        self.handle.if_open(py, |reading| self.collector.without(py, || read(reading)))?.transpose()
+        self.handle.make(py, read)
     }
 
     /// Adds up to so many items to a list, if it is the latest.

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
@@ -36,7 +37,17 @@ impl Wake for Bell {
 }
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct Server(lineside::Server);
+pub struct Server {
+    server: lineside::Server,
+    is_closed: AtomicBool,
+}
+
+impl Drop for Server {
+    /// A close would wait for replies, while the threads that owe them wait for the interpreter.
+    fn drop(&mut self) {
+        self.server.let_go();
+    }
+}
 
 /// A request that has been handed over. If it is collected with no reply, its caller is told `Unknown`.
 #[pyclass(frozen, module = "lineside")]
@@ -96,29 +107,40 @@ impl Call {
 impl Server {
     #[new]
     fn new(py: Python<'_>, publisher: &Publisher, patterns: &str) -> PyResult<Self> {
-        publisher.0.call(py, |open| open.publisher.serve(patterns)).map(Self)
+        Ok(Self { server: publisher.0.call(py, |open| open.publisher.serve(patterns))?, is_closed: false.into() })
     }
 
-    /// It keeps the interpreter lock, so that no wait for that comes between the look at the deadline and the handover.
-    /// The second is whether it has been closed.
-    fn take(&self) -> PyResult<(Option<Request>, bool)> {
-        match self.0.receive(Duration::ZERO) {
-            Err(Error::Closed { .. }) => Ok((None, true)),
-            outcome => Ok((outcome.map_err(exception)?.map(Request), false)),
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    /// It ends if no request waits. It keeps the interpreter lock, so that no wait for that comes between the look at the
+    /// deadline and the handover. Unlike a call, a step of a loop is followed by no signal's handler.
+    fn __next__(&self) -> PyResult<Option<Request>> {
+        match self.server.receive(Duration::ZERO) {
+            Err(Error::Closed { .. }) => self.is_closed.store(true, Relaxed),
+            outcome => return Ok(outcome.map_err(exception)?.map(Request)),
         }
+        Ok(None)
+    }
+
+    /// Whether a loop over it has found it closed.
+    #[getter]
+    fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
     }
 
     fn fileno(&self) -> RawFd {
-        self.0.as_fd().as_raw_fd()
+        self.server.as_fd().as_raw_fd()
     }
 
     fn counters(&self) -> BTreeMap<&'static str, u64> {
-        let it = self.0.counters();
+        let it = self.server.counters();
         [("delivered", it.delivered), ("busy", it.busy), ("expired", it.expired), ("callers", it.callers)].into()
     }
 
     fn close(&self, py: Python<'_>) {
-        py.detach(|| self.0.close());
+        py.detach(|| self.server.close());
     }
 }
 

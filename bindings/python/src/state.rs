@@ -8,7 +8,7 @@ use std::time::Duration;
 use lineside::{Readiness, Record, Status, Update, WatchId};
 use pyo3::prelude::*;
 
-use crate::collector::Collector;
+use crate::collector::without_collector;
 use crate::error::exception;
 use crate::events::fit;
 use crate::handle::{Handle, closed};
@@ -37,7 +37,7 @@ impl Watcher {
     ) -> PyResult<PyClassInitializer<Self>> {
         let watcher = py.detach(|| lineside::Watcher::open(&crate::load_config(file, settings)?));
         let open = Open { watcher: watcher.map_err(exception)?, maker: UpdateMaker::new(py)? };
-        Ok(PyClassInitializer::from(Receiver::new(py, open)?).add_subclass(Self))
+        Ok(PyClassInitializer::from(Receiver::new(open)).add_subclass(Self))
     }
 
     fn watch(this: &Bound<'_, Self>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
@@ -136,14 +136,14 @@ impl Source for Open {
 }
 
 #[pyclass(frozen, module = "lineside._native")]
-pub struct LiveMap(Handle<lineside::LiveMap>, UpdateMaker, Collector);
+pub struct LiveMap(Handle<lineside::LiveMap>, UpdateMaker);
 
 #[pymethods]
 impl LiveMap {
     #[new]
     fn new(py: Python<'_>, file: Option<PathBuf>, settings: BTreeMap<String, String>) -> PyResult<Self> {
         let map = py.detach(|| lineside::LiveMap::open(&crate::load_config(file, settings)?));
-        Ok(Self(Handle::new(map.map_err(exception)?), UpdateMaker::new(py)?, Collector::new(py)?))
+        Ok(Self(Handle::new(map.map_err(exception)?), UpdateMaker::new(py)?))
     }
 
     fn watch(&self, py: Python<'_>, pattern: &str, expected: Vec<String>) -> PyResult<u64> {
@@ -176,7 +176,7 @@ impl LiveMap {
     fn changes_into(&self, py: Python<'_>, queue: &Bound<'_, PyAny>) -> PyResult<()> {
         let changes = self.0.call(py, |map| Ok(map.changes(Duration::ZERO)))?;
         let objects = changes.iter().filter_map(|update| self.1.make(py, update));
-        self.2.without(py, || queue.call_method1("extend", (objects.collect::<PyResult<Vec<_>>>()?,)).map(drop))
+        without_collector(py, || queue.call_method1("extend", (objects.collect::<PyResult<Vec<_>>>()?,)).map(drop))
     }
 
     fn close(&self, py: Python<'_>) {

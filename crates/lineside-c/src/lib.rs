@@ -11,6 +11,7 @@ mod history;
 mod map;
 mod member;
 mod publisher;
+mod reentry;
 mod request;
 mod status;
 mod subscriber;

@@ -1,6 +1,5 @@
 //! Subscribing.
 
-use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd};
@@ -12,29 +11,11 @@ use crate::arguments::{give, required, room, text, timeout};
 use crate::config::{self, Config};
 use crate::counters::{self, Counter};
 use crate::event::{Event, LEAST_EVENT_SIZE, nanos};
+use crate::reentry::{Effect, Reentrant};
 use crate::status::{Failure, Status, guard};
 
 /// A subscriber. A thread of its own reads on between polls. In the child of a fork its calls fail.
-pub struct Subscriber {
-    bus: bus::Subscriber,
-    /// How many calls of a handler are under way, and whether one has closed it.
-    handlers: usize,
-    is_closed: bool,
-    /// A call has used it since a handler was last called.
-    is_touched: Cell<bool>,
-}
-
-impl Subscriber {
-    fn bus(&self) -> &bus::Subscriber {
-        self.is_touched.set(true);
-        &self.bus
-    }
-
-    fn bus_mut(&mut self) -> &mut bus::Subscriber {
-        self.is_touched.set(true);
-        &mut self.bus
-    }
-}
+pub struct Subscriber(Reentrant<bus::Subscriber>);
 
 /// Takes an event from lineside_poll_each(), with the `context` that was given there.
 pub type EventHandler = Option<unsafe extern "C" fn(context: *mut c_void, event: *const Event)>;
@@ -59,8 +40,7 @@ pub unsafe extern "C" fn lineside_subscriber_open(
     guard(|| {
         let subscriber = required("subscriber", subscriber)?.write(std::ptr::null_mut());
         let bus = bus::Subscriber::open(&config::given_or_usual(config)?)?;
-        *subscriber =
-            Box::into_raw(Box::new(Subscriber { bus, handlers: 0, is_closed: false, is_touched: Cell::new(false) }));
+        *subscriber = Box::into_raw(Box::new(Subscriber(Reentrant::new(bus))));
         Ok(())
     })
 }
@@ -77,8 +57,7 @@ pub unsafe extern "C" fn lineside_subscribe(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id =
-            required("subscriber", subscriber)?.bus_mut().subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
+        let id = required("subscriber", subscriber)?.0.subscribe_from(pattern, Duration::from_nanos(rewind_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -97,9 +76,7 @@ pub unsafe extern "C" fn lineside_subscribe_within(
     guard(|| {
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
-        let id = required("subscriber", subscriber)?
-            .bus_mut()
-            .subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
+        let id = required("subscriber", subscriber)?.0.subscribe_within(pattern, Duration::from_nanos(max_age_ns))?;
         give(subscription_id, id.0);
         Ok(())
     })
@@ -110,7 +87,7 @@ pub unsafe extern "C" fn lineside_subscribe_within(
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_unsubscribe(subscriber: Option<&mut Subscriber>, subscription_id: u64) -> Status {
     guard(|| {
-        let existed = required("subscriber", subscriber)?.bus_mut().unsubscribe(SubscriptionId(subscription_id))?;
+        let existed = required("subscriber", subscriber)?.0.unsubscribe(SubscriptionId(subscription_id))?;
         existed.then_some(()).ok_or_else(|| Failure::bad_argument(format!("no subscription has id {subscription_id}")))
     })
 }
@@ -135,7 +112,7 @@ pub unsafe extern "C" fn lineside_poll_sized(
         if places.is_empty() {
             return Err(Failure::bad_argument("`capacity` is 0"));
         }
-        required("subscriber", subscriber)?.bus_mut().go_on(capacity, timeout(timeout_ns), |mut batch| {
+        required("subscriber", subscriber)?.0.go_on(capacity, timeout(timeout_ns), |mut batch| {
             if batch.is_taken_singly(capacity) {
                 return take_next(&mut batch, &mut places[..event_size]).map(|()| *count = 1);
             }
@@ -168,7 +145,7 @@ pub unsafe extern "C" fn lineside_poll_each_sized(
         // SAFETY: the header's contract.
         let place = || unsafe { std::slice::from_raw_parts_mut(event.cast(), event_size) };
         // SAFETY: the header's contract.
-        let bus = required("subscriber", unsafe { subscriber.as_mut() })?.bus_mut();
+        let bus = &mut required("subscriber", unsafe { subscriber.as_mut() })?.0;
         let mut has_event =
             bus.go_on(1, timeout(timeout_ns), |mut it| take_next(&mut it, place())).map(|it| it.is_some())?;
         let mut rest = None;
@@ -177,15 +154,13 @@ pub unsafe extern "C" fn lineside_poll_each_sized(
             // SAFETY: the header's contract. A close leaves the subscriber in place while a handler runs, and a batch is not
             // used again once the handler has called on its subscriber.
             unsafe {
-                ((*subscriber).handlers, (*subscriber).is_touched) = ((*subscriber).handlers + 1, Cell::new(false));
-                handler(context, event);
-                (*subscriber).handlers -= 1;
-                if (*subscriber).is_closed {
-                    lineside_subscriber_close(subscriber);
-                    break;
-                }
-                if rest.is_none() || (*subscriber).is_touched.get() {
-                    rest = Some((*subscriber).bus.rest());
+                match Reentrant::call_handler(&raw mut (*subscriber).0, || handler(context, event)) {
+                    Effect::None if rest.is_some() => {}
+                    Effect::None | Effect::Used => rest = Some((*subscriber).0.rest()),
+                    Effect::Closed => {
+                        lineside_subscriber_close(subscriber);
+                        break;
+                    }
                 }
             }
             has_event = rest.as_mut().and_then(|batch| take_next(batch, place())).is_some();
@@ -226,7 +201,7 @@ pub unsafe extern "C" fn lineside_topic_freshness(
         // SAFETY: the header's contract.
         let pattern = unsafe { text("pattern", pattern) }?;
         bus::check_pattern(pattern).map_err(bus::Error::from)?;
-        let found = required("subscriber", subscriber)?.bus().freshness(pattern);
+        let found = required("subscriber", subscriber)?.0.freshness(pattern);
         required("freshness", freshness)?.write(match found {
             None => Freshness::LINESIDE_IS_UNKNOWN,
             Some(found) if found.is_behind => Freshness::LINESIDE_IS_BEHIND,
@@ -245,7 +220,7 @@ pub unsafe extern "C" fn lineside_subscriber_fd(
     fd: Option<&mut MaybeUninit<c_int>>,
 ) -> Status {
     guard(|| {
-        required("fd", fd)?.write(required("subscriber", subscriber)?.bus().as_fd().as_raw_fd());
+        required("fd", fd)?.write(required("subscriber", subscriber)?.0.as_fd().as_raw_fd());
         Ok(())
     })
 }
@@ -259,7 +234,7 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
     count: Option<&mut MaybeUninit<usize>>,
 ) -> Status {
     guard(|| {
-        let subscriber = required("subscriber", subscriber)?.bus();
+        let subscriber = &required("subscriber", subscriber)?.0;
         let entries = subscriber.counters().entries().chain(subscriber.socket_counters().entries());
         // SAFETY: the header's contract.
         unsafe { counters::copy_out(entries, counters, capacity, count) }
@@ -271,11 +246,9 @@ pub unsafe extern "C" fn lineside_subscriber_counters(
 pub unsafe extern "C" fn lineside_subscriber_close(subscriber: *mut Subscriber) {
     guard(|| {
         // SAFETY: the header's contract.
-        match unsafe { subscriber.as_mut() } {
-            Some(this) if this.handlers > 0 => this.is_closed = true,
+        if unsafe { subscriber.as_mut() }.is_some_and(|it| it.0.close()) {
             // SAFETY: it came from `Box::into_raw`, and no call is using it.
-            Some(_) => drop(unsafe { Box::from_raw(subscriber) }),
-            None => {}
+            drop(unsafe { Box::from_raw(subscriber) });
         }
         Ok(())
     });

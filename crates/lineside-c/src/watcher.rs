@@ -8,11 +8,12 @@ use bus::WatchId;
 
 use crate::arguments::{give, required, text, texts, timeout, watch_exists};
 use crate::config::{self, Config};
+use crate::reentry::{Effect, Reentrant};
 use crate::status::{Status, guard};
 use crate::update::{UpdateHandler, WatchStatus, tell};
 
 /// Gives the present state of the topics that it watches, then every change. A thread reads on between polls.
-pub struct Watcher(bus::Watcher);
+pub struct Watcher(Reentrant<bus::Watcher>);
 
 /// Joins the bus. A NULL `config` stands for lineside_config_load(NULL, ...).
 #[unsafe(no_mangle)]
@@ -22,7 +23,8 @@ pub unsafe extern "C" fn lineside_watcher_open(
 ) -> Status {
     guard(|| {
         let watcher = required("watcher", watcher)?.write(std::ptr::null_mut());
-        *watcher = Box::into_raw(Box::new(Watcher(bus::Watcher::open(&config::given_or_usual(config)?)?)));
+        let bus = bus::Watcher::open(&config::given_or_usual(config)?)?;
+        *watcher = Box::into_raw(Box::new(Watcher(Reentrant::new(bus))));
         Ok(())
     })
 }
@@ -63,19 +65,35 @@ pub unsafe extern "C" fn lineside_watcher_forget(watcher: Option<&mut Watcher>, 
 }
 
 /// Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
-/// negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+/// negative). There are none if the time ran out or a signal arrived.
+///
+/// An update lasts until the handler returns. The handler may make any call on the watcher: to poll, watch or unwatch
+/// ends the update, and to close it ends this call too. It must not throw or jump out.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn lineside_watcher_poll(
-    watcher: Option<&mut Watcher>,
+    watcher: *mut Watcher,
     timeout_ns: i64,
     handler: UpdateHandler,
     context: *mut c_void,
 ) -> Status {
     guard(|| {
         let handler = required("handler", handler)?;
-        let updates = required("watcher", watcher)?.0.poll(timeout(timeout_ns))?;
-        // SAFETY: the header's contract.
-        unsafe { tell(updates, handler, context) };
+        // SAFETY: the header's contract. A close leaves the watcher in place while a handler runs, and its updates are not
+        // used again once the handler has called on it.
+        unsafe {
+            drop(required("watcher", watcher.as_mut())?.0.poll(timeout(timeout_ns))?);
+            let mut rest = (*watcher).0.rest();
+            while let Some(update) = rest.next() {
+                match Reentrant::call_handler(&raw mut (*watcher).0, || tell([update].into_iter(), handler, context)) {
+                    Effect::None => {}
+                    Effect::Used => rest = (*watcher).0.rest(),
+                    Effect::Closed => {
+                        lineside_watcher_close(watcher);
+                        break;
+                    }
+                }
+            }
+        }
         Ok(())
     })
 }
@@ -105,9 +123,13 @@ pub unsafe extern "C" fn lineside_watcher_fd(watcher: Option<&Watcher>, fd: Opti
 
 /// Leaves the bus and releases the watcher. NULL is allowed.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn lineside_watcher_close(watcher: Option<Box<Watcher>>) {
+pub unsafe extern "C" fn lineside_watcher_close(watcher: *mut Watcher) {
     guard(|| {
-        drop(watcher);
+        // SAFETY: the header's contract.
+        if unsafe { watcher.as_mut() }.is_some_and(|it| it.0.close()) {
+            // SAFETY: it came from `Box::into_raw`, and no call is using it.
+            drop(unsafe { Box::from_raw(watcher) });
+        }
         Ok(())
     });
 }

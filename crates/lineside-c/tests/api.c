@@ -42,6 +42,7 @@ static lineside_event next_event(lineside_subscriber *subscriber) {
 }
 
 #include "history.h"
+#include "reentry.h"
 
 static void null_handles_are_refused(void) {
     lineside_publisher *publisher;
@@ -640,6 +641,7 @@ int main(void) {
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
     a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it();
+    a_handler_that_polls_again_gets_everything_once_and_in_order();
     state_refuses_what_it_cannot_do();
     a_publisher_refuses_a_topic_outside_its_scope();
     a_stray_publisher_is_left_out_or_disputed();

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use jni::objects::{JByteArray, JClass, JLongArray, JString};
+use jni::objects::{JByteArray, JClass, JLongArray, JString, JThread};
 use jni::sys::{jint, jlong};
-use jni::{Env, EnvUnowned};
+use jni::{Env, EnvUnowned, jni_sig, jni_str};
 use lineside::{DurableSubscriber, HistoryHandle, HistoryProgress, Moment, Start};
 
 use crate::batch::BatchWriter;
@@ -25,8 +25,14 @@ extern "system" fn history_of(env: EnvUnowned, _: JClass, mut open: Handle<publi
 #[unsafe(export_name = "Java_org_lineside_NativeHistory_syncHistory")]
 extern "system" fn sync(env: EnvUnowned, _: JClass, history: Handle<HistoryHandle>, ns: jlong, into: JLongArray) {
     guard(env, |env| {
+        let thread = JThread::current_thread(env)?;
+        let is_interrupted = || {
+            env.call_method(&thread, jni_str!("isInterrupted"), jni_sig!("()Z"), &[])
+                .and_then(|it| it.z())
+                .unwrap_or(true)
+        };
         let HistoryProgress { published, on_disk, waiting, dropped, .. } =
-            history.take().sync(Duration::from_nanos(ns.max(0) as u64));
+            history.take().sync_unless(Duration::from_nanos(ns.max(0) as u64), is_interrupted);
         Ok(into.set_region(env, 0, &[published, on_disk, waiting, dropped].map(|it| it as jlong))?)
     });
 }

@@ -90,6 +90,14 @@ extern "system" fn close_server(env: EnvUnowned, _: JClass, server: Handle<Arc<S
     });
 }
 
+#[unsafe(export_name = "Java_org_lineside_Native_letServerGo")]
+extern "system" fn let_server_go(env: EnvUnowned, _: JClass, server: Handle<Arc<Server>>) {
+    guard(env, |_| {
+        server.take().let_go();
+        Ok(())
+    });
+}
+
 /// The caller's address and port, the length of the topic, the topic and the payload.
 #[unsafe(export_name = "Java_org_lineside_Native_readRequest")]
 extern "system" fn read_request<'a>(env: EnvUnowned<'a>, _: JClass, mut request: Handle<Request>) -> JByteArray<'a> {

@@ -3,18 +3,16 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from typing import Self
 
 from . import _native
-from ._receiver import Span, seconds
+from ._receiver import _LONGEST_WAIT_S, Span, seconds
 from ._settings import FilePath, Setting, as_text
 from .events import Event
 
-# A long wait is made of short ones, between which a close is noticed, and a signal that another thread has received.
-_LONGEST_WAIT_S = 0.02
 _ASYNC_LOOK_EVERY_S = 0.002
 
 
@@ -36,6 +34,7 @@ class HistoryProgress:
     """How many have been dropped from the history, because the disk was too slow or full for too long."""
 
 
+# A signal's handler may raise after a native call or a backward jump. So none comes between taking an event and returning it.
 class DurableSubscriber:
     """A subscriber that can stop, and go on later from where it was.
 
@@ -74,14 +73,10 @@ class DurableSubscriber:
         left_s = math.inf if timeout is None else seconds(timeout)
         deadline = time.monotonic() + left_s
         while not self._is_closed:
-            try:
-                event = self._native.next(min(left_s, _LONGEST_WAIT_S))
-            except ValueError:
-                if self._is_closed:
-                    break
-                raise
-            if event is not None or (left_s := deadline - time.monotonic()) <= 0:
+            for event in self._native.within(min(left_s, _LONGEST_WAIT_S)):
                 return event
+            if (left_s := deadline - time.monotonic()) <= 0:
+                break
         return None
 
     def bookmark(self) -> str:
@@ -103,9 +98,13 @@ class DurableSubscriber:
         self._is_closed = True
         self._native.close()
 
-    def __iter__(self) -> Iterator[Event]:
-        while (event := self.next_event()) is not None:
-            yield event
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Event:
+        if (event := self.next_event()) is None:
+            raise StopIteration
+        return event
 
     async def __aiter__(self) -> AsyncIterator[Event]:
         yield_at = 0.0

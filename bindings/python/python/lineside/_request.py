@@ -126,6 +126,7 @@ class Server:
 
     Loop over it with `for` or `async for`, which end when it or its publisher is closed. Threads and tasks may share
     it, and each request goes to one of them. Act on a request at once, or look at its `time_left` first.
+    If it is collected, it takes no more requests, and those that it has handed over can still be answered.
     """
 
     def __init__(self, native: _native.Server, publisher: object) -> None:
@@ -136,9 +137,10 @@ class Server:
         """Hands over the next request, or waits up to `timeout` for one, or for ever. It is None once this is closed."""
         deadline = math.inf if timeout is None else time.monotonic() + seconds(timeout)
         while True:
-            request, is_closed = self._native.take()
-            if request or is_closed or not (left := deadline - time.monotonic()) > 0:
+            for request in self._native:
                 return request
+            if self._native.is_closed or not (left := deadline - time.monotonic()) > 0:
+                return None
             watch = select.poll()
             watch.register(self.fileno(), select.POLLIN)
             watch.poll(min(left, _LONGEST_WAIT_S) * 1000)
@@ -148,9 +150,10 @@ class Server:
         # In a flood there is always more, and the loop's other tasks must still get their turn.
         await asyncio.sleep(0)
         while True:
-            request, is_closed = self._native.take()
-            if request or is_closed:
+            for request in self._native:
                 return request
+            if self._native.is_closed:
+                return None
             # A loop has one reader for each descriptor, so each task waits on a copy.
             descriptor = os.dup(self.fileno())
             try:

@@ -149,11 +149,16 @@ impl History {
 impl HistoryHandle {
     /// Waits until nothing that has been published so far waits for the disk, or the time is up.
     pub fn sync(&self, timeout: Duration) -> Progress {
+        self.sync_unless(timeout, || false)
+    }
+
+    /// For bindings: the same, but it also ends once `is_interrupted`, which is asked at least every 50 ms.
+    pub fn sync_unless(&self, timeout: Duration, mut is_interrupted: impl FnMut() -> bool) -> Progress {
         let (target, deadline) = (self.store.pack().published, clock::now() + timeout);
         loop {
             let (progress, left) = (self.store.pack(), deadline - clock::now());
-            if progress.published - progress.waiting >= target || left.is_zero() || self.shared.lock().finish.is_some()
-            {
+            let is_done = progress.published - progress.waiting >= target || self.shared.lock().finish.is_some();
+            if is_done || left.is_zero() || is_interrupted() {
                 return progress;
             }
             let mut state = self.shared.lock();

@@ -172,6 +172,15 @@ impl Server {
         }
     }
 
+    /// For bindings, when a collector finds that nobody can receive from it any more. It refuses new requests, and stays
+    /// in the background until those that were handed over have been answered, or its publisher closes. It never waits.
+    #[doc(hidden)]
+    pub fn let_go(&self) {
+        if self.endpoint.birthplace.is_here() && self.thread.lock().take().is_some() {
+            _ = self.endpoint.call(|it, now| it.core.close(now));
+        }
+    }
+
     /// What it has done so far.
     pub fn counters(&self) -> ServerCounters {
         self.endpoint.inspect(|it| it.core.counters())
@@ -192,8 +201,10 @@ impl AsFd for Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        self.close();
-        self.endpoint.join(self.thread.get_mut().take());
+        if self.thread.get_mut().is_some() {
+            self.close();
+            self.endpoint.join(self.thread.get_mut().take());
+        }
     }
 }
 

@@ -31,7 +31,12 @@ final class Handle {
 
     /** Also closes it once its owner is unreachable, which a variable that is in scope does not prevent. */
     void closeWith(Object owner) {
-        CLEANER.register(owner, this::closeForgotten);
+        closeWith(owner, closer);
+    }
+
+    /** The same, with another way to release it than a {@link #close} has. */
+    void closeWith(Object owner, LongConsumer releaser) {
+        CLEANER.register(owner, () -> closeForgotten(releaser));
     }
 
     /** Must be followed by {@link #release}, unless it throws. */
@@ -80,6 +85,10 @@ final class Handle {
 
     /** A publisher's takes seconds. Other calls fail at once meanwhile, and a second close waits for the first. */
     void close() {
+        close(closer);
+    }
+
+    private void close(LongConsumer releaser) {
         lock.lock();
         long closing = address;
         address = 0;
@@ -89,16 +98,16 @@ final class Handle {
             return;
         }
         try {
-            closer.accept(closing);
+            releaser.accept(closing);
         } finally {
             closed.complete(null);
         }
     }
 
     /** The cleaner has one thread for all. */
-    private void closeForgotten() {
+    private void closeForgotten(LongConsumer releaser) {
         if (isOpen()) {
-            new Thread(this::close, "lineside-close").start();
+            new Thread(() -> close(releaser), "lineside-close").start();
         }
     }
 

@@ -134,6 +134,8 @@ final class Native {
 
     static native void closeServer(long server);
 
+    static native void letServerGo(long server);
+
     /** The caller's address and port, the length of the topic, the topic and the payload. */
     static native byte[] readRequest(long request);
 

@@ -234,7 +234,8 @@ public final class Publisher implements AutoCloseable {
     }
 
     /**
-     * For a publisher with a {@code history_dir}: waits until all that has been published is on disk, or the time is up.
+     * For a publisher with a {@code history_dir}: waits until all that has been published is on disk, the time is up or
+     * the thread is interrupted. The interrupt stays set.
      * It is never needed, since the history is synced every 50 ms. Call it before telling a source that it may forget
      * something, and compare {@code onDisk} with {@code published}.
      *

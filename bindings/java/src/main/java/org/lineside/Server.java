@@ -1,5 +1,6 @@
 package org.lineside;
 
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -8,14 +9,15 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Takes the requests for some topics. {@link Publisher#serve} opens one.
  *
- * <p>Threads may share it, and each request goes to one of them.
+ * <p>Threads may share it, and each request goes to one of them. If it is collected, it takes no more requests, and
+ * those that it has handed over can still be answered.
  */
 public final class Server implements AutoCloseable {
     private final Handle handle;
 
     Server(long address) {
         handle = new Handle(address, Native::closeServer, new ReentrantLock());
-        handle.closeWith(this);
+        handle.closeWith(this, Native::letServerGo);
     }
 
     /**
@@ -32,6 +34,7 @@ public final class Server implements AutoCloseable {
         for (long left = nanos; ; ) {
             long share = handle.call(Native::shareServer);
             long request = Native.receiveRequest(share, Math.min(left, Handle.LONGEST_WAIT_NANOS));
+            Reference.reachabilityFence(this);
             if (request != 0) {
                 return Optional.of(new Request(request));
             }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -45,6 +46,24 @@ class RequestTest extends OnPrivateBus {
                 assertEquals(publisher.epoch(), reply.epoch());
                 assertThrows(IllegalStateException.class, () -> request.reply(longest));
             }
+        }
+    }
+
+    @Test
+    void aRequestCanBeAnsweredAfterItsServerHasBeenCollected() throws Exception {
+        try (Caller caller = Caller.open(CONFIG)) {
+            Server server = publisher.serve("route.north");
+            FutureTask<Answer> answer = meanwhile(() -> caller.request("route.north", new byte[0], LONG));
+            Request request = server.receive(LONG).orElseThrow();
+            WeakReference<Server> forgotten = new WeakReference<>(server);
+            server = null;
+            while (forgotten.get() != null) {
+                System.gc();
+            }
+            // Longer than a close waits for replies.
+            Thread.sleep(2000);
+            request.reply(new byte[] {17});
+            assertArrayEquals(new byte[] {17}, ((Answer.Reply) answer.get()).payload());
         }
     }
 
