@@ -21,7 +21,7 @@ const EVENT_BYTES: usize = 1 << 20;
 pub struct Selection<'a> {
     /// The topics.
     pub patterns: &'a [&'a str],
-    /// As for [`Watcher::watch_expecting`].
+    /// As for [`Watcher::watch_expecting`]. With `write_event` it may also name feeds of plain messages, which must be live.
     pub expected: &'a [&'a str],
     /// Writes a plain message or a notice as JSON. Without it, browsers get only keyed state.
     pub write_event: Option<fn(Event<'_>) -> Box<RawValue>>,
@@ -32,6 +32,7 @@ pub struct Desk {
     hub: Hub,
     watcher: Watcher,
     watches: Vec<WatchId>,
+    expected: Vec<String>,
     doubts: Doubts,
     messages: Option<Messages>,
 }
@@ -53,12 +54,16 @@ impl Desk {
         let messages =
             selection.write_event.map(|write| Messages::open(config, selection.patterns, write)).transpose()?;
         hub.clear();
-        Ok(Self { hub: hub.clone(), watcher, watches, doubts: Doubts::default(), messages })
+        let expected = selection.expected.iter().map(|&it| it.to_owned()).collect();
+        Ok(Self { hub: hub.clone(), watcher, watches, expected, doubts: Doubts::default(), messages })
     }
 
     /// Follows the bus for a twentieth of a second, and sends a frame unless it is in the middle of a backlog. Pages turn grey unless it is called again at once.
     pub fn send_frame(&mut self) -> Result<()> {
         let began = Instant::now();
+        if let Some(messages) = &self.messages {
+            self.watcher.excuse_message_feeds(&messages.subscriber, &self.expected);
+        }
         while let Some(left) = FRAME_INTERVAL.checked_sub(began.elapsed()) {
             self.watcher.poll(left.min(TURN))?.for_each(|update| self.doubts.note(update));
             self.messages.as_mut().map(Messages::gather).transpose()?;
@@ -69,10 +74,11 @@ impl Desk {
             return Ok(());
         }
         let events = self.messages.as_mut().map(Messages::take).unwrap_or_default();
-        self.hub.send(&events, |picture| {
-            let standing = standing(&self.watcher, &self.watches, self.messages.as_ref());
-            (picture.settle(&mut self.doubts, &self.watcher), standing)
-        });
+        let at_ms = self.hub.now_ms();
+        let standing = standing(&self.watcher, &self.watches, self.messages.as_ref());
+        if let Some(lookups) = self.watcher.lookups() {
+            self.hub.send(at_ms, standing, &events, |picture| picture.settle(&mut self.doubts, &lookups));
+        }
         Ok(())
     }
 }

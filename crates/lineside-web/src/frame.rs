@@ -12,6 +12,9 @@ pub struct Frame<'a> {
     /// Only in a connection's first frame: when its request came, by the same clock.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub opened_ms: Option<u64>,
+    /// Only there too: which clock that is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock: Option<u32>,
     /// It replaces every entry that the browser has.
     pub is_whole: bool,
     #[serde(flatten)]
@@ -20,6 +23,13 @@ pub struct Frame<'a> {
     /// Topics and keys.
     pub deleted: Vec<[&'a str; 2]>,
     pub events: &'a [Box<RawValue>],
+}
+
+/// The answer to `/time`.
+#[derive(Serialize)]
+pub struct Reading {
+    pub clock: u32,
+    pub now_ms: u64,
 }
 
 /// How far the picture can be trusted.

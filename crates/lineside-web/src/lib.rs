@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backlog;
 mod desk;
 mod frame;
 mod hub;

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use axum::http::header::{HOST, ORIGIN};
+use axum::http::header::{HOST, ORIGIN, REFERER};
 use axum::http::uri::{Authority, Uri};
 use axum::http::{HeaderMap, HeaderName};
 
@@ -43,6 +43,12 @@ impl Origins {
             }
         };
         if is_admitted { Ok(()) } else { Err("another origin's page may read this only if --allow-origin names it") }
+    }
+
+    /// Whether a request says that it comes from a page of one of the named origins.
+    pub(crate) fn has_referred(&self, headers: &HeaderMap) -> bool {
+        let page = headers.get(REFERER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        self.0.iter().any(|origin| page.strip_prefix(origin).is_some_and(|path| path.starts_with('/')))
     }
 
     /// Another site can point its own name at this host, and the browser then takes our pages for that site's.

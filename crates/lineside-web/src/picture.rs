@@ -1,10 +1,12 @@
 //! The keys that browsers have been sent, and what has to be looked up again before the next frame.
 //!
-//! Values and their liveness always come from the watcher's own lookups. Its updates only say where to look.
+//! Values and their liveness always come from the watcher's own lookups. A key is looked up again when an update names it,
+//! and a whole topic when the basis of its lookups has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lineside::{Update, Watcher};
+use lineside::Update;
+use lineside_state::{Basis, Lookups};
 
 use crate::frame::{Cell, Row};
 
@@ -12,16 +14,20 @@ use crate::frame::{Cell, Row};
 pub type Place = (String, String);
 
 #[derive(Default)]
-pub struct Picture(BTreeMap<String, BTreeMap<String, Cell>>);
+pub struct Picture(BTreeMap<String, Topic>);
 
+#[derive(Default)]
+struct Topic {
+    cells: BTreeMap<String, Cell>,
+    /// As of its last lookups.
+    basis: Option<Basis>,
+}
+
+/// What the updates since the last frame have touched.
 #[derive(Default)]
 pub struct Doubts {
     keys: BTreeSet<Place>,
     topics: BTreeSet<String>,
-    /// Of each topic.
-    publishers: BTreeMap<String, BTreeSet<String>>,
-    /// Those with several publishers. No update says when those begin to disagree, so every frame looks.
-    shared_topics: BTreeSet<String>,
 }
 
 impl Doubts {
@@ -30,45 +36,36 @@ impl Doubts {
             Update::Put { origin, key, .. } | Update::Delete { origin, key, .. } => {
                 self.keys.insert((origin.topic.to_owned(), key.to_owned()));
             }
-            Update::InStep { origin, .. } => {
-                self.publishers.entry(origin.topic.to_owned()).or_default().insert(origin.publisher.to_owned());
-                self.count_publishers(origin.topic);
+            Update::InStep { origin, .. } | Update::OutOfDate { origin, .. } | Update::Removed { origin } => {
+                _ = self.topics.insert(origin.topic.to_owned())
             }
-            Update::Removed { origin } => {
-                self.publishers.get_mut(origin.topic).map(|names| names.remove(origin.publisher));
-                self.count_publishers(origin.topic);
-            }
-            Update::OutOfDate { origin, .. } | Update::Stale { origin } | Update::Fresh { origin } => {
-                self.topics.insert(origin.topic.to_owned());
-            }
-            Update::MemberDiffers { topic, .. } => _ = self.topics.insert(topic.to_owned()),
             _ => {}
         }
-    }
-
-    fn count_publishers(&mut self, topic: &str) {
-        let count = self.publishers.get(topic).map_or(0, BTreeSet::len);
-        if count == 0 {
-            self.publishers.remove(topic);
-        }
-        _ = if count > 1 { self.shared_topics.insert(topic.to_owned()) } else { self.shared_topics.remove(topic) };
-        self.topics.insert(topic.to_owned());
     }
 }
 
 impl Picture {
     /// Brings it up to date, and returns the places that have changed.
-    pub fn settle(&mut self, doubts: &mut Doubts, watcher: &Watcher) -> Vec<Place> {
-        let mut places = std::mem::take(&mut doubts.keys);
-        for topic in std::mem::take(&mut doubts.topics).union(&doubts.shared_topics) {
-            let shown = self.0.get(topic).into_iter().flat_map(BTreeMap::keys).map(String::as_str);
-            let keys = shown.chain(watcher.entries(topic).map(|it| it.key));
-            places.extend(keys.map(|key| (topic.clone(), key.to_owned())));
+    pub fn settle(&mut self, doubts: &mut Doubts, lookups: &Lookups<'_>) -> Vec<Place> {
+        let Doubts { keys: mut places, mut topics } = std::mem::take(doubts);
+        let bases = BTreeMap::from_iter(lookups.topics());
+        topics.extend(self.0.keys().filter(|name| !bases.contains_key(name.as_str())).cloned());
+        for (&name, &basis) in &bases {
+            if self.0.get(name).and_then(|it| it.basis) != Some(basis) {
+                self.0.entry(name.to_owned()).or_default().basis = Some(basis);
+                topics.insert(name.to_owned());
+            }
         }
-        places
-            .into_iter()
-            .filter(|(topic, key)| self.set(topic, key, watcher.get(topic, key).map(Cell::from)))
-            .collect()
+        for topic in &topics {
+            let shown = self.0.get(topic).into_iter().flat_map(|it| it.cells.keys()).map(String::as_str);
+            places.extend(shown.chain(lookups.keys(topic)).map(|key| (topic.clone(), key.to_owned())));
+        }
+        let is_change = |(topic, key): &Place| self.set(topic, key, lookups.get(topic, key).map(Cell::from));
+        let changed = places.into_iter().filter(is_change).collect();
+        for gone in topics.iter().filter(|name| !bases.contains_key(name.as_str())) {
+            self.0.remove(gone);
+        }
+        changed
     }
 
     /// Says whether that is a change.
@@ -76,22 +73,19 @@ impl Picture {
         if self.row(topic, key).map(|it| it.cell) == cell.as_ref() {
             return false;
         }
-        let cells = self.0.entry(topic.to_owned()).or_default();
+        let cells = &mut self.0.entry(topic.to_owned()).or_default().cells;
         match cell {
             Some(cell) => cells.insert(key.to_owned(), cell),
             None => cells.remove(key),
         };
-        if cells.is_empty() {
-            self.0.remove(topic);
-        }
         true
     }
 
     pub fn row<'a>(&'a self, topic: &'a str, key: &'a str) -> Option<Row<'a>> {
-        Some(Row { topic, key, cell: self.0.get(topic)?.get(key)? })
+        Some(Row { topic, key, cell: self.0.get(topic)?.cells.get(key)? })
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        self.0.iter().flat_map(|(topic, cells)| cells.iter().map(move |(key, cell)| Row { topic, key, cell }))
+        self.0.iter().flat_map(|(topic, it)| it.cells.iter().map(move |(key, cell)| Row { topic, key, cell }))
     }
 }

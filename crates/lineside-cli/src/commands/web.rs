@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Topics, in which * stands for one token and a final > for one or more
     #[arg(required = true, value_name = "PATTERN")]
     patterns: Vec<String>,
-    /// Take keys only from these publishers, without all of which the state is not complete
+    /// The publishers and feeds, of state or of messages, without which the page is not live. Keys come from no others
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     expect: Vec<String>,
     /// Where to listen. Port 0 picks a free one

@@ -1,13 +1,14 @@
 //! `lineside web`, as a person sees it in a browser. All of it shares a network that has only a loopback interface.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::ErrorKind::ConnectionReset;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use lineside_browser::Page;
-use lineside_testnet::{Namespace, Process};
+use lineside_testnet::{Namespace, Network, PATIENCE, Process};
 use serde_json::{Value, json};
 
-use crate::shell::{feed, start};
+use crate::shell::{eventually, feed, start};
 
 /// The verdict, each key with its value and whether it is painted grey, and the messages.
 const SEEN: &str = r##"({
@@ -69,6 +70,48 @@ fn the_page_shows_text_as_text_and_greys_when_it_loses_its_feed_or_the_server() 
 }
 
 #[test]
+fn the_page_is_live_only_while_an_expected_feed_of_messages_is() {
+    let host = Namespace::new().unwrap();
+    let mut signals = start(&host, "put signal.north --follow --name box --interface lo");
+    feed(&mut signals, "N17=clear\n");
+    let (_server, address) = web(&host, "signal.> alarm.> --expect box,alarms,trips");
+    let page = &mut Page::blank(&host);
+    page.open(&format!("http://{address}/"));
+    see(page, "Not live: waiting for alarms, trips", json!(["N17=clear"]));
+
+    let plain = || start(&host, "pub alarm.north --name alarms --interface lo");
+    let mut alarms = plain();
+    let mut member = start(&host, "pub alarm.trip --name trips --member a --run 1 --alive-within 1h --interface lo");
+    feed(&mut member, "1 on time\n");
+    see(page, "Live", json!(["N17=clear"]));
+    drop(alarms.stdin.take());
+    see(page, "Not live: waiting for alarms", json!(["N17=clear"]));
+    let _successor = plain();
+    see(page, "Live", json!(["N17=clear"]));
+    drop(member.stdin.take());
+    see(page, "Not live: waiting for trips", json!(["N17=clear"]));
+}
+
+/// A first answer that was held up, and a clock that drifts, both leave a page with an offset that is too old.
+#[test]
+fn a_page_whose_clock_has_moved_from_the_servers_becomes_live_again() {
+    let host = Namespace::new().unwrap();
+    let mut signals = start(&host, "put signal.north --follow --name box --interface lo");
+    feed(&mut signals, "N17=clear\n");
+    let (_server, address) = web(&host, "signal.> --expect box");
+    let page = &mut Page::blank(&host);
+    page.open(&format!("http://{address}/"));
+    see(page, "Live", json!(["N17=clear"]));
+    for (fault, value) in [("", "danger"), ("fetch = () => new Promise(() => {});", "caution")] {
+        page.evaluate(&format!(
+            "{{ {fault} const now = performance.now.bind(performance); performance.now = () => now() + 1500 }}"
+        ));
+        feed(&mut signals, format!("N17={value}\n"));
+        see(page, "Live", json!([format!("N17={value}")]));
+    }
+}
+
+#[test]
 fn a_key_that_two_publishers_dispute_is_grey_until_one_of_them_stops() {
     let host = Namespace::new().unwrap();
     let put = |name| start(&host, &format!("put signal.north --follow --name {name} --interface lo"));
@@ -104,13 +147,57 @@ fn another_origins_page_can_read_only_if_it_is_named() {
 }
 
 #[test]
+fn another_origins_page_cannot_load_a_script_from_a_lan_address() {
+    let (host, folder) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    host.shell("ip address add 192.0.2.1/32 dev lo").unwrap();
+    std::fs::write(folder.path().join("index.html"), "<title>own</title>").unwrap();
+    std::fs::write(folder.path().join("layout.js"), "").unwrap();
+    let serve = |options| web(&host, &format!("a --listen 192.0.2.1:0 --page {} {options}", folder.path().display()));
+    let (_own, origin) = serve(String::new());
+    let page = &mut Page::blank(&host);
+    page.open(&format!("http://{origin}/"));
+    page.until("document.title", |title| title == "own");
+    let [(_closed, closed), (_open, open)] = [String::new(), format!("--allow-origin http://{origin}")].map(serve);
+    for (address, outcome) in [(&origin, "read"), (&closed, "refused"), (&open, "read")] {
+        page.evaluate(&format!(
+            "outcome = null; document.head.append(Object.assign(document.createElement('script'),
+             {{ src: 'http://{address}/layout.js', onload: () => outcome = 'read', onerror: () => outcome = 'refused' }}))"
+        ));
+        assert_eq!(page.until("outcome", Value::is_string), outcome);
+    }
+}
+
+#[test]
+fn pages_that_have_gone_and_connections_that_ask_nothing_lose_their_places() {
+    let network = Network::with_hosts(2).unwrap();
+    let (wall, far) = (network.host(0), network.host(1));
+    let (_server, address) = web(wall, &format!("a --listen {}:0", wall.address()));
+    let ask = |host: &Namespace| {
+        let mut line = host.run(|| TcpStream::connect(&address)).unwrap();
+        write!(line, "GET /events HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
+        let head = BufReader::new(&line).lines().map(Result::unwrap).take_while(|it| !it.is_empty());
+        (Vec::from_iter(head), line)
+    };
+    let mut silent = wall.run(|| TcpStream::connect(&address)).unwrap();
+    let pages = [(); 64].map(|()| ask(far));
+    assert!(pages.iter().all(|(head, _)| head.contains(&"x-accel-buffering: no".to_owned())));
+    assert!(ask(wall).0[0].contains("503"));
+    far.set_interface_up(false).unwrap();
+    eventually("a new page is served", || ask(wall).0[0].contains("200").then_some(()));
+    silent.set_read_timeout(Some(PATIENCE)).unwrap();
+    silent.read_to_end(&mut Vec::new()).expect("the server closes it");
+}
+
+#[test]
 fn a_browser_that_stops_reading_is_dropped_and_holds_up_no_other() {
     let host = Namespace::new().unwrap();
     let (_server, address) = web(&host, "a");
     let [stalled, reader] = [(); 2].map(|()| {
         let mut line = host.run(|| TcpStream::connect(&address)).unwrap();
         write!(line, "GET /events HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
-        BufReader::new(line).lines().map(Result::unwrap).filter(|it| it.starts_with("data:"))
+        let is_reset = |line: &std::io::Result<String>| line.as_ref().is_err_and(|it| it.kind() == ConnectionReset);
+        let lines = BufReader::new(line).lines().take_while(move |it| !is_reset(it));
+        lines.map(Result::unwrap).filter(|it| it.starts_with("data:"))
     });
     let _feed = start(&host, &format!("pub a {{n}}.{} --count 3000 --rate 300 --interface lo", "x".repeat(20_000)));
     let mut reader = reader;

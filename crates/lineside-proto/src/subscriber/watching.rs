@@ -18,6 +18,14 @@ impl Subscriber {
             .map(|feed| StateSource(feed, &self.desk.inbox))
     }
 
+    /// The names of the publishers and feeds that are [live](StateSource::is_live), are not refused, and keep no state.
+    pub fn live_sources_without_state(&self, now: Instant) -> impl Iterator<Item = &str> {
+        let epochs = self.feeds.iter().flatten().filter(|it| it.discovery.state.is_none());
+        let live =
+            epochs.map(|it| StateSource(it, &self.desk.inbox)).filter(move |it| it.is_live(now) && !it.is_barred());
+        live.map(|it| it.feed().unwrap_or(it.source().publisher))
+    }
+
     /// The lives that have been found, since the last call, to have gone with topics of state whose names never came.
     /// Those are left out whose place a later life has taken, with its whole list of topics.
     pub fn take_unnamed_state(&mut self) -> impl Iterator<Item = Source<'_>> {

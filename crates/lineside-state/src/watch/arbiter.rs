@@ -4,6 +4,7 @@
 //! each lookup, from every publisher's last change of the key. All that is remembered is what their replicas cannot
 //! show: who deleted the key and when, and which value is given. That moves only to a later one, so a lookup does not go back.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -75,6 +76,8 @@ pub(super) struct Arbiter {
     absent: Option<(Vec<usize>, Instant)>,
     /// All went stale together, and none has been back for so long that any other would have been heard too.
     has_blinked: bool,
+    /// How often all the contests have been settled anew.
+    settlements: u64,
 }
 
 impl Arbiter {
@@ -108,6 +111,11 @@ impl Arbiter {
             }
         }
         self.settle_all(streams);
+    }
+
+    /// It differs whenever something has happened here that may change the lookups of many keys.
+    pub fn basis(&self) -> impl Hash + '_ {
+        (&self.members.all, self.has_blinked, self.settlements)
     }
 
     pub fn has_contests(&self) -> bool {
@@ -224,6 +232,7 @@ impl Arbiter {
     }
 
     fn settle_all(&mut self, streams: &Slab<Stream>) {
+        self.settlements += 1;
         self.retain(|key, contest, members| contest.settle(key, members, streams));
     }
 

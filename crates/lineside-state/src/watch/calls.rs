@@ -114,6 +114,7 @@ impl Watches {
             Watch {
                 pattern: pattern.to_owned(),
                 expected,
+                stateless: Vec::new(),
                 began_at: now,
                 covers: None,
                 told: None,

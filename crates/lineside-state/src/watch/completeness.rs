@@ -54,6 +54,15 @@ impl Watches {
         })
     }
 
+    /// For an application that also takes plain messages: these expected publishers are live and keep no state, so the
+    /// watches are complete without any from them. It replaces the last such list.
+    pub fn set_stateless(&mut self, publishers: &[String]) {
+        for watch in self.watches.values_mut().filter(|it| it.stateless != publishers) {
+            watch.stateless = publishers.to_vec();
+            self.has_news = true;
+        }
+    }
+
     /// Whether a watch is complete, or would be but for publishers that have closed and whose last state it has.
     pub fn has_all_state(&self, id: WatchId) -> bool {
         let Some(watch) = self.watches.get(&id).filter(|_| !self.roster.has_strangers) else { return false };
@@ -126,7 +135,8 @@ impl Watches {
         let is_unkept = |it: &Stream| it.source.is_some() && self.roster.is_lacking_beside_members(&it.publisher);
         let lagging = streams.iter().filter(|it| !it.is_in_step() || is_unkept(it));
         let lagging = lagging.map(|it| it.publisher.as_str());
-        let all = streams.iter().map(|it| it.publisher.as_str()).chain(watch.expected.iter().map(String::as_str));
+        let expected = watch.expected.iter().filter(|it| !watch.stateless.contains(it));
+        let all = streams.iter().map(|it| it.publisher.as_str()).chain(expected.map(String::as_str));
         let naming = self.roster.naming.iter().filter(|_| watch.covers.is_none()).map(|it| it.as_str());
         let unnamed = watch.unnamed.iter().map(String::as_str).chain(naming).filter(|_| watch.is_open(streams));
         let unnamed = unnamed.filter(|name| member::feed_of(name).is_none_or(|feed| !self.roster.has_member_of(feed)));

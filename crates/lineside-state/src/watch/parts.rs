@@ -32,6 +32,8 @@ pub(super) const MOST_UNNAMED: usize = 1024;
 pub(super) struct Watch {
     pub pattern: String,
     pub expected: Vec<String>,
+    /// Those of them that are known to be live and to keep no state, so that none is awaited.
+    pub stateless: Vec<String>,
     pub began_at: Instant,
     /// While it is complete, whom it covers.
     pub covers: Option<Vec<String>>,

@@ -11,6 +11,7 @@ use lineside_proto::{
 };
 use lineside_state::{Change, Keeper, Pace, Status, WatchId, Watches};
 
+use crate::copy::CopyOfLookups;
 use crate::diary::{Diaries, Diary, check_screen};
 use crate::screen::{Histories, Pane, Screen};
 
@@ -48,6 +49,8 @@ pub struct Desk {
     /// What it spends after each batch.
     pub frame_us: u64,
     busy_until_us: u64,
+    /// If present, it is checked every 10 ms.
+    pub copy: Option<CopyOfLookups>,
 }
 
 #[derive(Default)]
@@ -168,6 +171,7 @@ impl Bus {
             portion: 256,
             frame_us: 0,
             busy_until_us: 0,
+            copy: None,
         };
         self.nodes.push(Node { desk: Some(desk), ..Node::default() });
         self.nodes.len() - 1
@@ -257,6 +261,7 @@ impl Bus {
         let (now, desk) = (self.now(), self.desk(node));
         assert!(desk.watches.unwatch(now, &mut desk.subscriber, watch));
         desk.screen.drop_watch(watch);
+        desk.copy.iter_mut().for_each(|it| *it = CopyOfLookups::default());
         desk.patterns.remove(&watch);
     }
 
@@ -362,6 +367,12 @@ impl Bus {
         {
             desk.watches.gather(now, &desk.subscriber);
             desk.show(usize::MAX, ms, truth);
+        }
+        if let Some(Desk { copy: Some(copy), watches, subscriber, pace: Pace::Every, .. }) = &mut node.desk
+            && ms.is_multiple_of(10)
+            && watches.updates().len() == 0
+        {
+            copy.check(&watches.lookups(now, subscriber), ms);
         }
     }
 
@@ -480,6 +491,9 @@ impl Desk {
             if count == self.watches.updates().len() {
                 check_screen(&self.screen, ms, diaries);
             }
+        }
+        if let Some(copy) = &mut self.copy {
+            self.watches.updates().take(count).for_each(|update| copy.note(update));
         }
         self.watches.consume_updates(count);
         count

@@ -126,6 +126,7 @@ impl World {
                 }
                 let pace = if bus.dice.bool() { Pace::Every } else { Pace::Latest };
                 let desk = bus.start_desk(pace);
+                bus.desk(desk).copy = (bus.forgery == 0.0).then(Default::default);
                 bus.desk(desk).looks_every_ms = bus.dice.u64(1..300);
                 self.desks.push((desk, BTreeMap::new()));
             }

@@ -3,6 +3,7 @@
 mod backlogs;
 mod bus;
 mod chaos;
+mod copy;
 mod diary;
 mod endings;
 mod first_states;

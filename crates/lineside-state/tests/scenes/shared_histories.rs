@@ -178,6 +178,7 @@ impl World {
             Publisher { name, node, value: (Some("clear".into()), 0), heard_for: 0, reachable_since: 0 }
         }));
         let desk = bus.start_desk([Pace::Every, Pace::Latest][seed as usize / 2 % 2]);
+        bus.desk(desk).copy = Some(Default::default());
         bus.watch(desk, "signal.>", &[]);
         bus.run(1000);
         Self { bus, desk, publishers, desk_cut_at: 0, given: Default::default(), story: vec![format!("seed {seed}")] }
