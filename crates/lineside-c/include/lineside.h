@@ -1300,7 +1300,10 @@ enum lineside_status lineside_watcher_forget(struct lineside_watcher *watcher, c
 
 /**
  * Calls `handler` with each of the next updates, waiting up to `timeout_ns` for the first (for ever, if it is
- * negative). There are none if the time ran out or a signal arrived. The handler must not use this watcher.
+ * negative). There are none if the time ran out or a signal arrived.
+ *
+ * An update lasts until the handler returns. The handler may make any call on the watcher: to poll, watch or unwatch
+ * ends the update, and to close it ends this call too. It must not throw or jump out.
  */
 enum lineside_status lineside_watcher_poll(struct lineside_watcher *watcher,
                                            int64_t timeout_ns,

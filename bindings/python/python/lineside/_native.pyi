@@ -19,6 +19,7 @@ __all__ = [
     "DurableSubscriber",
     "LiveMap",
     "Message",
+    "NextEvent",
     "Pass",
     "Publisher",
     "Receiver",
