@@ -16,7 +16,7 @@ use lineside_proto::wire::BASE_DATAGRAM;
 use lineside_proto::{Error, Group, Settings};
 
 pub use answer::{Answer, Reason, Reply};
-pub use caller::{CallId, Caller};
+pub use caller::{Arrival, CallId, Caller};
 pub use server::{Delivery, Identity, Server, ServerCounters, Ticket};
 
 /// The longest payload of a request, and of a reply.
@@ -41,6 +41,12 @@ fn check_size(payload: &[u8]) -> Result<(), Error> {
 fn piece_room(settings: &Settings) -> usize {
     settings.max_datagram.min(BASE_DATAGRAM) - wire::PIECE_OVERHEAD
 }
+
+/// A request goes only to a server that has answered this lately, so that an outage seldom leaves an answer unknown.
+const FRESH_FOR: Duration = ms(100);
+
+/// The longest round trip that a bus's default settings allow.
+const LONGEST_USUAL_ROUND_TRIP: Duration = ms(200);
 
 const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

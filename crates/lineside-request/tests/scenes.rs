@@ -6,7 +6,7 @@ use std::time::Duration;
 use lineside_proto::wire::Tag;
 use lineside_proto::{Destination, Epoch, Instant, Settings};
 use lineside_request::wire::{Frame, Piece, Ticket};
-use lineside_request::{Answer, Caller, Identity, MAX_CALLS, MAX_REQUEST_BYTES, Reason, Server};
+use lineside_request::{Answer, Arrival, Caller, Identity, MAX_CALLS, MAX_REQUEST_BYTES, Reason, Server};
 
 const SERVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 1), 100);
 const STEP: Duration = Duration::from_millis(1);
@@ -24,7 +24,11 @@ struct Scene {
 impl Scene {
     /// A caller on each of these hosts, which has found the server.
     fn new(hosts: &[u8]) -> Self {
-        let (now, settings) = (Instant::from_nanos(1 << 40), Settings::default());
+        Self::with_settings(hosts, Settings::default())
+    }
+
+    fn with_settings(hosts: &[u8], settings: Settings) -> Self {
+        let now = Instant::from_nanos(1 << 40);
         let identity = Identity { name: "box".into(), epoch: Epoch(7), run: None };
         let server = Server::new(&settings, identity, "route.*", [0; 32], now).unwrap();
         let callers = (1..).zip(hosts).map(|(n, &host)| {
@@ -56,7 +60,7 @@ impl Scene {
                 let is_for =
                     |address| matches!(sent.to, Destination::Group(_)) || sent.to == Destination::Peer(address);
                 for (_, caller) in self.callers.iter_mut().filter(|it| !self.is_cut && is_for(it.0)) {
-                    caller.handle_datagram(self.now, SERVER, &buffer[..sent.len]);
+                    caller.handle_datagram(self.now, Arrival::new(SERVER, self.now), &buffer[..sent.len]);
                 }
             }
         }
@@ -89,6 +93,31 @@ fn a_host_that_floods_is_refused_and_another_goes_ahead_of_its_backlog() {
     taken.iter().for_each(|it| scene.server.abandon(it.ticket));
     scene.play_back();
     assert!(scene.server.take(scene.now).is_none());
+}
+
+#[test]
+fn a_host_whose_polls_fill_a_slow_servers_rate_does_not_hold_up_another() {
+    let mut scene = Scene::with_settings(&[10, 10, 11], Settings { max_rate: Some(1_000_000), ..Settings::default() });
+    (0..480).for_each(|n| scene.call(n % 2, b"flood", 60));
+    scene.run(3000);
+    scene.call(2, b"R17", 5);
+    scene.run(20);
+    let taken = [(); 2].map(|()| scene.server.take(scene.now).unwrap());
+    assert_eq!(taken[1].payload(), b"R17");
+}
+
+#[test]
+fn a_closed_server_stays_for_as_long_as_a_caller_may_take_it_for_open() {
+    let mut scene = Scene::new(&[10]);
+    scene.call(0, b"R17", 5);
+    scene.run(10);
+    let request = scene.server.take(scene.now).unwrap();
+    scene.server.reply(request.ticket, b"set").unwrap();
+    scene.run(60);
+    scene.server.close(scene.now);
+    assert!(!scene.server.is_idle(scene.now + 39 * STEP));
+    scene.run(300);
+    assert!(scene.server.is_idle(scene.now));
 }
 
 #[test]

@@ -37,8 +37,8 @@ function describe({ event, first, last, cause }) {
   return last === null ? `May have LOST messages from ${first} on (${cause})` : `LOST messages ${first} to ${last} (${cause})`;
 }
 
-// Newest first. Notices have room of their own, so that a busy feed does not push a loss out of sight.
-let [messages, notices] = [[], []];
+// Newest first. Each kind has room of its own, so that a busy feed does not push a loss out of sight.
+let [messages, notices, losses] = [[], [], []];
 
 function log(events) {
   const time = new Date().toLocaleTimeString();
@@ -46,9 +46,11 @@ function log(events) {
   const message = (it) => ["", time, it.topic, shown(it.payload, it.payload_base64), it.publisher];
   const notice = (it) => ["notice", time, it.topic ?? it.stream ?? "", describe(it), it.publisher ?? ""];
   const isMessage = (it) => it.event === "message" && it.topic.includes(byId("filter").value);
-  const isNotice = (it) => !["message", "behind", "current", "new_epoch", "hearing"].includes(it.event);
+  const isLoss = (it) => ["loss", "blackout", "reconnected"].includes(it.event);
+  const isNotice = (it) => !isLoss(it) && !["message", "behind", "current", "new_epoch", "hearing"].includes(it.event);
   messages = [...latest(isMessage, MOST_MESSAGES).map(message), ...messages].slice(0, MOST_MESSAGES);
   notices = [...latest(isNotice, MOST_NOTICES).map(notice), ...notices].slice(0, MOST_NOTICES);
+  losses = [...latest(isLoss, MOST_NOTICES).map(notice), ...losses].slice(0, MOST_NOTICES);
 }
 
 follow((view, events) => {
@@ -66,7 +68,7 @@ follow((view, events) => {
   fill(byId("state"), chosen.map(row));
   say(byId("count"), chosen.length < view.size ? `${chosen.length} of ${view.size} keys` : `${view.size} keys`);
   log(events);
-  fill(byId("messages"), [...notices, ...messages]);
+  fill(byId("messages"), [...losses, ...notices, ...messages]);
   byId("messages").className = view.isLive ? "" : "stale";
   byId("verdict").parentNode.className = view.isLive ? "live" : "";
   say(byId("verdict"), verdict(view));

@@ -86,7 +86,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
 }
 
 /// All of a request or a reply.
-pub(super) fn read_whole(input: impl Read) -> Result<Vec<u8>> {
+fn read_whole(input: impl Read) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     input.take(MAX_REQUEST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() <= MAX_REQUEST_BYTES, "it is longer than the limit of {MAX_REQUEST_BYTES} bytes");

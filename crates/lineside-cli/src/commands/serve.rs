@@ -1,25 +1,30 @@
 //! `lineside serve`
 
 use std::ffi::OsString;
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::process::{Child, Command, ExitCode, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lineside::{Config, Publisher, Request, Server};
+use lineside::{Config, MAX_REQUEST_BYTES, Publisher, Request, Server};
 use lineside_recording::state_output::harmless;
+use nix::poll::{PollFd, PollFlags, ppoll};
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::ioctl_fionbio;
 
-use super::request::read_whole;
 use crate::interrupt::Interrupt;
 use crate::role_options::default_name;
 use crate::say;
+
+const LOOK_AT_EXIT_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 #[command(
     group = clap::ArgGroup::new("action").required(true),
     after_help = "COMMAND is run for one request at a time, with the payload as its standard input, and REQUEST_TOPIC and \
-REQUEST_CALLER in its environment. What it prints is the reply. If it fails, or prints over 64 KiB, the caller is told that \
+REQUEST_CALLER in its environment. What it has printed when it exits is the reply. If it fails, or prints over 64 KiB, the caller is told that \
 the outcome is unknown. So to decline a request, print why and exit with 0.
 
 Examples:
@@ -46,8 +51,11 @@ pub struct Arguments {
 
 pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
     arguments.patterns.iter().try_for_each(|it| lineside::check_pattern(it))?;
-    let too_long = arguments.reply.as_ref().is_some_and(|it| it.len() > lineside::MAX_REQUEST_BYTES);
-    ensure!(!too_long, "--reply is longer than the limit of {} bytes", lineside::MAX_REQUEST_BYTES);
+    let too_long = arguments.reply.as_ref().is_some_and(|it| it.len() > MAX_REQUEST_BYTES);
+    ensure!(!too_long, "--reply is longer than the limit of {} bytes", MAX_REQUEST_BYTES);
+    if let Some(program) = arguments.command.first() {
+        which::which(program).with_context(|| format!("cannot run {}", program.display()))?;
+    }
     let (name, interrupt) = (arguments.name.clone().map_or_else(default_name, Ok)?, Interrupt::watch()?);
     // It publishes nothing, so its crash should cast doubt on as little as can be.
     let scope = if config.scope.is_empty() { arguments.patterns.clone() } else { config.scope.clone() };
@@ -73,7 +81,7 @@ fn serve(server: &Server, arguments: &Arguments, interrupt: &Interrupt) -> Resul
         }
         let program = arguments.command[0].display();
         let child = start(&arguments.command, &request).with_context(|| format!("cannot run {program}"))?;
-        match finish(child) {
+        match finish(child, || interrupt.is_requested() && request.time_left().is_zero()) {
             Ok(reply) => request.reply(&reply)?,
             Err(error) => {
                 say(format_args!("lineside: no reply to {} on {}: {error:#}", request.caller(), request.topic()))
@@ -97,10 +105,31 @@ fn start(command: &[OsString], request: &Request) -> io::Result<Child> {
         .spawn()
 }
 
-fn finish(mut child: Child) -> Result<Vec<u8>> {
-    let output = read_whole(child.stdout.take().expect("it is piped"));
-    let status = child.wait()?;
-    let output = output.context("the command's output")?;
+/// The reply is what the command has printed when it exits. A job that it leaves running may keep its output open for ever.
+fn finish(mut child: Child, is_abandoned: impl Fn() -> bool) -> Result<Vec<u8>> {
+    let (mut pipe, mut output) = (child.stdout.take(), Vec::new());
+    pipe.iter().try_for_each(|it| ioctl_fionbio(it, true))?;
+    let status = loop {
+        let status = child.try_wait()?;
+        if let Some(open) = &mut pipe {
+            match open.take((MAX_REQUEST_BYTES + 1 - output.len()) as u64).read_to_end(&mut output) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                // It has been closed, or has had too much.
+                outcome => pipe = outcome.map(|_| None)?,
+            }
+        }
+        if let Some(status) = status {
+            break status;
+        }
+        ensure!(!is_abandoned(), "the command was still running, and was left to run");
+        let mut waits = Vec::from_iter(pipe.iter().map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)));
+        let pause = if waits.is_empty() { LOOK_AT_EXIT_EVERY / 20 } else { LOOK_AT_EXIT_EVERY };
+        _ = ppoll(&mut waits, Some(pause.into()), None);
+    };
+    ensure!(
+        output.len() <= MAX_REQUEST_BYTES,
+        "the command's output is longer than the limit of {MAX_REQUEST_BYTES} bytes"
+    );
     ensure!(status.success(), "the command ended with {status}");
     Ok(output)
 }

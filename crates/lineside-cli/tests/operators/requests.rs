@@ -84,3 +84,36 @@ fn a_rival_server_makes_a_topic_ambiguous_unless_the_list_shuts_it_out() {
     assert!(ask(&format!("route.north R17 {LONG} {listed}")).contains(r#""value":"set""#));
     crate::shell::eventually("it is refused", || ask(&format!("alarm x {listed}")).contains("forbidden").then_some(()));
 }
+
+#[test]
+fn a_server_on_two_lans_is_judged_by_the_address_that_is_heard() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let (spare, list) = (network.second_lan().unwrap(), directory.path().join("publishers.toml"));
+    network.cut(Link::Host(0)).unwrap();
+    let _server = start(network.host(0), "serve route.* --reply set --interface eth0,eth1");
+    for (lan, outcome) in [(&spare, r#""value":"set""#), (&network, "forbidden")] {
+        let rule = format!(r#"rules = [{{ pattern = ">", addresses = ["{}"] }}]"#, lan.host(0).address());
+        std::fs::write(&list, rule).unwrap();
+        let ask =
+            format!("request route.north R17 --json --interface eth0,eth1 --set publishers_file={}", list.display());
+        let answer = crate::shell::eventually("it is heard", || {
+            Some(run(network.host(1), &ask).1).filter(|it| it.contains("set") || it.contains("forbidden"))
+        });
+        assert!(answer.contains(outcome), "{answer}");
+    }
+}
+
+#[test]
+fn serve_refuses_a_command_that_does_not_exist_and_does_not_wait_for_a_job_that_one_leaves() {
+    let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let [feed, desk] = [0, 1].map(|it| network.host(it));
+    assert_eq!(run(feed, "serve route.north --count 0 -- ./no-such-command").0, 1);
+    // The job lasts for as long as the server does.
+    let script = directory.path().join("set-route");
+    std::fs::write(&script, "tail --pid=$PPID -f /dev/null &\nprintf set").unwrap();
+    let _server = start(feed, &format!("serve route.north -- sh {}", script.display()));
+    for _ in 0..2 {
+        let (code, answer) = run(desk, &format!("request route.north R17 {LONG}"));
+        assert_eq!((code, answer.trim()), (0, "set"));
+    }
+}

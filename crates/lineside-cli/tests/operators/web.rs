@@ -92,6 +92,30 @@ fn the_page_is_live_only_while_an_expected_feed_of_messages_is() {
     see(page, "Not live: waiting for trips", json!(["N17=clear"]));
 }
 
+#[test]
+fn a_loss_stays_on_the_page_however_many_other_notices_follow() {
+    const NOTICES: &str = "[...document.querySelectorAll('#messages .notice')].map(row => row.textContent).join()";
+    let host = Namespace::new().unwrap();
+    let trips = || start(&host, "pub trip.> --input jsonl --name trips --interface lo");
+    let (mut first, (_server, address)) = (trips(), web(&host, "trip.> --expect trips"));
+    let page = &mut Page::blank(&host);
+    page.open(&format!("http://{address}/"));
+    see(page, "Live", json!([]));
+    feed(&mut first, "{\"topic\": \"trip.0\", \"payload\": \"due\"}\n");
+    page.until(SEEN, |seen| seen["messages"] == json!(["due"]));
+    first.crash().unwrap();
+    let mut second = trips();
+    let has = |text| move |notices: &Value| notices.as_str().unwrap().contains(text);
+    page.until(NOTICES, has("LOST"));
+    for trip in 1..=40 {
+        feed(&mut second, format!("{}\n", json!({ "topic": format!("trip.{trip}"), "payload": "due" })));
+        feed(&mut second, format!("{}\n", json!({ "topic": format!("trip.{trip}"), "event": "retired" })));
+    }
+    let count = "[...document.querySelectorAll('#messages tr:not(.notice)')].length";
+    page.until(count, |count| count == 41);
+    assert!(has("LOST")(&page.until(NOTICES, has("trip.40retired"))));
+}
+
 /// A first answer that was held up, and a clock that drifts, both leave a page with an offset that is too old.
 #[test]
 fn a_page_whose_clock_has_moved_from_the_servers_becomes_live_again() {

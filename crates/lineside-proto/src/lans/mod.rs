@@ -212,7 +212,7 @@ impl Lans {
     }
 
     /// Where the datagrams of a peer have really come from, its name first if that is among them.
-    pub(crate) fn heard_from(&self, name: SocketAddrV4) -> Option<[SocketAddrV4; 2]> {
+    pub fn heard_from(&self, name: SocketAddrV4) -> Option<[SocketAddrV4; 2]> {
         let [first, second] = self.peers.get(&name)?.heard_from;
         Some(if second == Some(name) { [name, first.unwrap_or(name)] } else { [first.or(second)?, second.or(first)?] })
     }

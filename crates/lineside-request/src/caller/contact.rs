@@ -1,17 +1,15 @@
 //! What a caller knows of one server: its offer, its session, its clock and the round trip.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lineside_proto::wire::Tag;
 use lineside_proto::{Epoch, Instant};
 
-use crate::ms;
 use crate::wire::Standing;
+use crate::{FRESH_FOR, ms};
 
-/// A request goes only to a server that has answered this lately, so that an outage seldom leaves an answer unknown.
-const FRESH_FOR: Duration = ms(100);
 /// Polls and hellos are repeated no sooner than the first, and at least as often as the second unless the way is longer.
 const REPEAT_INTERVALS: (Duration, Duration) = (ms(1), ms(100));
 const FIRST_ROUND_TRIP: Duration = ms(1);
@@ -25,16 +23,20 @@ pub(super) struct Contact {
     pub run: u64,
     pub patterns: String,
     pub address: SocketAddrV4,
+    /// Those that its latest offer was heard from, by which a list judges it.
+    pub hosts: [Ipv4Addr; 2],
     pub standing: Standing,
     /// The uptime at which it had that address and standing.
     pub stood_at: Duration,
+    /// When anything, and an answer, last reached this host.
     pub heard_at: Instant,
+    pub answered_at: Instant,
     pub token: Tag,
     /// Hellos with later stamps than this have had that token.
     pub token_at: Tag,
     /// It is 0 if the server had no room.
     pub session: u64,
-    /// The latest uptime in an answer, and when that came.
+    /// The latest uptime in an answer, and when that was read.
     pub clock: Option<(Duration, Instant)>,
     /// When the first and the last of a run of unanswered hellos were sent.
     pub asked_at: Option<(Instant, Instant)>,
@@ -50,28 +52,25 @@ impl Contact {
         }
     }
 
-    /// Takes in the times of an answer.
-    pub fn note_answer(&mut self, now: Instant, stamp: Tag, uptime: Duration) {
+    /// Takes in the times of an answer. Deadlines go by `now`, since the time of arrival is only an estimate.
+    pub fn note_answer(&mut self, now: Instant, arrived_at: Instant, stamp: Tag, uptime: Duration) {
         let (first, last) = self.lived.unwrap_or((now, Instant::default()));
         self.lived = Some((first, last.max(Instant::from_nanos(stamp.0))));
         if self.clock.is_none_or(|(latest, _)| uptime > latest) {
-            (self.clock, self.heard_at, self.asked_at) = (Some((uptime, now)), now, None);
+            (self.clock, self.answered_at, self.asked_at) = (Some((uptime, now)), arrived_at, None);
+            self.heard_at = self.heard_at.max(arrived_at);
         }
     }
 
-    fn has_answered_within(&self, now: Instant, time: Duration) -> bool {
-        self.clock.is_some_and(|(_, at)| now - at < time)
-    }
-
     pub fn is_fresh(&self, now: Instant) -> bool {
-        self.has_answered_within(now, FRESH_FOR)
+        self.clock.is_some() && now - self.answered_at < FRESH_FOR
     }
 
     /// When a hello is next due, for a server that is wanted. One is sent before it goes stale, so that calls need not wait.
     pub fn hello_at(&self) -> Instant {
         match (self.asked_at, self.clock) {
             (Some((first, last)), _) => last + self.round_trip.patience(last - first),
-            (None, Some((_, at))) => at + FRESH_FOR / 2,
+            (None, Some(_)) => self.answered_at + FRESH_FOR / 2,
             (None, None) => Instant::default(),
         }
     }

@@ -1,22 +1,22 @@
 //! What a caller does with datagrams, and what it sends.
 
-use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use lineside_proto::wire::Tag;
 use lineside_proto::{Destination, Epoch, Instant, Purpose, Transmit};
 
-use super::Caller;
 use super::directory::Directory;
+use super::{Arrival, Caller};
 use crate::wire::{self, Fate, Frame, HELLO_PADDING, Piece, PieceSet, Standing, Ticket};
 use crate::{Answer, Reason, Reply};
 
 impl Caller {
-    /// Takes in a datagram. `now` must not be earlier than its arrival.
-    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, datagram: &[u8]) {
+    /// Takes in a datagram. `now` must not be earlier than its true arrival.
+    pub fn handle_datagram(&mut self, now: Instant, arrival: Arrival, datagram: &[u8]) {
         let Some((server, frame)) = Frame::parse(datagram) else { return };
+        self.directory.note_hearing(arrival.at, server);
         match frame {
-            Frame::Offer { bus, .. } if bus == self.bus && self.directory.hear_offer(now, from, server, frame) => {
+            Frame::Offer { bus, .. } if bus == self.bus && self.directory.hear_offer(arrival, server, frame) => {
                 self.review_waiting(now);
             }
             Frame::Welcome { caller, token, stamp, uptime, standing, session } if caller == self.id => {
@@ -24,11 +24,11 @@ impl Caller {
                 if contact.asked_at.is_none_or(|(first, _)| stamp.0 < first.as_nanos()) {
                     return;
                 }
-                contact.round_trip.note(now, stamp);
+                contact.round_trip.note(arrival.at, stamp);
                 contact.note_standing(uptime, standing);
                 if session.0 != 0 || stamp.0 > contact.token_at.0 && token == contact.token {
                     contact.session = session.0;
-                    contact.note_answer(now, stamp, uptime);
+                    contact.note_answer(now, arrival.at, stamp, uptime);
                 } else if token != contact.token {
                     (contact.token, contact.token_at) = (token, self.last_stamp);
                     // It is there, so calls wait anew for its second answer.
@@ -46,11 +46,13 @@ impl Caller {
                 }
             }
             Frame::Status { ticket, stamp, uptime, fate, received }
-                if self.hear(now, server, ticket, stamp, uptime) =>
+                if self.hear((now, arrival.at), server, ticket, stamp, uptime) =>
             {
                 self.take_status(now, (server, ticket.slot.into()), (stamp, uptime), fate, received);
             }
-            Frame::Reply { ticket, stamp, uptime, piece } if self.hear(now, server, ticket, stamp, uptime) => {
+            Frame::Reply { ticket, stamp, uptime, piece }
+                if self.hear((now, arrival.at), server, ticket, stamp, uptime) =>
+            {
                 self.take_piece(now, server, ticket.slot.into(), &piece);
             }
             _ => {}
@@ -58,15 +60,22 @@ impl Caller {
     }
 
     /// Says whether an answer is about an attempt that is under way, and if so takes in its times.
-    fn hear(&mut self, now: Instant, server: Epoch, ticket: Ticket, stamp: Tag, uptime: Duration) -> bool {
+    fn hear(
+        &mut self,
+        (now, arrived_at): (Instant, Instant),
+        server: Epoch,
+        ticket: Ticket,
+        stamp: Tag,
+        uptime: Duration,
+    ) -> bool {
         let attempt = self.calls.get_mut(ticket.slot.into()).and_then(|it| it.attempt.as_mut());
         let attempt = attempt.filter(|it| (it.server, it.ticket) == (server, ticket));
         let Some((attempt, contact)) = attempt.zip(self.directory.contacts.get_mut(&server)) else { return false };
         if stamp.0 > attempt.echoed.0 {
             attempt.echoed = stamp;
-            contact.round_trip.note(now, stamp);
+            contact.round_trip.note(arrived_at, stamp);
         }
-        contact.note_answer(now, stamp, uptime);
+        contact.note_answer(now, arrived_at, stamp, uptime);
         true
     }
 

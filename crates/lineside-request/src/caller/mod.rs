@@ -6,7 +6,7 @@ mod directory;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,24 @@ const TIDY_INTERVAL: Duration = ms(1000);
 /// Tells one call of a caller from its others.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(u64);
+
+/// Where a datagram came from, and when.
+#[derive(Debug, Clone, Copy)]
+pub struct Arrival {
+    /// The address by which its sender is known.
+    pub from: SocketAddrV4,
+    /// Where that sender has really been heard from, on each of two LANs or twice on one.
+    pub hosts: [Ipv4Addr; 2],
+    /// When it reached this host, which is long before it is read if the process has been paused.
+    pub at: Instant,
+}
+
+impl Arrival {
+    /// From a sender on one LAN.
+    pub fn new(from: SocketAddrV4, at: Instant) -> Self {
+        Self { from, hosts: [*from.ip(); 2], at }
+    }
+}
 
 #[derive(Debug)]
 struct Call {

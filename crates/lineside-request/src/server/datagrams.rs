@@ -14,15 +14,13 @@ use crate::{MAX_REQUEST_BYTES, ms};
 
 /// A new server's offers are as far apart as it is old, between these.
 const OFFER_INTERVALS: (Duration, Duration) = (ms(5), ms(100));
-/// Callers ask again for any beyond these.
-const MAX_NOTICES: usize = 4096;
 /// It may send for this long at once, at its rate.
 const BURST: Duration = ms(4);
 /// What a link carries with each datagram, at most: Ethernet, IP, UDP, a label and a seal.
 const FRAMING_BYTES: usize = 130;
 
 /// A short answer that waits to be sent. It is written when it leaves, so that it has the latest news and uptime.
-#[derive(Debug)]
+#[derive(Debug, Clone, Copy)]
 pub(super) enum Notice {
     Offer,
     Welcome { caller: Tag, stamp: Tag, session: Tag },
@@ -151,8 +149,9 @@ impl Server {
     }
 
     fn tell(&mut self, to: SocketAddrV4, notice: Notice) {
-        if self.notices.len() < MAX_NOTICES {
-            self.notices.push_back((to, notice));
+        if self.room_for_notices.try_take(*to.ip(), 1) {
+            self.arrivals += 1;
+            self.notices.entries.insert((*to.ip(), self.arrivals), (to, notice));
         }
     }
 
@@ -180,7 +179,7 @@ impl Server {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again, once it has had nothing to send.
     pub fn next_deadline(&self) -> Instant {
-        let has_unsent = !self.notices.is_empty() || !self.replying.entries.is_empty();
+        let has_unsent = !self.notices.entries.is_empty() || !self.replying.entries.is_empty();
         let others = [
             self.timers.first().map(|it| it.0),
             has_unsent.then(|| self.paid_for_at - BURST / 2),
@@ -204,15 +203,21 @@ impl Server {
     fn write_notice(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         let uptime = now - self.born_at;
         loop {
-            let (to, notice) = self.notices.pop_front()?;
+            let (place, (to, notice)) = self.notices.next_turn()?;
+            self.notices.entries.remove(&place);
+            self.room_for_notices.give_back(place.0, 1);
             let frame = match notice {
                 Notice::Offer => self.offer(now),
                 Notice::Welcome { caller, stamp, session } => {
                     let (token, standing) = (self.token_for(to), self.standing(now));
+                    if !self.is_closed {
+                        self.answered_at = Some(now);
+                    }
                     Frame::Welcome { caller, token, stamp, uptime, standing, session }
                 }
                 Notice::Status { ticket, stamp } => {
                     let Some((fate, received)) = self.status(ticket) else { continue };
+                    self.answered_at = Some(now);
                     Frame::Status { ticket, stamp, uptime, fate, received }
                 }
                 Notice::Stranger { session } => Frame::Stranger { session },
@@ -236,7 +241,7 @@ impl Server {
 
     fn write_reply(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
         loop {
-            let ticket = self.replying.next_turn()?;
+            let (_, ticket) = self.replying.next_turn()?;
             let (held, to) = (self.held.get_mut(&ticket)?, self.sessions.get(ticket.session)?.address);
             let Stage::Replied { reply, sent_at } = &mut held.stage else { unreachable!("only replies take turns") };
             // Uptimes travel in whole microseconds.
@@ -248,6 +253,7 @@ impl Server {
                 self.replying.entries.remove(&held.place);
             }
             if transmit.is_some() {
+                self.answered_at = Some(now);
                 return transmit;
             }
         }

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::ops::Bound;
 
-use crate::wire::Ticket;
-
 /// Room of which a host may have as much as it leaves free: half if it is alone, a third if two are greedy, and so on.
 #[derive(Debug)]
 pub(super) struct Shares {
@@ -40,19 +38,23 @@ impl Shares {
 pub(super) type Place = (Ipv4Addr, u64);
 
 /// A queue in which hosts take turns.
-#[derive(Debug, Default)]
-pub(super) struct Turns {
-    pub entries: BTreeMap<Place, Ticket>,
+#[derive(Debug)]
+pub(super) struct Turns<T> {
+    pub entries: BTreeMap<Place, T>,
     last_host: Option<Ipv4Addr>,
 }
 
-impl Turns {
+impl<T: Copy> Turns<T> {
+    pub fn new() -> Self {
+        Self { entries: BTreeMap::new(), last_host: None }
+    }
+
     /// The first entry of the next host. It stays in the queue.
-    pub fn next_turn(&mut self) -> Option<Ticket> {
+    pub fn next_turn(&mut self) -> Option<(Place, T)> {
         let after = self.last_host.map_or(Bound::Unbounded, |host| Bound::Excluded((host, u64::MAX)));
-        let (place, ticket) =
+        let (&place, &entry) =
             self.entries.range((after, Bound::Unbounded)).next().or(self.entries.first_key_value())?;
         self.last_host = Some(place.0);
-        Some(*ticket)
+        Some((place, entry))
     }
 }

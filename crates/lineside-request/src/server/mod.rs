@@ -4,7 +4,7 @@ mod datagrams;
 mod fairness;
 mod sessions;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -21,12 +21,14 @@ use self::sessions::Sessions;
 use crate::pieces::{Incoming, Outgoing, split_request};
 pub use crate::wire::Ticket;
 use crate::wire::{Fate, Standing};
-use crate::{MAX_REQUEST_BYTES, check_size, ms, offers_group, piece_room};
+use crate::{FRESH_FOR, LONGEST_USUAL_ROUND_TRIP, MAX_REQUEST_BYTES, check_size, ms, offers_group, piece_room};
 
 /// For requests and replies together.
 const ROOM_BYTES: usize = 64 << 20;
 /// What a request costs besides its body.
 const ENTRY_BYTES: usize = 1024;
+/// Short answers that wait to be sent. Callers ask again for any beyond their host's share of these.
+const MAX_NOTICES: usize = 4096;
 /// A caller that waits for anything asks many times a second.
 const SESSION_LIFE: Duration = ms(10_000);
 const SWEEP_INTERVAL: Duration = ms(1000);
@@ -123,10 +125,14 @@ pub struct Server {
     held: BTreeMap<Ticket, Held>,
     room: Shares,
     timers: BTreeSet<(Instant, Ticket)>,
+    /// The last rank given to a request or a short answer.
     arrivals: u64,
-    queued: Turns,
-    replying: Turns,
-    notices: VecDeque<(SocketAddrV4, Notice)>,
+    queued: Turns<Ticket>,
+    replying: Turns<Ticket>,
+    notices: Turns<(SocketAddrV4, Notice)>,
+    room_for_notices: Shares,
+    /// When it last sent an answer after which a caller may send it a request.
+    answered_at: Option<Instant>,
     is_replys_turn: bool,
     /// When all that has been sent will have been paid for, at `bytes_per_second`.
     paid_for_at: Instant,
@@ -171,9 +177,11 @@ impl Server {
             room: Shares::new(ROOM_BYTES),
             timers: BTreeSet::new(),
             arrivals: 0,
-            queued: Turns::default(),
-            replying: Turns::default(),
-            notices: VecDeque::new(),
+            queued: Turns::new(),
+            replying: Turns::new(),
+            notices: Turns::new(),
+            room_for_notices: Shares::new(MAX_NOTICES),
+            answered_at: None,
             is_replys_turn: false,
             paid_for_at: now,
             offer_at: now,
@@ -195,7 +203,7 @@ impl Server {
     /// Hands over the next request. `now` must have been read just before.
     pub fn take(&mut self, now: Instant) -> Option<Delivery> {
         self.run_timers(now);
-        let ticket = self.queued.next_turn()?;
+        let (_, ticket) = self.queued.next_turn()?;
         let (held, session) = (self.held.get_mut(&ticket)?, self.sessions.get(ticket.session)?);
         let Stage::Queued(body) = std::mem::replace(&mut held.stage, Stage::Taken) else {
             unreachable!("a request leaves the queue when it leaves that stage")
@@ -241,9 +249,11 @@ impl Server {
         self.is_closed
     }
 
-    /// Whether no caller is owed anything, as far as it knows.
-    pub fn is_idle(&self) -> bool {
-        self.held.is_empty() && self.notices.is_empty()
+    /// Whether no caller is owed anything, as far as it knows, and none may still send a request. That would end as unknown
+    /// if it were not there to refuse it.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        let may_be_asked = self.answered_at.is_some_and(|at| now - at < FRESH_FOR + LONGEST_USUAL_ROUND_TRIP);
+        self.held.is_empty() && self.notices.entries.is_empty() && !may_be_asked
     }
 
     /// What it has done so far.

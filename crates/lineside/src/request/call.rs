@@ -28,11 +28,12 @@ impl Mailbox {
         self.contents.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn fill(&self, answer: Answer) {
+    /// The waker may start or drop another call, so it must be woken with no lock held.
+    pub(super) fn fill(&self, answer: Answer) -> Option<Waker> {
         let filled = Contents { answer: Some(answer), has_ended: true, waker: None };
         let waker = std::mem::replace(&mut *self.lock(), filled).waker;
         self.filled.notify_all();
-        waker.into_iter().for_each(Waker::wake);
+        waker
     }
 }
 

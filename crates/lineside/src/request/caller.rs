@@ -1,14 +1,14 @@
 //! The calling end, as an application sees it.
 
 use std::collections::HashMap;
-use std::net::SocketAddrV4;
 use std::sync::Arc;
+use std::task::Waker;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lineside_proto::lans::Role;
 use lineside_proto::{Group, Instant, Membership, Transmit};
-use lineside_request::{self as request, Answer, CallId};
+use lineside_request::{self as request, Answer, Arrival, CallId};
 
 use super::call::{Call, Mailbox};
 use super::endpoint::{Endpoint, Machine, closed};
@@ -71,8 +71,8 @@ impl Calling {
 impl Machine for Calling {
     const HAS_CLOSED: &str = "the caller";
 
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
-        self.core.handle_datagram(now, from, bytes);
+    fn handle_datagram(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]) {
+        self.core.handle_datagram(now, arrival, bytes);
     }
 
     fn prepare(&mut self, _: Instant, link: &mut Link) {
@@ -115,16 +115,16 @@ impl Machine for Calling {
         !is_over
     }
 
-    fn notify(&mut self) {
+    fn notify(&mut self, wakers: &mut Vec<Waker>) {
         while let Some((id, answer)) = self.core.poll_answer() {
             if let Some(mailbox) = self.mailboxes.remove(&id) {
-                mailbox.fill(answer);
+                wakers.extend(mailbox.fill(answer));
             }
         }
     }
 
-    fn stop(&mut self) {
-        self.mailboxes.drain().for_each(|(_, mailbox)| mailbox.fill(Answer::Unknown));
+    fn stop(&mut self, wakers: &mut Vec<Waker>) {
+        wakers.extend(self.mailboxes.drain().filter_map(|(_, mailbox)| mailbox.fill(Answer::Unknown)));
     }
 }
 

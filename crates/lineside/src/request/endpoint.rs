@@ -3,19 +3,21 @@
 //! There are two locks, always taken in this order: the link's, held across system calls, and the machine's, held for a
 //! moment. The application never waits for the first. It sends for itself if that is free, which saves a wake-up.
 
-use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lineside_proto::{Instant, Transmit};
+use lineside_request::Arrival;
 
 use crate::clock::{self, Alarm};
 use crate::error::Doing;
 use crate::link::Link;
 use crate::sys::{self, Birthplace};
+use crate::transport::BATCH;
 use crate::{Error, Result, SocketCounters, log};
 
 /// The link's housekeeping needs a turn this often.
@@ -26,7 +28,7 @@ pub(super) trait Machine: Send + 'static {
     /// What an error calls it.
     const HAS_CLOSED: &str;
 
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]);
+    fn handle_datagram(&mut self, now: Instant, arrival: Arrival, bytes: &[u8]);
     /// Called before each batch is written.
     fn prepare(&mut self, now: Instant, link: &mut Link);
     fn poll_transmit(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit>;
@@ -35,10 +37,10 @@ pub(super) trait Machine: Send + 'static {
     fn is_busy(&self) -> bool;
     /// Called on each turn of the background thread, after reading. Says whether that thread goes on.
     fn tend(&mut self, now: Instant, link: &mut Link) -> bool;
-    /// Called after anything that may have given it news for the application.
-    fn notify(&mut self);
+    /// Called after anything that may have given it news for the application. The wakers are woken once the locks are free.
+    fn notify(&mut self, wakers: &mut Vec<Waker>);
     /// The thread has ended, so nobody must be left waiting.
-    fn stop(&mut self);
+    fn stop(&mut self, wakers: &mut Vec<Waker>);
 }
 
 pub(super) struct Endpoint<M> {
@@ -72,7 +74,10 @@ impl<M: Machine> Endpoint<M> {
             _ = catch_unwind(AssertUnwindSafe(|| while theirs.turn(before_turn(), &arrivals) {}));
             let (mut link, mut state) = (lock(&theirs.link), lock(&theirs.state));
             (*link, state.has_stopped) = (None, true);
-            state.machine.stop();
+            let mut wakers = Vec::new();
+            state.machine.stop(&mut wakers);
+            drop((state, link));
+            wakers.into_iter().for_each(Waker::wake);
         };
         Ok((endpoint, sys::spawn_without_signals(name, run).doing("start a thread")?))
     }
@@ -82,15 +87,13 @@ impl<M: Machine> Endpoint<M> {
         let Some(link) = guard.as_mut() else { return false };
         let now = clock::now();
         link.tend(now);
-        let read = link.receive(|now, _, from, bytes| lock(&self.state).machine.handle_datagram(now, from, bytes));
-        if let Err(error) = read {
-            log::warn(format!("cannot receive: {error}"));
-        }
+        let has_more = self.read_batch(link);
         link.supervise(now);
         let mut state = lock(&self.state);
         change(&mut state.machine);
         let goes_on = state.machine.tend(now, link);
-        let due_at = queue_batch(&mut state.machine, link).min(link.lans.next_deadline());
+        let mut wakers = Vec::new();
+        let due_at = queue_batch(&mut state.machine, link, &mut wakers).min(link.lans.next_deadline());
         // Setting it also stops it ringing.
         if due_at != state.wakes_at || due_at <= now {
             self.set_alarm(&mut state, due_at);
@@ -98,10 +101,26 @@ impl<M: Machine> Endpoint<M> {
         drop(state);
         link.send();
         drop(guard);
-        if goes_on {
+        wakers.into_iter().for_each(Waker::wake);
+        // Offers do not wake an idle caller, so it must not sleep while any wait.
+        if goes_on && !has_more {
             _ = sys::wait_readable([arrivals.as_fd(), self.alarm.as_fd()], LONGEST_SLEEP);
         }
         goes_on
+    }
+
+    /// Says whether more may wait. The machine is given the batch afterwards, when the link knows where each sender is heard from.
+    fn read_batch(&self, link: &mut Link) -> bool {
+        let (mut datagrams, mut bytes) = (Vec::new(), Vec::new());
+        let read = link.receive(|now, waited, from, datagram| {
+            datagrams.push((now, Arrival::new(from, now - waited), bytes.len()..bytes.len() + datagram.len()));
+            bytes.extend_from_slice(datagram);
+        });
+        for (now, mut arrival, place) in datagrams {
+            arrival.hosts = link.lans.heard_from(arrival.from).map_or(arrival.hosts, |it| it.map(|it| *it.ip()));
+            lock(&self.state).machine.handle_datagram(now, arrival, &bytes[place]);
+        }
+        read.inspect_err(|error| log::warn(format!("cannot receive: {error}"))).is_ok_and(|count| count >= BATCH)
     }
 
     fn set_alarm(&self, state: &mut State<M>, at: Instant) {
@@ -122,15 +141,18 @@ impl<M: Machine> Endpoint<M> {
         // This is out of the locks' order, but does not wait.
         let mut guard = (due_at <= now && !state.machine.is_busy()).then(|| self.link.try_lock().ok()).flatten();
         let mut link = guard.as_mut().and_then(|it| it.as_mut());
+        let mut wakers = Vec::new();
         match &mut link {
-            Some(link) => due_at = queue_batch(&mut state.machine, link),
-            None => state.machine.notify(),
+            Some(link) => due_at = queue_batch(&mut state.machine, link, &mut wakers),
+            None => state.machine.notify(&mut wakers),
         }
         if due_at < state.wakes_at && state.wakes_at > now {
             self.set_alarm(&mut state, due_at);
         }
         drop(state);
         link.into_iter().for_each(Link::send);
+        drop(guard);
+        wakers.into_iter().for_each(Waker::wake);
         Ok(outcome)
     }
 
@@ -163,10 +185,10 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 /// Returns when there will be more to send.
-fn queue_batch(machine: &mut impl Machine, link: &mut Link) -> Instant {
+fn queue_batch(machine: &mut impl Machine, link: &mut Link, wakers: &mut Vec<Waker>) -> Instant {
     let now = clock::now();
     machine.prepare(now, link);
     while !link.is_full() && link.queue(|slot| machine.poll_transmit(now, slot)).is_some() {}
-    machine.notify();
+    machine.notify(wakers);
     if link.is_full() { now } else { machine.next_deadline() }
 }

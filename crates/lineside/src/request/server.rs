@@ -4,11 +4,12 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Waker;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lineside_proto::{Instant, Transmit};
-use lineside_request::{self as request, Delivery, Identity, ServerCounters};
+use lineside_request::{self as request, Arrival, Delivery, Identity, ServerCounters};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 
 use super::endpoint::{Endpoint, Machine, closed};
@@ -69,7 +70,7 @@ impl Serving {
 impl Machine for Serving {
     const HAS_CLOSED: &str = "the server, or its publisher,";
 
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+    fn handle_datagram(&mut self, now: Instant, Arrival { from, .. }: Arrival, bytes: &[u8]) {
         self.askers.extend(self.core.handle_datagram(now, from, bytes).then_some(*from.ip()));
     }
 
@@ -94,14 +95,14 @@ impl Machine for Serving {
         if now >= self.look_at {
             self.look_at = now + LOOK_INTERVAL;
         }
-        now < self.leaves_at && !(self.core.is_closed() && self.core.is_idle())
+        now < self.leaves_at && !(self.core.is_closed() && self.core.is_idle(now))
     }
 
-    fn notify(&mut self) {
+    fn notify(&mut self, _: &mut Vec<Waker>) {
         self.ring(self.core.has_requests() || self.core.is_closed());
     }
 
-    fn stop(&mut self) {
+    fn stop(&mut self, _: &mut Vec<Waker>) {
         self.ring(true);
     }
 }
@@ -164,7 +165,7 @@ impl Server {
     }
 
     /// Refuses the requests that wait, and wakes every thread in [`receive`](Self::receive). It then stays for up to a
-    /// second, while requests that were handed over get their replies.
+    /// second, while requests that were handed over get their replies, and those on their way are refused.
     pub fn close(&self) {
         if self.endpoint.birthplace.is_here() {
             _ = self.endpoint.call(Serving::close);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use lineside_request::{CallId, Caller, MAX_CALLS};
+use lineside_request::{Arrival, CallId, Caller, MAX_CALLS};
 
 use super::{Host, MS, Shared, TOPICS, address, list};
 use crate::check::{Entry, digest, payload};
@@ -79,8 +79,8 @@ impl Calling {
                 self.under_way.pop_first().into_iter().for_each(|(call, _)| self.core.cancel(clock, call));
             }
         }
-        for (from, bytes) in std::mem::take(&mut self.host.inbox) {
-            self.core.handle_datagram(clock, from, &bytes);
+        for (at, from, bytes) in std::mem::take(&mut self.host.inbox) {
+            self.core.handle_datagram(clock, Arrival::new(from, self.host.clock(at)), &bytes);
         }
         let buffer = &mut vec![0; shared.settings.max_datagram];
         while let Some(sent) = self.core.poll_transmit(clock, buffer) {

@@ -1,7 +1,7 @@
 //! A seeded world of callers and servers, with every kind of fault, and then a calm in which the right answers are due.
 //!
 //! Processes are killed, restarted at the same address, paused and cut off. Their clocks differ and drift. Applications
-//! are slow, drop requests and give up calls. Members lapse. The network loses, repeats, delays and reorders, changes
+//! are slow, drop requests and give up calls. Members lapse. A server may be far away. The network loses, repeats, delays and reorders, changes
 //! callers' addresses as a NAT does, and plays recordings back, from their own sources and from a bystander's.
 
 mod calling;
@@ -35,7 +35,8 @@ struct Host {
     paused_until: u64,
     /// When it next needs a turn.
     wakes_at: u64,
-    inbox: Vec<(SocketAddrV4, Vec<u8>)>,
+    /// Each with the true time of its arrival.
+    inbox: Vec<(u64, SocketAddrV4, Vec<u8>)>,
 }
 
 impl Host {
@@ -221,7 +222,7 @@ impl<'a> World<'a> {
                 {
                     let is_addressed = to.map_or(has_joined, |to| to == host.address);
                     if is_addressed && host.inbox.len() < 2000 && !shared.network.is_deaf(next, *host.address.ip()) {
-                        host.inbox.push((from, bytes.clone()));
+                        host.inbox.push((next, from, bytes.clone()));
                     }
                 }
             }
@@ -240,7 +241,7 @@ fn due(servers: &[Serving], topic: &str, has_list: bool) -> Expectation {
     match level.iter().min_by_key(|it| (std::cmp::Reverse(it.run), it.name)) {
         None if permitted.is_empty() && !forbidden.is_empty() => refusal("forbidden"),
         None => refusal("no_server"),
-        Some(first) if level.len() == 1 || level.iter().all(|it| it.run.is_some()) => {
+        Some(first) if permitted.len() == 1 || permitted.iter().all(|it| it.run.is_some()) => {
             Expectation::ReplyFrom(first.epoch)
         }
         Some(_) => refusal("ambiguous"),

@@ -18,6 +18,8 @@ type Datagram = (SocketAddrV4, Option<SocketAddrV4>, Vec<u8>);
 pub(super) struct Network<'a> {
     delay: u64,
     jitter: u64,
+    /// What one host sends takes this much longer.
+    far: (Ipv4Addr, u64),
     loss: f64,
     /// The chance of a second copy, and that of a straggler.
     oddity: f64,
@@ -39,6 +41,7 @@ impl<'a> Network<'a> {
             delay: [MS / 20, MS / 20, MS, 40 * MS][rng.usize(..4)],
             jitter: [0, 0, MS / 10, 5 * MS][rng.usize(..4)],
             loss: [0.0, 0.01, 0.1, 0.4][rng.usize(..4)],
+            far: (Ipv4Addr::new(192, 0, 2, rng.u8(1..4)), [0, 0, 60 * MS, 110 * MS][rng.usize(..4)]),
             oddity: [0.0, 0.01, 0.1][rng.usize(..3)],
             flying: BTreeMap::new(),
             sent: 0,
@@ -78,6 +81,7 @@ impl<'a> Network<'a> {
             return;
         }
         self.edit(&mut datagram.2);
+        let now = now + if *from.ip() == self.far.0 { self.far.1 } else { 0 };
         if rng.f64() < self.oddity {
             self.launch(now + self.delay + (rng.u64(..3000 * MS) >> rng.u8(..12)), datagram.clone());
         }

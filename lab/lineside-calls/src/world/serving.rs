@@ -82,7 +82,7 @@ impl Serving {
         let (inbox, Some(mut core)) = (std::mem::take(&mut self.host.inbox), self.core.take()) else {
             return self.host.wakes_at = self.starts_at;
         };
-        inbox.iter().for_each(|(from, bytes)| _ = core.handle_datagram(clock, *from, bytes));
+        inbox.iter().for_each(|(_, from, bytes)| _ = core.handle_datagram(clock, *from, bytes));
         if now >= self.stalled_until {
             self.work(shared, &mut core, clock);
         }
