@@ -971,8 +971,7 @@ enum lineside_status lineside_declare(const struct lineside_publisher *publisher
 
 /**
  * Ends a topic. Desks get LINESIDE_RETIRED after its last message, and watchers delete any keys that it has. After two
- * windows it takes no more memory. Its id is refused from now on. Its name may be declared again, as a new topic,
- * but not by a member of a feed.
+ * windows it takes no more memory. Its id is refused from now on. Its name may be declared again, as a new topic.
  */
 enum lineside_status lineside_retire(const struct lineside_publisher *publisher, uint32_t topic_id);
 

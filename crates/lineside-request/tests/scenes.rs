@@ -7,6 +7,7 @@ use lineside_proto::wire::Tag;
 use lineside_proto::{Destination, Epoch, Instant, Settings};
 use lineside_request::wire::{Frame, Piece, Ticket};
 use lineside_request::{Answer, Arrival, Caller, Identity, MAX_CALLS, MAX_REQUEST_BYTES, Reason, Server};
+use lineside_seeds::KnownBug;
 
 const SERVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 1), 100);
 const STEP: Duration = Duration::from_millis(1);
@@ -170,6 +171,23 @@ fn a_request_that_the_application_leaves_is_certainly_not_delivered() {
     scene.run(1999);
     assert_eq!(scene.answers(0), [Answer::NotDelivered(Reason::Expired)]);
     assert!(scene.server.take(scene.now).is_none());
+}
+
+#[test]
+fn a_server_that_is_frozen_with_its_clock_hands_over_nothing_late() {
+    let bug = KnownBug::new("A request that waits in a frozen virtual machine is handed over after its deadline");
+    bug.breaks("it was handed over late", 1).in_script(|| {
+        let mut scene = Scene::new(&[10]);
+        scene.call(0, b"R17", 2);
+        scene.run(10);
+        assert!(scene.server.has_requests());
+
+        // The server's clock stands still for 3 s. Its application then runs before its socket has been read.
+        let frozen_at = scene.now;
+        while scene.callers[0].1.poll_transmit(frozen_at + 3000 * STEP, &mut [0; 1252]).is_some() {}
+        assert_eq!(scene.answers(0), [Answer::Unknown]);
+        assert!(scene.server.take(frozen_at).is_none(), "it was handed over late");
+    });
 }
 
 #[test]
