@@ -78,6 +78,11 @@ impl Vigil {
         Ok(())
     }
 
+    /// Whether the latest spell with no publisher had a fault.
+    pub fn has_fault(&self) -> bool {
+        self.has_fault
+    }
+
     pub fn was_cut_off(&self, subscriber: &Subscriber) -> bool {
         self.has_had_blackout_in_fault || (self.is_deaf && self.has_fault) || subscriber.cuts().has_ended_blackout
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use base64::Engine;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
@@ -32,6 +33,19 @@ pub fn write(out: &mut impl Write, at_us: Option<u64>, message: &Message<'_>) ->
         Err(_) => write_base64(out, br#","payload_base64":""#, message.payload)?,
     }
     out.write_all(br#""}"#)
+}
+
+/// The time and the age in a line of a recording that `write` has made, without parsing the rest.
+pub fn times(line: &[u8]) -> Option<(Duration, Duration)> {
+    fn number(text: &[u8]) -> Option<(Duration, &[u8])> {
+        let (digits, rest) = text.split_at(text.iter().position(|it| !it.is_ascii_digit())?);
+        Some((Duration::from_micros(str::from_utf8(digits).ok()?.parse().ok()?), rest))
+    }
+    const AGE: &[u8] = br#","age_us":"#;
+    let (at, rest) = number(line.strip_prefix(br#"{"at_us":"#)?)?;
+    let rest = rest.strip_prefix(br#","event":"message""#)?;
+    // Within a string its quotes would be escaped.
+    Some((at, number(&rest[rest.windows(AGE.len()).position(|it| it == AGE)? + AGE.len()..])?.0))
 }
 
 #[inline(always)]
@@ -80,8 +94,6 @@ fn write_base64(out: &mut impl Write, before: &[u8], bytes: &[u8]) -> io::Result
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use lineside_proto::{Epoch, Event, Seq, Source};
 
     use super::*;

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use lineside_proto::topic;
-
 use crate::state_output::{StateLine, Stream, Value};
 
 #[derive(Clone, Default)]
@@ -35,7 +33,7 @@ impl Picture {
             }
             return;
         };
-        let held = self.streams.entry(place_of(stream)).or_default();
+        let held = self.streams.entry(stream.place()).or_default();
         held.name = Some(stream.clone());
         match line.clone() {
             StateLine::Put { stream, key, seq, value, .. } => {
@@ -50,7 +48,7 @@ impl Picture {
             lapse @ StateLine::OutOfDate { .. } => held.out_of_date = Some(lapse),
             stale @ StateLine::Stale(_) => held.stale = Some(stale),
             StateLine::Fresh(_) => held.stale = None,
-            StateLine::Removed(stream) => _ = self.streams.remove(&place_of(&stream)),
+            StateLine::Removed(stream) => _ = self.streams.remove(&stream.place()),
             StateLine::Early { .. }
             | StateLine::Synced { .. }
             | StateLine::Unsynced { .. }
@@ -65,7 +63,17 @@ impl Picture {
     }
 
     pub fn values(&self, stream: &Stream) -> impl Iterator<Item = (&String, &Value)> {
-        self.streams.get(&place_of(stream)).into_iter().flat_map(|held| &held.values)
+        self.streams.get(&stream.place()).into_iter().flat_map(|held| &held.values)
+    }
+
+    pub(crate) fn value(&self, stream: &Stream, key: &str) -> Option<&Value> {
+        self.streams.get(&stream.place())?.values.get(key)
+    }
+
+    /// Whether another publisher of the stream's topic has this key.
+    pub(crate) fn has_elsewhere(&self, stream: &Stream, key: &str) -> bool {
+        self.copies(&stream.topic)
+            .any(|(publisher, held)| *publisher != stream.publisher && held.values.contains_key(key))
     }
 
     /// Whether the live publishers of a topic have different values for a key.
@@ -82,22 +90,41 @@ impl Picture {
             .cloned()
     }
 
-    fn live_copies(&self, topic: &str) -> impl Iterator<Item = &Held> {
+    /// Each with its publisher.
+    fn copies(&self, topic: &str) -> impl Iterator<Item = (&String, &Held)> {
         let copies = self.streams.range((topic.to_owned(), String::new())..).take_while(move |it| it.0.0 == topic);
-        copies.map(|it| it.1).filter(|it| it.version.is_some() && it.out_of_date.is_none() && it.stale.is_none())
+        copies.map(|(place, held)| (&place.1, held))
+    }
+
+    fn live_copies(&self, topic: &str) -> impl Iterator<Item = &Held> {
+        self.copies(topic)
+            .map(|it| it.1)
+            .filter(|it| it.version.is_some() && it.out_of_date.is_none() && it.stale.is_none())
     }
 
     /// Whether it is neither stale nor out of date.
     pub fn is_live(&self, stream: &Stream) -> bool {
-        self.streams.get(&place_of(stream)).is_some_and(|held| held.stale.is_none() && held.out_of_date.is_none())
+        self.streams.get(&stream.place()).is_some_and(|held| held.stale.is_none() && held.out_of_date.is_none())
     }
 
-    /// Lines that take out whatever none of these patterns selects.
-    pub(crate) fn removals_beyond(&self, patterns: &[String]) -> Vec<StateLine> {
-        let streams = self.streams.values().filter_map(|it| it.name.clone());
-        let removed = streams.filter(|it| !patterns.iter().any(|pattern| topic::matches(pattern, &it.topic)));
-        let unsynced = self.synced.keys().filter(|it| !patterns.contains(it)).cloned();
-        removed.map(StateLine::Removed).chain(unsynced.map(|pattern| StateLine::Unsynced { pattern })).collect()
+    pub(crate) fn has(&self, stream: &Stream) -> bool {
+        self.streams.contains_key(&stream.place())
+    }
+
+    pub(crate) fn is_synced(&self, pattern: &str) -> bool {
+        self.synced.contains_key(pattern)
+    }
+
+    /// Lines that add up to one stream's part of it.
+    pub(crate) fn lines_of(&self, stream: &Stream) -> Vec<StateLine> {
+        let streams = self.streams.get_key_value(&stream.place()).map(|it| (it.0.clone(), it.1.clone()));
+        Self { streams: streams.into_iter().collect(), ..Self::default() }.into_lines()
+    }
+
+    /// The same, and takes that part out.
+    pub(crate) fn take(&mut self, stream: &Stream) -> Vec<StateLine> {
+        Self { streams: self.streams.remove_entry(&stream.place()).into_iter().collect(), ..Self::default() }
+            .into_lines()
     }
 
     /// Lines that add up to the same.
@@ -115,8 +142,4 @@ impl Picture {
         lines.extend(self.synced.into_iter().map(|(pattern, publishers)| StateLine::Synced { pattern, publishers }));
         lines
     }
-}
-
-fn place_of(stream: &Stream) -> (String, String) {
-    (stream.topic.clone(), stream.publisher.clone())
 }

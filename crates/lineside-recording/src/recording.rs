@@ -3,7 +3,7 @@
 //! The first line is a [`Header`]. Each of the rest is an event as `sub --json` prints it, or an update as
 //! `watch --json` does, with `at_us`, the microseconds from the start to its delivery. The last is the event `end`,
 //! which says whether the recorder was `behind`. A file without one was cut short. The event `member` says that an epoch
-//! which an earlier line has named is a member of a feed.
+//! which an earlier line has named is a member of a feed. A [`Note`] says what else the recorder knew.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use lineside_history::format::Time;
 use lineside_proto::{
     Behind, Cause, Current, Deafness, Disagreement, Epoch, Event, Loss, Message, PathFault, Retired, Seq, Source,
 };
@@ -22,11 +23,20 @@ use serde::{Deserialize, Serialize};
 use crate::TopicFilter;
 use crate::archive;
 use crate::event_output::Json;
+use crate::evidence::{Judge, Note};
 use crate::lines::Lines;
 use crate::message_json;
+use crate::sink::Sink;
 use crate::state_output::{self, StateLine};
+use crate::timeline::{nanos, time_of};
 
 pub const FORMAT: &str = "lineside-recording-1";
+
+/// The largest message takes less, though each of its bytes is escaped in six.
+const MAX_LINE_BYTES: usize = 8 * lineside_proto::MAX_MESSAGE_BYTES;
+
+/// The default `behind_after` of the releases that did not record theirs.
+const OLD_TOLERANCE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
@@ -35,15 +45,38 @@ pub struct Header {
     pub patterns: Vec<String>,
     /// On the wall clock, in RFC 3339.
     pub started: String,
+    /// The writer's `behind_after`. It is absent if that was 51845137 or an earlier release, which wrote no notes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    behind_after_us: Option<u64>,
     /// For an audit log: it has left out notices or updates, so its segments no longer open with all that stood.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,
 }
 
 impl Header {
-    pub fn new(format: &str, bus: &str, patterns: Vec<String>, started: SystemTime) -> Self {
+    pub fn new(format: &str, bus: &str, patterns: Vec<String>, started: SystemTime, behind_after: Duration) -> Self {
         let started = humantime::format_rfc3339_micros(started.max(SystemTime::UNIX_EPOCH)).to_string();
-        Self { format: format.to_owned(), bus: bus.to_owned(), patterns, started, is_partial: false }
+        let behind_after_us = Some(nanos(behind_after) / 1000);
+        Self { format: format.to_owned(), bus: bus.to_owned(), patterns, started, behind_after_us, is_partial: false }
+    }
+
+    pub(crate) fn started(&self) -> Option<SystemTime> {
+        humantime::parse_rfc3339(&self.started).ok()
+    }
+
+    pub(crate) fn has_notes(&self) -> bool {
+        self.behind_after_us.is_some()
+    }
+
+    /// How late a message may have been recorded, with no doubt about the time in between.
+    pub(crate) fn tolerance(&self) -> Duration {
+        self.behind_after_us.map_or(OLD_TOLERANCE, Duration::from_micros)
+    }
+
+    /// Whether the two can share a folder.
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
+        let has_all = |one: &Self, other: &Self| other.patterns.iter().all(|it| one.patterns.contains(it));
+        (&self.format, &self.bus) == (&other.format, &other.bus) && has_all(self, other) && has_all(other, self)
     }
 
     pub fn is_audit(&self) -> bool {
@@ -52,6 +85,28 @@ impl Header {
 }
 
 /// What one line holds.
+#[derive(Clone, Copy)]
+pub(crate) enum Item<'a> {
+    Recorded(Recorded<'a>),
+    Note(&'a Note),
+}
+
+impl<'a> Item<'a> {
+    /// For a message or a single change of state: its topic, and how old it was when it was recorded.
+    #[inline]
+    pub fn age(self) -> Option<(&'a str, Duration)> {
+        match self {
+            Self::Recorded(Recorded::Event(Event::Message(it))) => Some((it.topic, it.age)),
+            Self::Recorded(Recorded::State(
+                StateLine::Put { stream, seq: Some(_), age_us: Some(age), .. }
+                | StateLine::Delete { stream, seq: Some(_), age_us: Some(age), .. },
+            )) => Some((&stream.topic, Duration::from_micros(*age))),
+            _ => None,
+        }
+    }
+}
+
+/// What a subscriber or a watcher was handed.
 #[derive(Clone, Copy)]
 pub enum Recorded<'a> {
     Event(Event<'a>),
@@ -112,19 +167,25 @@ impl Hole {
     }
 }
 
+#[derive(Serialize)]
+struct Timed<T> {
+    at_us: u128,
+    #[serde(flatten)]
+    what: T,
+}
+
 pub fn write(out: &mut impl Write, at: Duration, recorded: Recorded<'_>) -> io::Result<()> {
-    #[derive(Serialize)]
-    struct Timed<T> {
-        at_us: u128,
-        #[serde(flatten)]
-        what: T,
-    }
     let at_us = at.as_micros();
     match recorded {
         Recorded::Event(Event::Message(it)) => message_json::write(out, Some(at_us as u64), &it)?,
         Recorded::Event(event) => serde_json::to_writer(&mut *out, &Timed { at_us, what: Json::of(event) })?,
         Recorded::State(what) => serde_json::to_writer(&mut *out, &Timed { at_us, what })?,
     }
+    out.write_all(b"\n")
+}
+
+pub fn write_note(out: &mut impl Write, at: Duration, note: &Note) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, &Timed { at_us: at.as_micros(), what: note })?;
     out.write_all(b"\n")
 }
 
@@ -138,34 +199,23 @@ pub fn write_end(out: &mut impl Write, at: Duration, is_behind: bool, was_cut_of
     writeln!(out, r#"{{"at_us":{},"event":"end","behind":{is_behind}{cut}}}"#, at.as_micros())
 }
 
-/// How a recording ends, and when.
-pub enum End {
-    /// Or the reader stopped before it.
-    Whole(Duration),
-    Behind(Duration),
-    /// The recorder's host was off the network while it heard no publisher.
-    CutOff(Duration),
-    /// A replay onto a bus goes no further than this.
-    Hole(Duration, Hole),
-    /// See [`Header::is_partial`].
-    Partial(Duration),
-    CutShort,
+/// What a writer's last line says.
+#[derive(Clone, Copy)]
+pub(crate) struct End {
+    pub is_behind: bool,
+    /// At some time its host was off the network while it heard no publisher, or some publishers were left out.
+    pub was_cut_off: bool,
 }
 
-impl End {
-    pub fn at(&self) -> Option<Duration> {
-        match *self {
-            Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) | Self::Hole(at, _) | Self::Partial(at) => Some(at),
-            Self::CutShort => None,
-        }
-    }
-
-    pub fn moved_to(mut self, time: Duration) -> Self {
-        if let Self::Whole(at) | Self::Behind(at) | Self::CutOff(at) = &mut self {
-            *at = time;
-        }
-        self
-    }
+/// What one reading has shown.
+pub(crate) struct Reading {
+    /// The latest time that the recording has been shown to reach.
+    pub reached: Time,
+    /// The hole at which a replay onto a bus ends.
+    pub last_hole: Option<Hole>,
+    /// The visitor has stopped it.
+    pub is_sated: bool,
+    pub has_clock_steps: bool,
 }
 
 /// A recording, open at its next event.
@@ -183,11 +233,11 @@ enum Input {
 }
 
 /// What a line has turned out to be.
-pub enum Parsed<T> {
-    /// An event or an update, and what its visitor said.
+pub(crate) enum Parsed<T> {
+    /// An event, an update or a note, and what its visitor said.
     Visited(T),
     Member(String, Epoch),
-    End(End),
+    End(Duration, End),
 }
 
 impl Recording {
@@ -201,7 +251,7 @@ impl Recording {
 
     /// Returns `None` unless it begins as a recording does.
     pub fn read(input: impl Read + 'static) -> Result<Option<Self>> {
-        let mut lines = Lines::new(BufReader::new(Box::new(input) as Box<dyn Read>), usize::MAX);
+        let mut lines = Lines::new(BufReader::new(Box::new(input) as Box<dyn Read>), MAX_LINE_BYTES);
         while let Some(line) = lines.next()? {
             if !lineside_seal::is_blank(line.bytes) {
                 let header = serde_json::from_slice::<Header>(line.bytes).ok();
@@ -221,61 +271,111 @@ impl Recording {
         Self { header, members: BTreeMap::new(), filter: TopicFilter::default(), input }
     }
 
+    /// The time from which its cues count.
+    pub(crate) fn origin(&self) -> Time {
+        match &self.input {
+            Input::Lines(_) => self.header.started().map_or(0, time_of),
+            Input::Archive(reader) => reader.origin(),
+        }
+    }
+
     /// Hands over each event and update, for as long as `visit` returns true.
-    pub fn each(&mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<End> {
-        let Self { members, filter, input, .. } = self;
-        let mut visit =
-            |cue, recorded: Recorded<'_>| if filter.keeps(recorded) { visit(cue, recorded) } else { Ok(true) };
-        let (lines, mut payload) = match input {
-            Input::Lines(lines) => (lines, Vec::new()),
-            Input::Archive(reader) => return reader.each(members, visit),
+    pub fn each(&mut self, mut visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>) -> Result<()> {
+        let mut visit = |cue, item: Item<'_>| if let Item::Recorded(it) = item { visit(cue, it) } else { Ok(true) };
+        self.each_item(None, &mut visit).map(drop)
+    }
+
+    /// The same with the notes. A judge comes with the end of its period, and later lines are for it alone.
+    pub(crate) fn each_item(
+        &mut self,
+        judge: Option<(&mut Judge, Time)>,
+        visit: &mut dyn FnMut(Cue, Item<'_>) -> Result<bool>,
+    ) -> Result<Reading> {
+        let (origin, (judge, until)) = (self.origin(), judge.unzip());
+        let (Self { members, filter, input, .. }, until) = (self, until.unwrap_or(Time::MAX));
+        let mut sink = Sink { origin, until, members, filter, judge, last_hole: None, is_sated: false, visit };
+        let (reached, has_clock_steps) = match input {
+            Input::Lines(lines) => read_lines(lines, &mut sink)?,
+            Input::Archive(reader) => (reader.each(&mut sink)?, false),
         };
-        while let Some(text) = lines.next()? {
-            let cue = |at| Cue { at, line: text.number, hole: None };
-            let parsed = match parse(text.bytes, &mut payload, |at, recorded| (at, visit(cue(at), recorded))) {
-                Err(_) if lineside_seal::is_blank(text.bytes) => continue,
-                // A part of a last line is what a recorder leaves when it is killed.
-                Err(_) if !text.has_newline && serde_json::from_slice::<Line<'_>>(text.bytes).is_err() => break,
-                parsed => parsed.with_context(|| format!("line {} of the recording is damaged", text.number))?,
-            };
-            match parsed {
-                Parsed::Visited((at, goes_on)) => {
-                    if !goes_on? {
-                        return Ok(End::Whole(at));
-                    }
-                }
-                Parsed::Member(name, epoch) => _ = members.entry(name).or_insert(epoch),
-                Parsed::End(end) => {
-                    // What happened between two recordings is in neither, so they cannot be played as one.
-                    while let Some(more) = lines.next()? {
-                        ensure!(
-                            lineside_seal::is_blank(more.bytes),
-                            "line {} follows the end of the recording; play each recording by itself",
-                            more.number
-                        );
-                    }
-                    return Ok(end);
-                }
+        Ok(Reading { reached, last_hole: sink.last_hole, is_sated: sink.is_sated, has_clock_steps })
+    }
+
+    /// For a file: when its recorder's wall clock was stepped, and how far ahead that then was.
+    pub(crate) fn clock_steps(mut self) -> Result<Vec<(Duration, i64)>> {
+        let (Input::Lines(lines), mut steps) = (&mut self.input, Vec::new()) else { return Ok(Vec::new()) };
+        while let Some(text) = lines.next()?.filter(|it| it.has_newline) {
+            if message_json::times(text.bytes).is_none() {
+                _ = parse(text.bytes, &mut Vec::new(), |at, item| {
+                    steps.extend(if let Item::Note(Note::Clock { ahead_us }) = item {
+                        Some((at, *ahead_us))
+                    } else {
+                        None
+                    });
+                });
             }
         }
-        Ok(End::CutShort)
+        Ok(steps)
     }
 }
 
+/// Says how far the file reaches, and whether it has a step of the wall clock.
+fn read_lines(lines: &mut Lines<impl io::BufRead>, sink: &mut Sink<'_>) -> Result<(Time, bool)> {
+    let (origin, mut reached, mut has_clock_steps, mut payload) = (sink.origin, sink.origin, false, Vec::new());
+    let time = |at| origin.saturating_add(nanos(at));
+    while let Some(text) = lines.next()? {
+        let is_past = reached > sink.until;
+        // All the rest of the file is read for what it says of the period, and most of it says nothing.
+        if let Some((judge, (at, age))) = sink.judge.as_ref().filter(|_| is_past).zip(message_json::times(text.bytes))
+            && judge.is_prompt(time(at), age)
+        {
+            continue;
+        }
+        let parsed = parse(text.bytes, &mut payload, |at, item| {
+            has_clock_steps |= matches!(item, Item::Note(Note::Clock { .. }));
+            reached = reached.max(time(at));
+            sink.give(time(at), text.number, item)
+        });
+        match parsed {
+            Err(_) if lineside_seal::is_blank(text.bytes) || (is_past && text.has_newline) => {}
+            // A part of a last line is what a recorder leaves when it is killed.
+            Err(_) if !text.has_newline && serde_json::from_slice::<Line<'_>>(text.bytes).is_err() => break,
+            Err(error) => return Err(error.context(format!("line {} of the recording is damaged", text.number))),
+            Ok(Parsed::Visited(goes_on)) => {
+                if !goes_on? {
+                    break;
+                }
+            }
+            Ok(Parsed::Member(name, epoch)) => _ = sink.members.entry(name).or_insert(epoch),
+            Ok(Parsed::End(at, end)) => {
+                sink.judge.iter_mut().for_each(|it| it.note_end(time(at), end));
+                // What happened between two recordings is in neither, so they cannot be played as one.
+                while let Some(more) = lines.next()?.filter(|_| !is_past) {
+                    ensure!(
+                        lineside_seal::is_blank(more.bytes),
+                        "line {} follows the end of the recording; play each recording by itself",
+                        more.number
+                    );
+                }
+                return Ok((reached.max(time(at)), has_clock_steps));
+            }
+        }
+    }
+    Ok((reached, has_clock_steps))
+}
+
 /// `payload` is room for a message's bytes.
-pub fn parse<T>(
+pub(crate) fn parse<T>(
     text: &[u8],
     payload: &mut Vec<u8>,
-    visit: impl FnOnce(Duration, Recorded<'_>) -> T,
+    visit: impl FnOnce(Duration, Item<'_>) -> T,
 ) -> Result<Parsed<T>> {
     let line = serde_json::from_slice::<Line<'_>>(text)?;
     let at = Duration::from_micros(line.at_us);
     Ok(match line.event {
-        "end" if line.cut_off => Parsed::End(End::CutOff(at)),
-        "end" if line.behind => Parsed::End(End::Behind(at)),
-        "end" => Parsed::End(End::Whole(at)),
+        "end" => Parsed::End(at, End { is_behind: line.behind, was_cut_off: line.cut_off }),
         "member" => Parsed::Member(line.publisher.to_string(), line.epoch()?),
-        _ => Parsed::Visited(line.visit(text, payload, |recorded| visit(at, recorded))?),
+        _ => Parsed::Visited(line.visit(text, payload, |item| visit(at, item))?),
     })
 }
 
@@ -311,11 +411,13 @@ struct Line<'a> {
 }
 
 impl Line<'_> {
-    fn visit<T>(&self, text: &[u8], payload: &mut Vec<u8>, visit: impl FnOnce(Recorded<'_>) -> T) -> Result<T> {
+    fn visit<T>(&self, text: &[u8], payload: &mut Vec<u8>, visit: impl FnOnce(Item<'_>) -> T) -> Result<T> {
         Ok(if StateLine::EVENTS.contains(&self.event) {
-            visit(Recorded::State(&serde_json::from_slice(text)?))
+            visit(Item::Recorded(Recorded::State(&serde_json::from_slice(text)?)))
+        } else if Note::EVENTS.contains(&self.event) {
+            visit(Item::Note(&serde_json::from_slice(text)?))
         } else {
-            visit(Recorded::Event(self.event(payload)?))
+            visit(Item::Recorded(Recorded::Event(self.event(payload)?)))
         })
     }
 

@@ -1,5 +1,6 @@
 //! Updates to keyed state as text or JSON. The JSON is also what a recording holds.
 
+use std::cell::Cell;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub const PROMPT: Duration = Duration::from_millis(3);
 
 /// An update that owns its contents.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum StateLine {
     Put {
@@ -97,7 +98,7 @@ pub enum StateLine {
     },
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Stream {
     pub publisher: String,
     /// In hexadecimal, since many JSON readers round 64-bit numbers.
@@ -127,34 +128,42 @@ pub struct Patterns(pub Vec<(WatchId, String)>);
 impl Patterns {
     /// Watches that overlap are each told everything. Only what the first is told makes a line.
     pub fn line(&self, update: Update<'_>) -> Option<StateLine> {
+        let (line, watch) = self.line_of_any(update)?;
+        line.stream().zip(watch).is_none_or(|(it, watch)| self.is_first(watch, Some(&it.topic))).then_some(line)
+    }
+
+    fn is_first(&self, watch: WatchId, topic: Option<&str>) -> bool {
+        let first = self.0.iter().find(|(_, pattern)| topic.is_none_or(|topic| topic::matches(pattern, topic)));
+        first.is_some_and(|it| it.0 == watch)
+    }
+
+    /// The same, but each watch's updates of a topic make lines, and come with that watch.
+    pub fn line_of_any(&self, update: Update<'_>) -> Option<(StateLine, Option<WatchId>)> {
         let pattern = |watch| self.0.iter().find(|it| it.0 == watch).map(|it| it.1.clone());
-        let is_first = |watch, topic: Option<&str>| {
-            let first = self.0.iter().find(|(_, pattern)| topic.is_none_or(|topic| topic::matches(pattern, topic)));
-            first.is_some_and(|it| it.0 == watch)
-        };
+        let (is_first, told) = (|watch, topic| self.is_first(watch, topic), Cell::new(None));
         let stream = |origin: Origin<'_>| {
-            is_first(origin.watch, Some(origin.topic))
-                .then(|| Stream::new(origin.publisher, origin.epoch, origin.topic))
+            told.set(Some(origin.watch));
+            Stream::new(origin.publisher, origin.epoch, origin.topic)
         };
-        Some(match update {
+        let line = match update {
             Update::Put { origin, key, value, seq } => {
-                StateLine::change(stream(origin)?, Change { key, value: Some(value) }, seq.map(|it| it.0))
+                StateLine::change(stream(origin), Change { key, value: Some(value) }, seq.map(|it| it.0))
             }
             Update::Delete { origin, key, seq } => {
-                StateLine::change(stream(origin)?, Change { key, value: None }, seq.map(|it| it.0))
+                StateLine::change(stream(origin), Change { key, value: None }, seq.map(|it| it.0))
             }
-            Update::InStep { origin, seq } => StateLine::InStep { stream: stream(origin)?, seq: seq.0 },
+            Update::InStep { origin, seq } => StateLine::InStep { stream: stream(origin), seq: seq.0 },
             Update::OutOfDate { origin, cause } => StateLine::OutOfDate {
-                stream: stream(origin)?,
+                stream: stream(origin),
                 cause: match cause {
                     Lapse::EpochEnded => Cause::EpochEnded,
                     Lapse::Retired => Cause::Retired,
                     _ => Cause::Loss,
                 },
             },
-            Update::Removed { origin } => StateLine::Removed(stream(origin)?),
-            Update::Stale { origin } => StateLine::Stale(stream(origin)?),
-            Update::Fresh { origin } => StateLine::Fresh(stream(origin)?),
+            Update::Removed { origin } => StateLine::Removed(stream(origin)),
+            Update::Stale { origin } => StateLine::Stale(stream(origin)),
+            Update::Fresh { origin } => StateLine::Fresh(stream(origin)),
             Update::Synced { watch, publishers } => {
                 StateLine::Synced { pattern: pattern(watch)?, publishers: publishers.to_vec() }
             }
@@ -183,7 +192,8 @@ impl Patterns {
                 StateLine::Unreadable { pattern: pattern(watch)?, publisher: publisher.to_owned() }
             }
             _ => return None,
-        })
+        };
+        Some((line, told.get()))
     }
 }
 
@@ -346,6 +356,11 @@ impl StateLine {
 impl Stream {
     fn new(publisher: &str, epoch: Epoch, topic: &str) -> Self {
         Self { publisher: publisher.to_owned(), epoch: epoch.to_string(), topic: topic.to_owned() }
+    }
+
+    /// Its topic and its publisher, which outlive the epoch.
+    pub(crate) fn place(&self) -> (String, String) {
+        (self.topic.clone(), self.publisher.clone())
     }
 
     pub fn epoch(&self) -> anyhow::Result<Epoch> {

@@ -1,22 +1,23 @@
 //! A desk's audit log: its folder, its thread, and the calls by which the library says what it has handed over.
 
 use std::fs::{File, TryLockError};
-use std::io;
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, Thread};
 use std::time::{Duration, SystemTime};
 
 use lineside_history::Folder;
-use lineside_proto::{Event, Instant};
+use lineside_proto::{Event, Instant, SubscriptionId};
 use lineside_recording::archive::Keeping;
-use lineside_recording::audit::{Keeper, Queue};
+use lineside_recording::audit::{Call, Keeper, Queue};
 use lineside_recording::state_output::Patterns;
+use lineside_recording::timeline::read_clocks;
 use lineside_state::{Update, WatchId};
 
 use crate::error::Doing;
-use crate::sys::{self, Birthplace};
-use crate::{Config, Error, Result, clock, log};
+use crate::sys::{self, Birthplace, Uninherited};
+use crate::{Config, Error, Result, Subscriber, clock, log};
 
 /// A close waits no longer for the disk.
 const LONGEST_CLOSE: Duration = Duration::from_secs(1);
@@ -29,6 +30,7 @@ pub(crate) struct Audit {
     ended: Mutex<mpsc::Receiver<()>>,
     birthplace: Birthplace,
     watches: Patterns,
+    subscriptions: Vec<(SubscriptionId, String)>,
 }
 
 #[derive(Default)]
@@ -38,18 +40,24 @@ struct Shared {
 }
 
 impl Audit {
-    /// Begins a log if the settings ask for one. `kind` is part of its folder's name.
-    pub(crate) fn open(config: &Config, kind: &str) -> Result<Option<Self>> {
+    /// Begins a log if the settings ask for one. `kind` is part of its folder's name. The application polls `subscriber`.
+    pub(crate) fn open(config: &Config, kind: &str, subscriber: &Subscriber) -> Result<Option<Self>> {
         let Some(parent) = &config.audit_dir else { return Ok(None) };
         let name = [&config.desk_name.clone().unwrap_or_else(program_name), &config.bus, kind].map(file_name).join(".");
-        let (path, claim) = claim_folder(parent, &name).map_err(|error| {
+        let program = program();
+        let (path, claim) = claim_folder(parent, &name, &program).map_err(|error| {
             Error::bad_setting("audit_dir", parent.display(), format!("cannot write there: {error}"))
         })?;
         let keeping = Keeping::new(config.audit_keep, config.audit_bytes, log::warn);
         let (shared, (running, ended)) = (Arc::<Mutex<Shared>>::default(), mpsc::channel());
         let (theirs, bus, (now, wall)) = (Arc::clone(&shared), config.bus.clone(), clocks());
+        let (behind_after, polled_at) = (config.behind_after, subscriber.last_poll());
         let thread = sys::spawn_without_signals("lineside-audit", move || {
-            keep(Keeper::begin(path, &bus, keeping, now, wall), &theirs);
+            // A write may raise SIGXFSZ, so it is made here.
+            if claim.metadata().is_ok_and(|it| it.len() == 0) {
+                _ = (&*claim).write_all(program.as_bytes());
+            }
+            keep(Keeper::begin(path, (&bus, behind_after), keeping, now, wall), &theirs, polled_at);
             drop((claim, running));
         });
         let thread = thread.doing("start a thread")?.thread().clone();
@@ -59,6 +67,7 @@ impl Audit {
             ended: ended.into(),
             birthplace: Birthplace::here(),
             watches: Patterns(Vec::new()),
+            subscriptions: Vec::new(),
         }))
     }
 
@@ -69,19 +78,29 @@ impl Audit {
 
     #[inline(never)]
     pub(crate) fn note_update(&self, now: Instant, update: Update<'_>) {
-        if let Some(line) = self.watches.line(update) {
-            self.add(|queue| queue.add_update(now, line));
+        if let Some((line, watch)) = self.watches.line_of_any(update) {
+            self.add(|queue| queue.add_update(now, line, watch));
         }
     }
 
     pub(crate) fn note_watch(&mut self, watch: WatchId, pattern: &str) {
         self.watches.0.push((watch, pattern.to_owned()));
+        self.add(|queue| queue.add_call(clock::now(), Call::Watch(watch, pattern.to_owned())));
     }
 
     pub(crate) fn note_unwatch(&mut self, watch: WatchId) {
         self.watches.0.retain(|it| it.0 != watch);
-        let remaining = self.watches.0.iter().map(|it| it.1.clone()).collect();
-        self.add(|queue| queue.add_unwatched(clock::now(), remaining));
+        self.add(|queue| queue.add_call(clock::now(), Call::Unwatch(watch)));
+    }
+
+    pub(crate) fn note_subscription(&mut self, id: SubscriptionId, pattern: &str) {
+        self.subscriptions.push((id, pattern.to_owned()));
+    }
+
+    pub(crate) fn note_unsubscription(&mut self, id: SubscriptionId) {
+        self.subscriptions.retain(|it| it.0 != id);
+        let remaining = self.subscriptions.iter().map(|it| it.1.clone()).collect();
+        self.add(|queue| queue.add_call(clock::now(), Call::Unsubscribe(remaining)));
     }
 
     /// In the child of a fork the lock may be held for ever.
@@ -109,7 +128,7 @@ impl Drop for Audit {
     }
 }
 
-fn keep(mut keeper: Keeper, shared: &Mutex<Shared>) {
+fn keep(mut keeper: Keeper, shared: &Mutex<Shared>, polled_at: impl Fn() -> Instant) {
     let mut queue = Queue::default();
     loop {
         // A hole must not end before the last event that it stands for, so the time is read under the lock.
@@ -117,7 +136,7 @@ fn keep(mut keeper: Keeper, shared: &Mutex<Shared>) {
         std::mem::swap(&mut shared.queue, &mut queue);
         let is_closing = shared.is_closing;
         drop(shared);
-        keeper.take(&mut queue, now, wall);
+        keeper.take(&mut queue, polled_at(), now, wall);
         if is_closing {
             return keeper.finish();
         }
@@ -125,10 +144,8 @@ fn keep(mut keeper: Keeper, shared: &Mutex<Shared>) {
     }
 }
 
-/// The wall clock is read first, so that a pause between the two does not pass for its jumping ahead.
 fn clocks() -> (Instant, SystemTime) {
-    let wall = SystemTime::now();
-    (clock::now(), wall)
+    read_clocks(clock::now, |then| clock::now() - then)
 }
 
 #[inline]
@@ -136,18 +153,51 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// The first folder of this name, or of this name and a number, that no other desk is using, and the lock that keeps it so.
-fn claim_folder(parent: &Path, name: &str) -> io::Result<(PathBuf, File)> {
+/// The first folder of this name, or of this name and a number, that no other desk is using and no other program has used.
+/// It comes with the lock that keeps it so, whose file names the program.
+fn claim_folder(parent: &Path, name: &str, program: &str) -> io::Result<(PathBuf, Uninherited<File>)> {
     let (parent, mut number) = (std::path::absolute(parent)?, 1);
     loop {
         let path = parent.join(if number == 1 { name.to_owned() } else { format!("{name}.{number}") });
         Folder::create(&path)?;
-        let claim = File::options().append(true).create(true).open(path.join("lock"))?;
+        let claim = Uninherited::new(File::options().read(true).append(true).create(true).open(path.join("lock"))?);
         match claim.try_lock() {
-            Err(TryLockError::WouldBlock) => number += 1,
-            outcome => return Ok(outcome.map(|()| (path, claim))?),
+            Err(TryLockError::WouldBlock) => {}
+            outcome => {
+                outcome?;
+                let mut owner = Vec::new();
+                (&*claim).take(1024).read_to_end(&mut owner)?;
+                if owner.is_empty() || owner == program.as_bytes() {
+                    return Ok((path, claim));
+                }
+            }
+        }
+        number += 1;
+    }
+}
+
+fn program() -> String {
+    program_of(std::env::args_os().map(|it| it.to_string_lossy().into_owned()))
+}
+
+/// What tells one program from another: its file's name, and for Python or Java that of its script, module, jar or class.
+/// Digits and dots are left out, so that a new version goes on in the same log.
+fn program_of(mut arguments: impl Iterator<Item = String>) -> String {
+    let name = |path: String| {
+        let name = path.rsplit('/').next().unwrap_or_default();
+        String::from_iter(name.chars().filter(|it| !it.is_ascii_digit() && *it != '.').take(100))
+    };
+    let mut program = name(arguments.next().unwrap_or_default());
+    while let Some(argument) = arguments.next().filter(|_| program == "python" || program == "java") {
+        match argument.as_str() {
+            "-cp" | "-classpath" | "--class-path" | "-p" | "--module-path" | "-W" | "-X" => _ = arguments.next(),
+            // Python's -c, which has code and no name.
+            it if program == "python" && it.starts_with('-') && it.ends_with('c') => break,
+            it if it.starts_with('-') => {}
+            _ => program = format!("{program} {}", name(argument)),
         }
     }
+    program
 }
 
 fn program_name() -> String {
@@ -157,4 +207,18 @@ fn program_name() -> String {
 
 fn file_name(text: &str) -> String {
     text.chars().take(64).map(|it| if it.is_ascii_alphanumeric() || it == '-' { it } else { '_' }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_program_is_known_by_its_own_name_whatever_its_version_and_arguments() {
+        let of = |line: &str| super::program_of(line.split(' ').map(str::to_owned));
+        assert_eq!(of("/usr/bin/python3.11 -u /opt/desk.py north"), of("python3 desk.py south"));
+        assert_eq!(of("java -Xmx1g -jar desk-1.2.jar"), of("java -jar /opt/desk-1.3.jar north"));
+        assert_eq!(of("./desk north"), of("/opt/desk south"));
+        assert_ne!(of("python3 desk.py"), of("python3 check.py"));
+        assert_ne!(of("python3 -m desk"), of("python3 -uc desk"));
+        assert_ne!(of("java -cp all.jar Desk"), of("java -cp all.jar Check"));
+    }
 }

@@ -1,7 +1,8 @@
 //! A desk's audit log has each event that was taken, once, and no other. A disk that fails leaves a hole, and delays nothing.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use lineside::{Config, Error, Event, LiveMap, Publisher, Subscriber, Update, Watcher};
 use lineside_recording::archive::Archive;
@@ -9,6 +10,7 @@ use lineside_recording::picture::Picture;
 use lineside_recording::recording::{Recorded, Recording};
 use lineside_recording::state_output::StateLine;
 use lineside_testnet::Namespace;
+use nix::unistd::{ForkResult, fork};
 use tempfile::TempDir;
 
 const WAIT: Duration = Duration::from_millis(50);
@@ -39,15 +41,14 @@ fn gist(event: Event<'_>) -> String {
 fn read(log: &Path) -> (Vec<String>, Vec<StateLine>) {
     let (mut events, mut updates) = (Vec::new(), Vec::new());
     let Ok(archive) = Archive::open(log) else { return (events, updates) };
-    let outcome =
-        Recording::of_archive(archive.read(None::<SystemTime>, None, false).unwrap()).each(|cue, recorded| {
-            match recorded {
-                _ if cue.hole.is_some() => events.push("hole".to_owned()),
-                Recorded::Event(event) => events.push(gist(event)),
-                Recorded::State(line) => updates.push(line.clone()),
-            }
-            Ok(true)
-        });
+    let outcome = Recording::of_archive(archive.read(None)).each(|cue, recorded| {
+        match recorded {
+            _ if cue.hole.is_some() => events.push("hole".to_owned()),
+            Recorded::Event(event) => events.push(gist(event)),
+            Recorded::State(line) => updates.push(line.clone()),
+        }
+        Ok(true)
+    });
     outcome.map(|_| (events, updates)).unwrap()
 }
 
@@ -183,6 +184,29 @@ fn after_a_write_fails_the_log_goes_on_beyond_a_hole() {
             desk.poll(WAIT).unwrap().for_each(drop);
             read(&log).0.iter().skip_while(|&it| it != "hole").any(|it| it.starts_with("t "))
         });
+    });
+}
+
+#[test]
+fn a_forked_worker_keeps_no_lock_of_the_log() {
+    with_audit(|config, log| {
+        let ((reader, writer), (mut has_begun, begins)) = (std::io::pipe().unwrap(), std::io::pipe().unwrap());
+        let desk = Subscriber::open(config).unwrap();
+        until(|| Archive::open(&log("subscriber")).is_ok());
+        // SAFETY: the child only closes descriptors, waits for the pipe to close, and ends.
+        let ForkResult::Parent { child } = unsafe { fork() }.unwrap() else {
+            drop((writer, begins));
+            _ = (&reader).read(&mut [0]);
+            // SAFETY: it runs none of the parent's handlers.
+            unsafe { libc::_exit(0) }
+        };
+        drop((begins, desk));
+        assert_eq!(has_begun.read(&mut [0]).unwrap(), 0);
+        for locked in [log("subscriber"), log("subscriber").join("lock")] {
+            until(|| std::fs::File::open(&locked).unwrap().try_lock().is_ok());
+        }
+        drop(writer);
+        nix::sys::wait::waitpid(child, None).unwrap();
     });
 }
 

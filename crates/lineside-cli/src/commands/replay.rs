@@ -1,35 +1,31 @@
 //! `lineside replay`
 
-use std::collections::{HashMap, HashSet};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use lineside::{Config, Event, Message, TopicKind};
 use lineside_recording::audit::{Payloads, payload_bytes};
 use lineside_recording::event_output::Format;
+use lineside_recording::excerpt::{Bound, Excerpt, Wanted};
 use lineside_recording::picture::Picture;
-use lineside_recording::recording::{Cue, End, Hole, Recorded, Recording};
+use lineside_recording::recording::{Cue, Hole, Recorded};
+use lineside_recording::show;
 use lineside_restaging::{Bus, Restaging};
 
 use crate::closing::close_after;
-use crate::excerpt::{Excerpt, Lateness, Wanted, show};
 use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
-use crate::stopping::STOPPED_BEHIND;
+use crate::verdict::describe;
 use crate::wall_time::When;
 
-const WAS_BEHIND: &str =
-    "was BEHIND at --until, or heard no publisher, so messages of that time may be missing or lie later";
-
 #[derive(clap::Args)]
-#[command(
-    after_help = "It prints what `sub` and `watch` would have printed, at the same pace, and its exit code is 3 if that \
-includes a notice of a loss or of another wire format, or the end of a recording that stopped while behind or was cut short. \
-With --from it begins with the state as it was then. \
-It also gives 3 for each hole in an archive, and for a time by the clock that was not recorded.
+#[command(after_help = "It prints what `sub` and `watch` would have printed, at the same pace. With --from it begins \
+with the state as it was then. Its exit code is 0 only if the recording shows that it is complete for that period and those \
+topics. Otherwise it says what is in doubt, and gives 3: a loss, a hole, a time that was not recorded or is ambiguous, a publisher \
+that could not be read, or a recorder that was behind, paused or cut off.
 
 With --as it prints what one desk's application was handed, by that desk's audit log and clock, with payloads from the \
 recording. A payload that is not there is shown as missing, and gives 3. The audit log of a watcher needs no recording, and \
@@ -45,8 +41,7 @@ Examples:
   lineside replay archive/ --as audit/ --from 14:02 --until 14:05 --speed max
   lineside replay incident.jsonl --speed max --json | jq 'select(.event != \"message\")'
   lineside replay incident.jsonl --onto training --speed 0.5
-  lineside replay incident.jsonl --onto training --from 5min --until 5min --hold"
-)]
+  lineside replay incident.jsonl --onto training --from 5min --until 5min --hold")]
 pub struct Arguments {
     /// A file or a folder from `lineside record`
     file: PathBuf,
@@ -76,16 +71,32 @@ pub struct Arguments {
     hold: bool,
 }
 
+impl Arguments {
+    /// A time of day is the last such up to `latest`, or for the end, the first from the start on.
+    fn period(&self, beginning: SystemTime, latest: SystemTime) -> Result<[Option<Bound>; 2]> {
+        let bound = |when: &When, start: Option<SystemTime>| match *when {
+            When::Length(length) => Ok(Bound::Length(length)),
+            _ => start.map_or_else(|| when.before(latest), |it| when.after(it)).map(Bound::Wall),
+        };
+        let from = self.from.as_ref().map(|it| bound(it, None)).transpose()?;
+        let start = from.and_then(|it| match it {
+            Bound::Length(length) => beginning.checked_add(length),
+            Bound::Wall(time) => Some(time),
+        });
+        Ok([from, self.until.as_ref().map(|it| bound(it, start)).transpose()?])
+    }
+}
+
 pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
-    let Arguments { from, until, ref patterns, .. } = arguments;
+    let (patterns, period) = (&arguments.patterns, &|beginning, latest| arguments.period(beginning, latest));
     let excerpt = Excerpt::find(
         arguments.audit.as_ref().unwrap_or(&arguments.file),
-        &Wanted { from, until, patterns, is_restaged: arguments.onto.is_some() },
+        &Wanted { period, patterns, is_restaged: arguments.onto.is_some() },
     )?;
     let open = || excerpt.open();
-    let mut recording = open()?;
-    let (from, until) = (excerpt.from.unwrap_or_default(), excerpt.until);
+    let recording = open()?;
+    let (from, until) = (excerpt.from().unwrap_or_default(), excerpt.until());
     let log = excerpt.audit_log();
     ensure!(log.is_none() || arguments.onto.is_none(), "an audit log cannot be played onto a bus");
     let mut payloads = match (&arguments.audit, log) {
@@ -112,9 +123,8 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         }
         None => Output::Printed(Box::new(Printer::new(arguments.json))),
     };
-    let standing = excerpt.from.map(|at| standing_notices(open()?, at)).transpose()?.unwrap_or_default();
-    let (mut started, mut saw_loss, mut length) = (None, excerpt.begins_late.is_some(), Duration::ZERO);
-    excerpt.begins_late.into_iter().try_for_each(|(from, until)| output.show_hole(Hole { from, until }))?;
+    let (standing, mut started, mut has_shown_lack) = (excerpt.standing_notices()?, None, false);
+    excerpt.first_hole().into_iter().try_for_each(|hole| output.show_hole(hole))?;
     // Begins the replay if it has not begun, and says whether this time of the recording came.
     let mut await_time = |at: Duration, past: &mut Picture, output: &mut Output<'_>| -> Result<bool> {
         if started.is_none() {
@@ -129,14 +139,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Ok(!interrupt.is_requested())
     };
     let mut past = Picture::default();
-    // A length of a file is only a place in it, and says nothing of when things were published.
-    let mut lateness = excerpt.wall_time(until).map(|_| Lateness::new(until));
-    let outcome = recording.each(|cue, recorded| {
-        length = cue.at;
-        let looks_ahead = lateness.as_mut().is_some_and(|it| it.note(cue.at, recorded));
-        if cue.at > until {
-            return Ok(looks_ahead);
-        }
+    let outcome = excerpt.play(recording, |cue, recorded| {
         if cue.at < from {
             if let Recorded::State(line) = recorded {
                 past.apply(line);
@@ -146,56 +149,37 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         if !await_time(cue.at, &mut past, &mut output)? {
             return Ok(false);
         }
-        saw_loss |= recorded.is_loss();
+        // There is no verdict if the reader of the output goes away.
+        has_shown_lack |= recorded.is_loss();
         match (cue.hole, recorded) {
             (Some(hole), _) => output.show_hole(hole)?,
             (_, Recorded::Event(Event::Message(logged))) if log.is_some() && logged.kind == TopicKind::Plain => {
                 let payload = payloads.as_mut().map_or(Ok(None), |it| it.find(cue.at, &logged))?;
-                saw_loss |= payload.is_none();
+                has_shown_lack |= payload.is_none();
                 output.play_logged(cue, logged, payload)?;
             }
             _ => output.play(cue, recorded)?,
         }
         Ok(true)
     });
-    length = outcome.as_ref().ok().and_then(End::at).unwrap_or(length);
-    if outcome.is_ok() && length < from {
+    let (outcome, (verdict, last_hole)) = match outcome {
+        Ok(played) => (Ok(()), played),
+        Err(error) => (Err(error), Default::default()),
+    };
+    if outcome.is_ok() && verdict.reached < from {
+        let length = verdict.reached;
         crate::say(format_args!(
             "# the recording ENDS at {length:.1?}, before --from, so any state is that of its end"
         ));
     }
-    // An archive or a wall clock makes a time beyond the end a claim that something is known of it.
-    let asked_until = if until == Duration::MAX { from } else { until };
-    let last_hole = match outcome {
-        Ok(End::Hole(_, hole)) => Some(hole),
-        Ok(_) if length < asked_until && !interrupt.is_requested() => {
-            excerpt.wall_time(length).zip(excerpt.wall_time(asked_until)).map(|(from, until)| Hole { from, until })
-        }
-        _ => None,
-    };
-    saw_loss |= last_hole.is_some();
-    let flaw = match outcome {
-        Ok(End::Behind(at)) if at == until && lateness.is_some() => Some(WAS_BEHIND),
-        Ok(End::Behind(at)) if at <= until => Some(STOPPED_BEHIND),
-        Ok(End::Partial(_)) => {
-            Some("LACKS notices or updates from an earlier hole, so more may have stood on the screen")
-        }
-        Ok(End::CutOff(_)) => {
-            Some("was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing")
-        }
-        Ok(End::CutShort) if !lateness.as_ref().is_some_and(Lateness::has_passed_the_end) => {
-            Some("was CUT SHORT, so the last messages may be missing")
-        }
-        Ok(_) if last_hole.is_none() && lateness.as_ref().is_some_and(Lateness::was_behind) => Some(WAS_BEHIND),
-        _ => None,
-    };
     // State stands, and is live, for as long as nothing happens.
-    let end = if matches!(output, Output::Onto(_)) { length.min(until) } else { from };
-    let outcome = outcome.and_then(|_| await_time(end, &mut past, &mut output)).and_then(|_| output.run_out());
+    let end = if matches!(output, Output::Onto(_)) { verdict.reached.min(until) } else { from };
+    let outcome = outcome.and_then(|()| await_time(end, &mut past, &mut output)).and_then(|_| output.run_out());
     let outcome = outcome.and_then(|()| last_hole.map_or(Ok(()), |hole| output.show_hole(hole)));
-    if let Some(flaw) = flaw {
+    for flaw in verdict.flaws.iter().filter_map(|it| describe(it, &excerpt)) {
         crate::say(format_args!("# the recording {flaw}"));
     }
+    let is_whole = verdict.flaws.is_empty() && !has_shown_lack;
     if arguments.hold && outcome.is_ok() {
         interrupt.wait();
     }
@@ -203,7 +187,7 @@ pub fn run(config: Config, arguments: Arguments) -> Result<ExitCode> {
         Err(error) if error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::BrokenPipe) => {
             Err(error)
         }
-        _ => Ok(if saw_loss || flaw.is_some() { ExitCode::from(super::EXIT_LOSS) } else { ExitCode::SUCCESS }),
+        _ => Ok(if is_whole { ExitCode::SUCCESS } else { ExitCode::from(super::EXIT_LOSS) }),
     };
     match output {
         Output::Onto(restaging) => close_after(outcome, || restaging.finish().await_closes()),
@@ -326,28 +310,6 @@ impl Printer {
             }
         }
     }
-}
-
-/// The lines of the notices that were told before this time, and still held then.
-fn standing_notices(mut recording: Recording, at: Duration) -> Result<HashSet<u64>> {
-    let (mut behind, mut silent, mut deaf) = (HashMap::new(), HashMap::new(), None);
-    recording.each(|cue, recorded| {
-        let Recorded::Event(event) = recorded else { return Ok(cue.at < at) };
-        match event {
-            _ if cue.at >= at => return Ok(false),
-            Event::Behind(it) => _ = behind.insert(it.topic.to_owned(), cue.line),
-            Event::Current(it) => _ = behind.remove(it.topic),
-            Event::Silent(it) => _ = silent.insert(it.publisher.to_owned(), cue.line),
-            Event::Back(it) | Event::Closed(it) | Event::NewEpoch(it) | Event::NameConflict(it) => {
-                _ = silent.remove(it.publisher)
-            }
-            Event::Deaf(_) => deaf = Some(cue.line),
-            Event::Hearing => deaf = None,
-            _ => {}
-        }
-        Ok(true)
-    })?;
-    Ok(behind.into_values().chain(silent.into_values()).chain(deaf).collect())
 }
 
 fn speed(text: &str) -> Result<f64, &'static str> {

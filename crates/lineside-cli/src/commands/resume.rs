@@ -66,7 +66,8 @@ impl ResumeOptions {
         Printing { patterns, format, count, timeout }: Printing<'_>,
     ) -> Result<ExitCode> {
         let (interrupt, patterns) = (Interrupt::watch()?, Vec::from_iter(patterns.iter().map(String::as_str)));
-        let start = self.since.map(|it| it.before(SystemTime::now())).transpose()?.map_or(Start::Now, Start::At);
+        let start =
+            self.since.as_ref().map(|it| it.before(SystemTime::now())).transpose()?.map_or(Start::Now, Start::At);
         let mut subscriber = match &self.bookmark {
             Some(file) => DurableSubscriber::open_with_file(config, &patterns, file, start)?,
             None => DurableSubscriber::open(config, &patterns, start)?,

@@ -250,3 +250,24 @@ fn the_first_format_of_archives_still_opens_and_an_old_file_takes_times_by_the_c
         replay("recording-6b633558.jsonl", &format!("--from {}", humantime::format_rfc3339_micros(started + middle)));
     assert!(by_clock == by_length && by_clock != replay("recording-6b633558.jsonl", ""));
 }
+
+/// Never change these files either. `printed` has what that release printed of each, with exit code 0.
+#[test]
+fn what_51845137_stored_opens_whole_and_a_complete_part_gives_0() {
+    let (host, stored) =
+        (Namespace::new().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/51845137"));
+    let path = |name: &str| stored.join(name).display().to_string();
+    let as_desk = |kind| format!("{} --as {}.{kind}", path("archive"), path("audit/desk12.lineside"));
+    let sources = [
+        ("recording", path("recording.jsonl")),
+        ("archive", path("archive")),
+        ("subscriber", as_desk("subscriber")),
+        ("watcher", as_desk("watcher")),
+    ];
+    for (name, source) in sources {
+        let replay = |options| run(&host, &format!("replay {source} --json --speed max {options}"));
+        assert_eq!(replay(""), (0, std::fs::read_to_string(path(&format!("printed/{name}.jsonl"))).unwrap()));
+        let (code, part) = replay("--from 2027-01-10T17:24:21Z --until 2027-01-10T17:24:23Z");
+        assert!(code == 0 && (part.contains("train 6") || part.contains("aspect-4")), "{name}: {part}");
+    }
+}

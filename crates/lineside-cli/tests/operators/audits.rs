@@ -268,6 +268,26 @@ fn a_run_on_a_full_disk_is_a_hole_at_the_end_and_a_damaged_first_segment_one_at_
     assert_eq!(ends(), (3, true, false));
 }
 
+#[test]
+fn a_command_does_not_continue_the_log_of_another_program() {
+    let centre = Centre::new();
+    let mut keys = centre.start("put signal --follow");
+    feed(&mut keys, "N17=<clear>\n");
+    let dispatcher = centre.path("dispatcher");
+    std::os::unix::fs::symlink(LINESIDE, &dispatcher).unwrap();
+    for program in [&dispatcher, LINESIDE, &dispatcher] {
+        let mut command = mortal(program);
+        command.args(["watch", "signal", "--timeout", "1s", "--set", "desk_name=desk12", "--set"]);
+        command.arg(format!("audit_dir={}", centre.path("audit"))).stdout(Stdio::piped());
+        finish(centre.network.host(DESK).spawn(&mut command).unwrap());
+    }
+    let owner = |log| std::fs::read_to_string(centre.path(&format!("audit/desk12.lineside.{log}/lock"))).ok();
+    assert_eq!(
+        ["watcher", "watcher.2", "watcher.3"].map(owner),
+        [Some("dispatcher".into()), Some("lineside".into()), None]
+    );
+}
+
 /// Never change these files. Every later release must open them.
 #[test]
 fn the_first_format_of_audit_logs_still_opens() {

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use lineside_recording::evidence::Note;
 use lineside_testnet::{Direction, Link, Namespace, Network, Rate};
 use serde_json::{Value, json};
 
@@ -30,6 +31,7 @@ fn record_an_incident(host: &Namespace, file: &Path) -> Vec<Value> {
     assert_eq!(finish(recorder).0, 3, "the crash was a possible loss");
     let mut events = parse_lines(&fs::read_to_string(file).unwrap()).split_off(1);
     assert_eq!(events.pop().unwrap()["event"], "end");
+    events.retain(|it| !Note::EVENTS.iter().any(|note| it["event"] == *note));
     events
 }
 

@@ -11,7 +11,7 @@ pub use self::frames::FrameReader;
 pub use self::segment::{Ending, Follows, Footer, Header, Landmark, Segment, Unreadable};
 pub use self::writer::SegmentWriter;
 
-/// Nanoseconds since 1970, by a clock that never runs backwards within one folder.
+/// Nanoseconds since 1970, by a clock that never runs backwards within one history, or one run of a recorder.
 pub type Time = u64;
 
 /// Appends a value in postcard's encoding.

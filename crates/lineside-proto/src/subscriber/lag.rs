@@ -231,7 +231,7 @@ impl Subscriber {
     }
 
     /// A publisher that has not been heard, cannot be read or finds no room may have any topic. Absent unless that is too much.
-    fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
+    pub(super) fn lag_of_unheard(&self, now: Instant) -> Option<Duration> {
         let turned_away = self.turned_away.as_ref().filter(|it| now < it.end).map(|it| it.start);
         let shut_out = self.hearsay.unheard_since(|epoch| self.slots.contains_key(epoch));
         let unheard = [self.blind_since, shut_out, turned_away];

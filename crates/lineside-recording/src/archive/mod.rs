@@ -4,18 +4,38 @@
 //! a hole shows as it does in a history. A message is a record of its own kind, and anything else is a line of JSON.
 //! Each segment begins with lines that add up to how things stood, so that a replay can begin in any.
 
+mod catalog;
+mod dates;
 mod reading;
+mod scribe;
 mod standing;
+mod sweeper;
 mod writing;
 
-pub use self::reading::{Archive, Reader};
-pub use self::standing::Standing;
-pub use self::writing::{Keeping, Recorder};
+use lineside_history::format::Segment;
+use serde::{Deserialize, Serialize};
 
-fn time_of(time: std::time::SystemTime) -> lineside_history::format::Time {
-    time.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_nanos().try_into().unwrap_or(u64::MAX)
+pub use self::catalog::Archive;
+pub use self::reading::Reader;
+pub use self::standing::Standing;
+pub use self::writing::{Keeping, Recorder, lock};
+use crate::recording::Header;
+
+/// What a segment's header has as its name.
+#[derive(Clone, Serialize, Deserialize)]
+struct Label {
+    #[serde(flatten)]
+    header: Header,
+    /// Counts the run's stretches from 0. A stretch has consecutive numbers, and no step of the wall clock.
+    #[serde(default)]
+    stretch: u64,
+    /// How far the wall clock was ahead of the segment's times.
+    #[serde(default)]
+    clock_ahead_us: i64,
 }
 
-fn wall_time(time: lineside_history::format::Time) -> std::time::SystemTime {
-    std::time::UNIX_EPOCH + std::time::Duration::from_nanos(time)
+impl Label {
+    fn of(segment: &Segment) -> Option<Self> {
+        serde_json::from_str(&segment.header.name).ok()
+    }
 }

@@ -1,148 +1,64 @@
 //! Reads an archive from any time, and shows its holes.
 
-use std::collections::BTreeMap;
-use std::fs::File;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use lineside_history::Folder;
-use lineside_history::format::{Block, Place, Record, Segment, Time, Unreadable};
+use lineside_history::format::{Block, Place, Record, Segment, Time};
 use lineside_proto::{Epoch, Event, Message, Seq, Source, TopicKind};
 
+use super::Archive;
 use super::standing::Standing;
-use super::{time_of, wall_time};
-use crate::recording::{self, Cue, End, Header, Hole, Parsed, Recorded};
+use crate::evidence::{Flaw, LONGEST_TURN};
+use crate::recording::{self, Header, Hole, Item, Parsed, Recorded};
+use crate::sink::Sink;
+use crate::timeline::{nanos, time_of};
 
 /// A replay onto a bus looks this far past its end, to see what became of each epoch.
 const LOOK_AHEAD: Duration = Duration::from_secs(15);
 
-/// A recorder that is running writes a block five times as often.
-const STALL: Duration = Duration::from_secs(1);
-
-/// An archive as it was when it was opened, though a recorder may go on writing.
-pub struct Archive {
-    pub header: Header,
-    folder: Folder,
-    numbers: Vec<u64>,
-    /// The first and last that can be read.
-    first: Segment,
-    last: Segment,
-    is_being_written: bool,
-}
-
-/// Reads the part between two times.
+/// Reads the part between two times of the archive's timeline.
 #[derive(Clone)]
 pub struct Reader {
-    archive: Rc<Archive>,
+    pub(crate) archive: Rc<Archive>,
     /// The index of the segment that it begins in, and the time of that one's start, from which cues count.
     start: (usize, Time),
     from: Time,
     until: Time,
-    /// Whether it ends at the first hole.
-    stops_at_holes: bool,
+    /// It ends at the first hole, and must give the same lines each time.
+    is_restaged: bool,
 }
 
 /// One pass over the part.
-struct Pass<'a, V> {
+struct Pass<'a, 'b> {
     reader: &'a Reader,
-    members: &'a mut BTreeMap<String, Epoch>,
-    visit: V,
+    sink: &'a mut Sink<'b>,
     lines: u64,
-    /// Of the last line.
-    time: Time,
     has_stopped: bool,
     /// The run of the recorder, and how far that has been read.
     reached: Option<(u64, Place)>,
+    /// What turns the present segment's times into the timeline's.
+    shift: Time,
     standing: Standing,
     /// Whether the next opening lines are to be played.
     needs_opening: bool,
     /// After a hole and until then, changes of state add up to nothing.
     lacks_state: bool,
     /// One that has yet to be told, since it lies before the part.
-    early_hole: Option<Hole>,
-    end: Option<End>,
+    early_hole: Option<(Time, Time)>,
     payload: Vec<u8>,
 }
 
 impl Archive {
-    pub fn open(path: &Path) -> Result<Self> {
-        Self::find(path)?.context("it has no segment that can be read")
+    /// The part from the first time at which the wall clock showed `from`, or else all of it.
+    pub fn read(self, from: Option<SystemTime>) -> Reader {
+        let from = self.timeline.locate(from.map(time_of), None).from;
+        self.read_between(from, Time::MAX, false)
     }
 
-    /// It is `None` if no segment can be read.
-    pub fn find(path: &Path) -> Result<Option<Self>> {
-        let folder = Folder::open(path)?;
-        let is_being_written = File::open(path)?.try_lock_shared().is_err();
-        let numbers = Segment::numbers(&folder)?;
-        let first = numbers.iter().find_map(|&it| load(&folder, it).transpose()).transpose()?;
-        let last = numbers.iter().rev().find_map(|&it| load(&folder, it).transpose()).transpose()?;
-        let Some((first, last)) = first.zip(last) else { return Ok(None) };
-        let header =
-            header_of(&last).context("it is a publisher's history, and was not written by `lineside record`")?;
-        ensure!(header.format == recording::FORMAT || header.is_audit(), "a later release has written it");
-        Ok(Some(Self { header, folder, numbers, first, last, is_being_written }))
-    }
-
-    pub fn beginning(&self) -> SystemTime {
-        wall_time(self.first.header.after.time)
-    }
-
-    /// Whether a segment that cannot be read comes before that.
-    pub fn has_lost_its_beginning(&self) -> bool {
-        self.numbers[0] < self.first.number
-    }
-
-    /// The same, after its end. A recorder that runs may only be making that one.
-    fn has_lost_its_end(&self) -> bool {
-        self.numbers.last() > Some(&self.last.number) && !self.is_being_written
-    }
-
-    pub fn end(&self) -> SystemTime {
-        wall_time(self.last.footer.through.time)
-    }
-
-    pub fn read(self, from: Option<SystemTime>, until: Option<SystemTime>, stops_at_holes: bool) -> Result<Reader> {
-        let (from, until) = (from.map_or(self.first.header.after.time, time_of), until.map_or(Time::MAX, time_of));
-        Ok(Reader { start: self.find_start(from)?, archive: Rc::new(self), from, until, stops_at_holes })
-    }
-
-    /// Finds the last segment that begins before `from`, by halving.
-    fn find_start(&self, from: Time) -> Result<(usize, Time)> {
-        let first = self.numbers.partition_point(|&it| it < self.first.number);
-        let (mut start, mut end) = ((first, self.first.header.after.time), self.numbers.len());
-        while start.0 + 1 < end {
-            let middle = start.0.midpoint(end);
-            let found = (middle..end)
-                .find_map(|index| self.segment(index).map(|it| Some((index, it?.header.after.time))).transpose());
-            match found.transpose()? {
-                Some(found) if found.1 < from => start = found,
-                _ => end = middle,
-            }
-        }
-        Ok(start)
-    }
-
-    fn segment(&self, index: usize) -> Result<Option<Segment>> {
-        match self.numbers[index] {
-            number if number > self.last.number => Ok(None),
-            number if number == self.last.number => Ok(Some(self.last.clone())),
-            number => load(&self.folder, number),
-        }
-    }
-}
-
-fn header_of(segment: &Segment) -> Option<Header> {
-    serde_json::from_str(&segment.header.name).ok()
-}
-
-/// One that is damaged, or has just been deleted, leaves a hole.
-fn load(folder: &Folder, number: u64) -> Result<Option<Segment>> {
-    match Segment::load(folder, number) {
-        Err(Unreadable::Damaged(_)) => Ok(None),
-        Err(Unreadable::Io(error)) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some).with_context(|| format!("cannot read {}", Segment::file_name(number))),
+    pub(crate) fn read_between(self, from: Option<Time>, until: Time, is_restaged: bool) -> Reader {
+        let from = from.unwrap_or(self.beginning());
+        Reader { start: self.find_start(from), archive: Rc::new(self), from, until, is_restaged }
     }
 }
 
@@ -152,85 +68,112 @@ impl Reader {
     }
 
     /// The time from which its cues count.
-    pub fn origin(&self) -> SystemTime {
-        wall_time(self.start.1)
+    pub(crate) fn origin(&self) -> Time {
+        self.start.1
     }
 
     /// The same part, from a later time.
-    pub fn skipped_to(&self, from: SystemTime) -> Result<Self> {
-        Ok(Self { start: self.archive.find_start(time_of(from))?, from: time_of(from), ..self.clone() })
+    pub(crate) fn skipped_to(&self, from: Time) -> Self {
+        Self { start: self.archive.find_start(from), from, ..self.clone() }
     }
 
-    pub fn each(
-        &self,
-        members: &mut BTreeMap<String, Epoch>,
-        visit: impl FnMut(Cue, Recorded<'_>) -> Result<bool>,
-    ) -> Result<End> {
-        let (archive, horizon) = (&self.archive, self.until.saturating_add(LOOK_AHEAD.as_nanos() as u64));
-        let (standing, early_hole, end, payload) = Default::default();
-        let (lines, has_stopped, reached, needs_opening, lacks_state) = (0, false, None, true, false);
+    /// Says how far the archive has been shown to reach.
+    pub(crate) fn each(&self, sink: &mut Sink<'_>) -> Result<Time> {
+        let archive = &self.archive;
         let mut pass = Pass {
             reader: self,
-            members,
-            visit,
-            lines,
-            time: self.start.1,
-            has_stopped,
-            reached,
-            standing,
-            needs_opening,
-            lacks_state,
-            early_hole,
-            end,
-            payload,
+            sink,
+            lines: 0,
+            has_stopped: false,
+            reached: None,
+            shift: 0,
+            standing: Standing::default(),
+            needs_opening: true,
+            lacks_state: false,
+            early_hole: None,
+            payload: Vec::new(),
         };
-        let (mut was_stalled, mut is_partial) = (false, false);
-        for index in self.start.0..archive.numbers.len() {
-            let Some(segment) = archive.segment(index)? else { continue };
-            let (run, mut frames) = (segment.header.epoch, segment.read_from(&archive.folder, |_| false)?);
-            is_partial |=
-                segment.header.after.time <= self.until && header_of(&segment).is_some_and(|it| it.is_partial);
-            pass.begin_segment(run, segment.header.after)?;
-            while !pass.has_stopped
-                && let Some(block) = frames.next_block()?
-            {
-                pass.arrive(run, block.after)?;
-                let times = block.after.time..block.through.time;
-                was_stalled |= times.contains(&self.until) && times.end - times.start > STALL.as_nanos() as u64;
-                pass.play(&block).with_context(|| format!("cannot read {}", Segment::file_name(segment.number)))?;
-                pass.has_stopped |= block.through.time > horizon;
-            }
-            pass.arrive(run, segment.footer.through)?;
-            if pass.has_stopped {
+        let mut index = self.start.0;
+        while index < archive.numbers.len() && !pass.has_stopped {
+            pass.read_segment(index)?;
+            index += 1;
+            // The run's last segment has whatever later ones found out about this time.
+            if pass.sink.judge.is_some() && pass.time() > self.until && !pass.has_stopped {
+                index = index.max(archive.last_of_run(index - 1));
+                pass.skip_to(index)?;
                 break;
             }
         }
-        let (at, was_stopped) = (pass.reached.map_or(0, |it| it.1.time).max(pass.time), pass.has_stopped);
+        if !pass.has_stopped && pass.time() < archive.end().min(self.until) {
+            pass.arrive(0, Place { position: 0, time: archive.end() })?;
+        }
         pass.tell_early_hole(self.from)?;
-        // With a time to stop at, all that lies between is a hole in any case.
-        if self.until == Time::MAX && !was_stopped && archive.has_lost_its_end() {
-            return Ok(End::Hole(self.cue_time(at), Hole { from: wall_time(at), until: Hole::UNKNOWN }));
-        }
-        if is_partial {
-            return Ok(End::Partial(self.cue_time(at)));
-        }
-        if was_stalled && !matches!(pass.end, Some(End::Hole(..))) {
-            return Ok(End::Behind(self.cue_time(self.until)));
-        }
-        let is_whole = was_stopped || at >= self.until || archive.is_being_written;
-        Ok(pass.end.unwrap_or(if is_whole { End::Whole(self.cue_time(at)) } else { End::CutShort }))
-    }
-
-    fn cue_time(&self, time: Time) -> Duration {
-        Duration::from_nanos(time.saturating_sub(self.start.1))
+        Ok(pass.time())
     }
 }
 
-impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
+impl Pass<'_, '_> {
+    /// How far it has read.
+    fn time(&self) -> Time {
+        self.reached.map_or(self.reader.start.1, |it| it.1.time)
+    }
+
+    fn moved(&self, place: Place) -> Place {
+        Place { time: place.time.wrapping_add(self.shift), ..place }
+    }
+
+    /// Reads this segment for the judge alone, if it is of the same run.
+    fn skip_to(&mut self, index: usize) -> Result<()> {
+        let (archive, reached) = (&self.reader.archive, self.reached);
+        let Some((segment, _)) = (index < archive.numbers.len()).then(|| archive.segment(index)).transpose()?.flatten()
+        else {
+            return Ok(());
+        };
+        if reached.is_some_and(|it| it.0 == segment.header.epoch) {
+            let time = self.time();
+            self.sink.judge.iter_mut().for_each(|it| it.note_break(time));
+            (self.reached, self.lacks_state) = (None, true);
+            self.read_segment(index)?;
+            self.reached = self.reached.filter(|it| it.1.time >= time).or(reached);
+        }
+        Ok(())
+    }
+
+    fn read_segment(&mut self, index: usize) -> Result<()> {
+        let (reader, archive) = (self.reader, &self.reader.archive);
+        let name = Segment::file_name(archive.numbers[index]);
+        let opened = archive.segment(index)?.map(|it| (it.0.read_from(&archive.files, |_| false), it));
+        let Some((Ok(mut frames), (segment, label))) = opened else {
+            ensure!(!reader.is_restaged || !archive.is_deleted(index), "{name} was deleted while it was being read");
+            // No later place follows from this one.
+            self.reached.get_or_insert((0, Place { position: u64::MAX, time: reader.start.1 }));
+            return Ok(());
+        };
+        self.shift = archive.stretch_at(index).shift;
+        let (run, after) = (segment.header.epoch, self.moved(segment.header.after));
+        if label.header.is_partial && after.time <= reader.until {
+            self.sink.judge.iter_mut().for_each(|it| it.add(Flaw::Partial));
+        }
+        self.begin_segment(run, after)?;
+        while !self.has_stopped
+            && let Some(block) = frames.next_block().with_context(|| format!("cannot read {name}"))?
+        {
+            let (after, through) = (self.moved(block.after), self.moved(block.through));
+            self.arrive(run, after)?;
+            if !label.header.has_notes() && through.time.saturating_sub(after.time) > nanos(LONGEST_TURN) {
+                self.sink.judge.iter_mut().for_each(|it| it.note_pause(after.time, through.time));
+            }
+            self.play(&block).with_context(|| format!("cannot read {name}"))?;
+            self.has_stopped |=
+                self.sink.judge.is_none() && through.time > reader.until.saturating_add(nanos(LOOK_AHEAD));
+        }
+        self.arrive(run, self.moved(segment.footer.through))
+    }
+
     fn begin_segment(&mut self, run: u64, after: Place) -> Result<()> {
         self.arrive(run, after)?;
         self.needs_opening = std::mem::take(&mut self.lacks_state) || self.lines == 0;
-        if self.needs_opening {
+        if self.needs_opening && !self.has_stopped {
             self.forget_standing(after.time)?;
             // Damage in an earlier segment no longer counts.
             self.early_hole.take_if(|_| after.time < self.reader.from);
@@ -240,61 +183,65 @@ impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
 
     /// What follows comes after this place. There is a hole unless that has been reached.
     fn arrive(&mut self, run: u64, place: Place) -> Result<()> {
-        let Some((last_run, last)) = self.reached.replace((run, place)).filter(|_| !self.has_stopped) else {
+        if self.has_stopped {
             return Ok(());
-        };
+        }
+        let Some((last_run, last)) = self.reached.replace((run, place)) else { return Ok(()) };
         if (last_run, last.position) == (run, place.position) {
             return Ok(());
         }
         let reader = self.reader;
-        (self.end, self.lacks_state, self.needs_opening) = (None, true, false);
         if last.time > reader.until {
+            // The judge reads on through damage, since later lines may cast doubt on the part.
+            if self.sink.judge.is_none() || last_run != run {
+                (self.reached, self.has_stopped) = (Some((last_run, last)), true);
+            }
+            return Ok(());
+        }
+        (self.lacks_state, self.needs_opening) = (true, false);
+        if reader.is_restaged {
             (self.reached, self.has_stopped) = (Some((last_run, last)), true);
+            self.sink.last_hole = Some(self.hole(last.time, place.time));
             return Ok(());
         }
-        let hole = Hole { from: wall_time(last.time), until: wall_time(place.time) };
-        if reader.stops_at_holes {
-            (self.end, self.has_stopped) = (Some(End::Hole(reader.cue_time(last.time), hole)), true);
-            return Ok(());
-        }
-        self.early_hole = Some(Hole { from: self.early_hole.map_or(hole.from, |it| it.from), ..hole });
+        self.sink.judge.iter_mut().for_each(|it| it.note_break(last.time));
+        self.early_hole = Some((self.early_hole.map_or(last.time, |it| it.0), place.time));
         self.tell_early_hole(last.time)?;
         self.forget_standing(last.time)
     }
 
+    fn hole(&self, from: Time, until: Time) -> Hole {
+        let timeline = &self.reader.archive.timeline;
+        Hole { from: timeline.wall_at(from), until: timeline.wall_at(until) }
+    }
+
     fn forget_standing(&mut self, time: Time) -> Result<()> {
         // An audit log must show nothing as told that the desk was not told.
-        let is_hidden = self.reader.archive.header.is_audit() && time >= self.reader.from;
-        std::mem::take(&mut self.standing).take_back(|it| if is_hidden { Ok(()) } else { self.give(time, it) })
+        let is_hidden = self.reader.header().is_audit() && time >= self.reader.from;
+        std::mem::take(&mut self.standing)
+            .take_back(|it| if is_hidden { Ok(()) } else { self.give(time, Item::Recorded(it)) })
     }
 
     #[inline]
     fn tell_early_hole(&mut self, time: Time) -> Result<()> {
-        let Some(hole) = self.early_hole.take_if(|_| time >= self.reader.from) else { return Ok(()) };
+        let Some((from, until)) = self.early_hole.take_if(|_| time >= self.reader.from) else { return Ok(()) };
         self.lines += 1;
-        let cue = Cue {
-            at: self.reader.cue_time(time_of(hole.from).max(self.reader.from)),
-            line: self.lines,
-            hole: Some(hole),
-        };
-        self.time = self.time.max(self.reader.from);
-        self.has_stopped |= !(self.visit)(cue, Hole::notice())?;
+        self.has_stopped |= !self.sink.show_hole(from.max(self.reader.from), self.lines, self.hole(from, until))?;
         Ok(())
     }
 
     #[inline]
-    fn give(&mut self, time: Time, recorded: Recorded<'_>) -> Result<()> {
+    fn give(&mut self, time: Time, item: Item<'_>) -> Result<()> {
         self.tell_early_hole(time)?;
         if !self.has_stopped {
-            (self.lines, self.time) = (self.lines + 1, time);
-            self.has_stopped =
-                !(self.visit)(Cue { at: self.reader.cue_time(time), line: self.lines, hole: None }, recorded)?;
+            self.lines += 1;
+            self.has_stopped = !self.sink.give(time, self.lines, item)?;
         }
         Ok(())
     }
 
     fn play(&mut self, block: &Block) -> Result<()> {
-        let (mut place, mut publisher, mut topics) = (block.after, None, Vec::new());
+        let (mut place, mut publisher, mut topics) = (self.moved(block.after), None, Vec::new());
         for record in block.records() {
             match record.context("it has a record that this release does not know")? {
                 _ if self.has_stopped => return Ok(()),
@@ -305,7 +252,7 @@ impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
                     let mut message = Message::new(*source, topic.name, topic.stream, Seq(seq), payload);
                     message.kind = if topic.is_state { TopicKind::State } else { TopicKind::Plain };
                     (message.age, place) = (Duration::from_micros(age_us), place.after(step));
-                    self.give(place.time, Recorded::Event(Event::Message(message)))?;
+                    self.give(place.time, Item::Recorded(Recorded::Event(Event::Message(message))))?;
                 }
                 Record::Line { step, is_opening, json } => {
                     place = place.after(step);
@@ -317,24 +264,25 @@ impl<V: FnMut(Cue, Recorded<'_>) -> Result<bool>> Pass<'_, V> {
             }
         }
         ensure!(place.position <= block.through.position, "a block has more than it says");
-        self.reached.iter_mut().for_each(|it| it.1 = block.through);
+        let through = self.moved(block.through);
+        self.reached.iter_mut().filter(|_| !self.has_stopped).for_each(|it| it.1 = through);
         Ok(())
     }
 
     fn play_line(&mut self, time: Time, json: &[u8]) -> Result<()> {
         let mut payload = std::mem::take(&mut self.payload);
-        let parsed = recording::parse(json, &mut payload, |_, recorded| {
-            if self.lacks_state && matches!(recorded, Recorded::State(_)) {
+        let parsed = recording::parse(json, &mut payload, |_, item| {
+            if self.lacks_state && matches!(item, Item::Recorded(Recorded::State(_))) {
                 return Ok(());
             }
-            self.standing.note(recorded);
-            self.give(time, recorded)
+            self.standing.note(item);
+            self.give(time, item)
         })?;
         self.payload = payload;
         match parsed {
             Parsed::Visited(outcome) => return outcome,
-            Parsed::Member(name, epoch) => _ = self.members.entry(name).or_insert(epoch),
-            Parsed::End(end) => self.end = Some(end.moved_to(self.reader.cue_time(time))),
+            Parsed::Member(name, epoch) => _ = self.sink.members.entry(name).or_insert(epoch),
+            Parsed::End(_, end) => self.sink.judge.iter_mut().for_each(|it| it.note_end(time, end)),
         }
         Ok(())
     }

@@ -1,13 +1,16 @@
-//! How things stand after some lines: who is live, what is behind or silent, and the state.
+//! How things stand after some lines: who is live, what is behind or silent, the state, and the doubts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use lineside_history::format::Time;
 use lineside_proto::{Behind, Current, Deafness, Epoch, Event, Source};
 
+use super::dates::Dates;
+use crate::evidence::{Doubts, Note, is_still_wanted};
 use crate::picture::Picture;
-use crate::recording::Recorded;
+use crate::recording::{Item, Recorded};
 use crate::state_output::StateLine;
 
 /// Names that die and are never used again would add up for ever.
@@ -16,6 +19,10 @@ const MAX_LIVES: usize = 4096;
 #[derive(Default)]
 pub struct Standing {
     pub(crate) picture: Picture,
+    /// Only a writer keeps these up.
+    pub(crate) doubts: Doubts,
+    /// Only a recorder keeps these. An audit log has no more than its desk was handed.
+    pub(super) dates: Option<Dates>,
     lives: BTreeMap<String, Life>,
     behind: BTreeMap<String, Duration>,
     deafness: Option<Deafness>,
@@ -28,11 +35,26 @@ struct Life {
 }
 
 impl Standing {
+    /// For a writer.
     #[inline]
-    pub fn note(&mut self, recorded: Recorded<'_>) {
-        let event = match recorded {
-            Recorded::State(line) => return self.picture.apply(line),
-            Recorded::Event(event) => event,
+    pub(crate) fn keep_up(&mut self, now: Time, item: Item<'_>) {
+        self.doubts.keep_up(now, item);
+        match (item, &mut self.dates) {
+            (Item::Recorded(Recorded::Event(Event::Message(_))), _) => return,
+            (Item::Recorded(Recorded::State(line)), Some(dates)) => dates.note(now, line, &self.picture),
+            _ => {}
+        }
+        self.note(item);
+    }
+
+    pub(crate) fn note(&mut self, item: Item<'_>) {
+        let event = match item {
+            Item::Recorded(Recorded::State(line)) => return self.picture.apply(line),
+            Item::Recorded(Recorded::Event(event)) => event,
+            Item::Note(Note::Unsubscribed { remaining }) => {
+                return self.behind.retain(|topic, _| is_still_wanted(remaining, topic));
+            }
+            Item::Note(_) => return,
         };
         match event {
             Event::NewEpoch(it) | Event::NameConflict(it) => {
@@ -63,10 +85,14 @@ impl Standing {
     }
 
     /// Gives lines that add up to the same.
-    pub fn tell(&self, mut tell: impl FnMut(Recorded<'_>) -> Result<()>) -> Result<()> {
+    pub(super) fn tell(&mut self, now: Time, mut tell: impl FnMut(Recorded<'_>) -> Result<()>) -> Result<()> {
+        let state = match &mut self.dates {
+            Some(dates) => dates.lines(now, &self.picture),
+            None => self.picture.clone().into_lines(),
+        };
         let sources = || self.lives.iter().map(|(publisher, it)| (Source { publisher, epoch: it.epoch }, it.is_silent));
         sources().try_for_each(|it| tell(Recorded::Event(Event::NewEpoch(it.0))))?;
-        self.picture.clone().into_lines().iter().try_for_each(|line| tell(Recorded::State(line)))?;
+        state.iter().try_for_each(|line| tell(Recorded::State(line)))?;
         let silent = sources().filter(|it| it.1).map(|it| Event::Silent(it.0));
         let behind = self.behind.iter().map(|(topic, &lag)| Event::Behind(Behind::new(topic, lag)));
         silent.chain(behind).chain(self.deafness.map(Event::Deaf)).try_for_each(|it| tell(Recorded::Event(it)))

@@ -1,33 +1,32 @@
-//! Writes an archive. The recorder makes blocks, and a thread of its own writes them and deletes old segments.
+//! Writes an archive. The recorder makes blocks, and hands them to the `scribe`.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, SyncSender};
 use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use lineside_history::format::{
-    BLOCK_BYTES, Block, BlockBuilder, Follows, Header, Place, Record, Segment, SegmentWriter, Time, Topic,
-};
-use lineside_history::{Disk, Folder};
+use lineside_history::Folder;
+use lineside_history::format::{BLOCK_BYTES, BlockBuilder, Follows, Header, Place, Record, Segment, Time, Topic};
 use lineside_proto::{Epoch, Event, Message, Source, TopicId, TopicKind};
 
+use super::Label;
+use super::catalog::last_segment;
+use super::dates::Dates;
+use super::scribe::{Job, MOST_WAITING, Scribe};
 use super::standing::Standing;
-use super::{Archive, time_of};
-use crate::recording::{self, Recorded};
+use crate::evidence::Note;
+use crate::recording::{self, Item, Recorded};
+use crate::timeline::{WallClock, nanos, time_of};
 
 /// A replay reads a segment from its start, so this bounds the search for a time.
 const SEGMENT_BYTES: u64 = 32 << 20;
 /// About what a block takes besides its records.
 const FRAME_BYTES: usize = 48;
-/// With so many blocks waiting for the disk, the recorder waits too.
-const MOST_WAITING: usize = 256;
-/// The wall clock is followed if it jumps ahead by more than this. The archive's own never runs backwards.
-const CLOCK_SLACK: Duration = Duration::from_secs(1);
 
 /// When a new segment begins, and when an old one goes.
 #[derive(Clone, Copy)]
@@ -46,20 +45,15 @@ impl Keeping {
     }
 }
 
-enum Job {
-    Begin(Place),
-    Write(Block),
-}
-
 pub struct Recorder {
     builder: BlockBuilder,
     /// The block's topics.
     slots: HashMap<(Epoch, TopicId), u32>,
     standing: Standing,
     line: Vec<u8>,
-    /// What the archive's clock showed at the recorder's start.
-    clock: Time,
-    has_warned_of_clock: bool,
+    /// What the wall clock showed at the recorder's start. The run's times count from that.
+    born_at: Time,
+    wall_clock: WallClock,
     keeping: Keeping,
     segment_began_at: Time,
     /// What the segment has so far, and how much of that is its opening lines.
@@ -70,6 +64,7 @@ pub struct Recorder {
 
 impl Recorder {
     /// Makes the folder, or goes on in one that has an archive of the same topics. It takes over `standing`, unless it fails.
+    /// The caller must have the sole right to write there.
     pub fn begin(
         path: &Path,
         header: &recording::Header,
@@ -77,25 +72,21 @@ impl Recorder {
         keeping: Keeping,
         standing: &mut Standing,
     ) -> Result<Self> {
-        let (folder, lock, started_at) = (Folder::create(path)?, lock(path)?, time_of(started));
+        let (folder, born_at) = (Folder::create(path)?, time_of(started));
         let numbers = Segment::numbers(&folder)?;
-        let mut born_at = started_at;
-        if let Some(earlier) = Archive::find(path)? {
-            ensure!(earlier.header.format == header.format, "an audit log and an archive cannot share a folder");
-            let has_all = |one: &[String], other: &[String]| other.iter().all(|it| one.contains(it));
-            let (bus, patterns) = (&earlier.header.bus, &earlier.header.patterns);
-            let is_the_same =
-                *bus == header.bus && has_all(patterns, &header.patterns) && has_all(&header.patterns, patterns);
-            ensure!(is_the_same, "it is an archive of {patterns:?} on the bus {bus:?}; give another folder");
-            let ahead = earlier.end().duration_since(started).unwrap_or_default();
-            ensure!(ahead < 10 * CLOCK_SLACK, "it ends {ahead:.0?} from now; set the clock, or give another folder");
-            born_at = born_at.max(time_of(earlier.end()) + 1);
+        if let Some((_, Label { header: earlier, .. })) = last_segment(&folder, &numbers)? {
+            ensure!(earlier.format == header.format, "an audit log and an archive cannot share a folder");
+            let (bus, patterns) = (&earlier.bus, &earlier.patterns);
+            ensure!(
+                earlier.is_like(header),
+                "it is an archive of {patterns:?} on the bus {bus:?}; give another folder"
+            );
         }
-        let (run, after) = (RandomState::new().hash_one(started_at), Place { position: 0, time: born_at });
-        let name = serde_json::to_string(header)?;
+        let (run, after) = (RandomState::new().hash_one(born_at), Place { position: 0, time: born_at });
+        let label = Label { header: header.clone(), stretch: 0, clock_ahead_us: 0 };
         let header = Header {
             salt: run,
-            name,
+            name: String::new(),
             process: run,
             epoch: run,
             is_member: false,
@@ -104,17 +95,9 @@ impl Recorder {
             after,
         };
         let (jobs, waiting) = mpsc::sync_channel(MOST_WAITING);
-        let scribe = Scribe {
-            folder,
-            _lock: lock,
-            header,
-            keeping,
-            older: numbers,
-            kept: VecDeque::new(),
-            kept_bytes: 0,
-            current: None,
-            has_warned_of_size: false,
-        };
+        standing.doubts.begin_run(&label.header, born_at);
+        standing.dates = (!label.header.is_audit()).then(Dates::default);
+        let scribe = Scribe::new(folder, numbers, header, label, keeping);
         let thread =
             std::thread::Builder::new().name("lineside-write".to_owned()).spawn(move || scribe.work(waiting))?;
         let mut recorder = Self {
@@ -122,8 +105,8 @@ impl Recorder {
             slots: HashMap::new(),
             standing: std::mem::take(standing),
             line: Vec::new(),
-            clock: born_at,
-            has_warned_of_clock: false,
+            born_at,
+            wall_clock: WallClock::new(started),
             keeping,
             segment_began_at: born_at,
             segment_bytes: (0, 0),
@@ -145,12 +128,18 @@ impl Recorder {
 
     #[inline]
     pub fn write(&mut self, at: Duration, recorded: Recorded<'_>) -> Result<()> {
-        if let Recorded::Event(Event::Message(message)) = recorded {
-            self.add_message(self.time(at), message);
-            return self.cut_if_full();
+        let time = self.time(at);
+        self.standing.keep_up(time, Item::Recorded(recorded));
+        match recorded {
+            Recorded::Event(Event::Message(message)) => self.add_message(time, message),
+            _ => self.add_line(time, false, |line| recording::write(line, at, recorded))?,
         }
-        self.standing.note(recorded);
-        self.add_line(self.time(at), false, |line| recording::write(line, at, recorded))?;
+        self.cut_if_full()
+    }
+
+    pub fn write_note(&mut self, at: Duration, note: &Note) -> Result<()> {
+        self.standing.keep_up(self.time(at), Item::Note(note));
+        self.add_line(self.time(at), false, |line| recording::write_note(line, at, note))?;
         self.cut_if_full()
     }
 
@@ -161,19 +150,12 @@ impl Recorder {
 
     /// Has everything so far written, and so shows that the recorder was running until `at`, when the wall clock showed `wall`.
     pub fn hand_over(&mut self, at: Duration, wall: SystemTime) -> Result<()> {
-        let (own, wall) = (self.time(at), time_of(wall));
-        let slack = CLOCK_SLACK.as_nanos() as u64;
-        if own > wall + 10 * slack && !std::mem::replace(&mut self.has_warned_of_clock, true) {
-            (self.keeping.warn)(
-                "the clock has been set BACK, and the recorded times go on from where they were".to_owned(),
-            );
-        }
-        let (now, length) = (self.time(at), self.keeping.rotate_after.as_nanos());
+        let (now, step) = (self.time(at), self.wall_clock.note(at, wall));
         self.builder.reach(self.next_place(now));
         self.cut()?;
-        self.clock += wall.checked_sub(own).filter(|&it| it > slack).unwrap_or(0);
-        let is_due = u128::from(now.saturating_sub(self.segment_began_at)) >= length || self.is_segment_full();
-        if is_due { self.begin_segment() } else { Ok(()) }
+        let is_due = now.saturating_sub(self.segment_began_at) >= nanos(self.keeping.rotate_after);
+        let is_stepped = step.map(self.keeping.warn).is_some();
+        if is_due || is_stepped || self.is_segment_full() { self.begin_segment() } else { Ok(()) }
     }
 
     /// Adds the last line, and waits until all is on disk.
@@ -183,7 +165,7 @@ impl Recorder {
     }
 
     fn time(&self, at: Duration) -> Time {
-        self.clock + at.as_nanos() as u64
+        self.born_at.saturating_add(nanos(at))
     }
 
     fn next_place(&self, time: Time) -> Place {
@@ -254,26 +236,34 @@ impl Recorder {
     }
 
     fn begin_segment(&mut self) -> Result<()> {
-        let standing = std::mem::take(&mut self.standing);
-        let outcome = self.begin_segment_with(&standing);
+        let mut standing = std::mem::take(&mut self.standing);
+        let outcome = self.begin_segment_with(&mut standing);
         self.standing = standing;
         outcome
     }
 
-    fn begin_segment_with(&mut self, standing: &Standing) -> Result<()> {
+    fn begin_segment_with(&mut self, standing: &mut Standing) -> Result<()> {
         let after = self.builder.block().through;
         (self.segment_began_at, self.segment_bytes) = (after.time, (0, 0));
-        self.send(Job::Begin(after))?;
-        standing.tell(|recorded| {
-            self.add_line(after.time, true, |line| recording::write(line, Duration::ZERO, recorded))?;
-            if self.builder.block().records.len() >= BLOCK_BYTES { self.cut() } else { Ok(()) }
-        })?;
+        self.send(Job::Begin { after, clock_ahead_us: self.wall_clock.ahead_us })?;
+        // A segment can outlast its age limit by its own length.
+        let oldest = after.time.saturating_sub(nanos(self.keeping.age.saturating_add(self.keeping.rotate_after)));
+        for note in standing.doubts.begin_segment(after.time, oldest) {
+            self.add_opening(|line| recording::write_note(line, Duration::ZERO, &note))?;
+        }
+        standing
+            .tell(after.time, |recorded| self.add_opening(|line| recording::write(line, Duration::ZERO, recorded)))?;
         for member in standing.members() {
-            self.add_line(after.time, true, |line| recording::write_member(line, Duration::ZERO, member))?;
+            self.add_opening(|line| recording::write_member(line, Duration::ZERO, member))?;
         }
         self.cut()?;
         self.segment_bytes.1 = self.segment_bytes.0;
         Ok(())
+    }
+
+    fn add_opening(&mut self, write: impl FnOnce(&mut Vec<u8>) -> io::Result<()>) -> Result<()> {
+        self.add_line(self.segment_began_at, true, write)?;
+        if self.builder.block().records.len() >= BLOCK_BYTES { self.cut() } else { Ok(()) }
     }
 
     /// An error is of an earlier job.
@@ -298,8 +288,9 @@ impl Drop for Recorder {
     }
 }
 
-/// A replay takes the lock for a moment, to see whether a recorder has it.
-fn lock(path: &Path) -> Result<File> {
+/// Makes an archive's folder, and takes the sole right to write there. A predecessor gets a second to finish.
+pub fn lock(path: &Path) -> Result<File> {
+    Folder::create(path)?;
     let folder = File::open(path)?;
     for _ in 0..50 {
         match folder.try_lock() {
@@ -308,95 +299,4 @@ fn lock(path: &Path) -> Result<File> {
         }
     }
     bail!("another process is writing there")
-}
-
-struct Scribe {
-    folder: Folder,
-    _lock: File,
-    header: Header,
-    keeping: Keeping,
-    /// The segments of earlier runs, until they have been looked at.
-    older: Vec<u64>,
-    /// Each finished segment's number, size and last time, oldest first.
-    kept: VecDeque<(u64, u64, Time)>,
-    kept_bytes: u64,
-    current: Option<SegmentWriter>,
-    has_warned_of_size: bool,
-}
-
-impl Scribe {
-    fn work(mut self, jobs: Receiver<Job>) -> io::Result<()> {
-        let mut number = self.older.last().copied().unwrap_or(0);
-        for number in std::mem::take(&mut self.older) {
-            // One that cannot be read goes with the next.
-            let last_time = Segment::load(&self.folder, number).map_or(0, |it| it.footer.through.time);
-            self.keep(number, self.folder.open(&Segment::file_name(number))?.size()?, last_time);
-        }
-        // On a full disk, that makes room for the first segment.
-        self.expire()?;
-        let mut blocks = Vec::new();
-        while let Ok(first) = jobs.recv() {
-            for job in [first].into_iter().chain(jobs.try_iter().take(MOST_WAITING)) {
-                match job {
-                    Job::Write(block) => blocks.push(block),
-                    Job::Begin(after) => {
-                        self.write(&mut blocks).and_then(|()| self.seal())?;
-                        number += 1;
-                        let header =
-                            Header { salt: self.header.salt ^ number.rotate_left(40), after, ..self.header.clone() };
-                        let created = SegmentWriter::create(&self.folder, number, header, []);
-                        self.current = Some(created.inspect_err(|_| self.mark_failure(number))?);
-                    }
-                }
-            }
-            self.expire().and_then(|()| self.write(&mut blocks))?;
-        }
-        self.seal()
-    }
-
-    /// An empty file fits on a full disk, and shows a replay that the last segment was not the end. One is enough.
-    fn mark_failure(&self, number: u64) {
-        if self.kept.back().is_none_or(|it| it.1 > 0) {
-            _ = self.folder.edit(&Segment::file_name(number), true);
-        }
-    }
-
-    fn write(&mut self, blocks: &mut Vec<Block>) -> io::Result<()> {
-        let writer = self.current.as_mut().filter(|_| !blocks.is_empty());
-        writer.map_or(Ok(()), |it| it.append(&std::mem::take(blocks)))
-    }
-
-    fn seal(&mut self) -> io::Result<()> {
-        let sealed = self.current.take().map(|it| it.seal(None)).transpose()?;
-        sealed.into_iter().for_each(|it| self.keep(it.number, it.size, it.footer.through.time));
-        Ok(())
-    }
-
-    fn keep(&mut self, number: u64, size: u64, last_time: Time) {
-        self.kept.push_back((number, size, last_time));
-        self.kept_bytes += size;
-    }
-
-    fn expire(&mut self) -> io::Result<()> {
-        let current = self.current.as_ref().map(SegmentWriter::segment);
-        let (now, current_bytes) = current.map_or((self.header.born_at, 0), |it| (it.footer.through.time, it.size));
-        let is_old = |time: Time| u128::from(now.saturating_sub(time)) > self.keeping.age.as_nanos();
-        while let Some(&(number, size, time)) = self.kept.front()
-            && (self.kept_bytes + current_bytes > self.keeping.bytes
-                || self.kept.iter().find(|it| it.2 > 0).is_some_and(|it| is_old(it.2)))
-        {
-            let is_early = time > 0 && !is_old(time) && self.keeping.age != Duration::MAX;
-            if is_early && !std::mem::replace(&mut self.has_warned_of_size, true) {
-                let age = humantime::format_duration(Duration::from_secs(now.saturating_sub(time) / 1_000_000_000));
-                (self.keeping.warn)(format!(
-                    "segments that are only {age} old are being deleted, to keep within the size that was set"
-                ));
-            }
-            match self.folder.remove(&Segment::file_name(number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => (_, self.kept_bytes) = (self.kept.pop_front(), self.kept_bytes - size),
-            }
-        }
-        Ok(())
-    }
 }

@@ -4,12 +4,18 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use lineside_proto::Instant;
+use lineside_proto::{Instant, Loss};
 
 use super::Queue;
-use super::queue::Entry;
+use super::queue::{Call, Entry};
+use super::watches::Watches;
 use crate::archive::{Keeping, Recorder, Standing};
-use crate::recording::{self, Header, Recorded};
+use crate::evidence::{Cause, Note};
+use crate::recording::{self, Header, Item, Recorded};
+
+/// An application that takes nothing, and does not poll, for longer than this and `behind_after` counts as paused. One with an
+/// event loop is woken at least once a second.
+const LONGEST_ABSENCE: Duration = Duration::from_millis(1500);
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -22,6 +28,10 @@ pub struct Keeper {
     recorder: Option<(Recorder, Instant)>,
     /// While there is no recorder to keep it up.
     standing: Standing,
+    watches: Watches,
+    /// When the application last polled or took something, and whether it has been called paused since.
+    attended_at: Instant,
+    is_paused: bool,
     tried_at: Instant,
     synced_at: Instant,
     warned_at: Option<Instant>,
@@ -33,17 +43,36 @@ impl Keeper {
     pub const SYNC_EVERY: Duration = Duration::from_millis(200);
 
     /// Here and below, the two clocks must have been read together.
-    pub fn begin(path: PathBuf, bus: &str, keeping: Keeping, now: Instant, wall: SystemTime) -> Self {
-        let header = Header::new(super::FORMAT, bus, vec![">".to_owned()], wall);
-        let (recorder, standing, warned_at) = Default::default();
-        let mut keeper =
-            Self { path, header, keeping, recorder, standing, tried_at: now, synced_at: now, warned_at, now };
+    pub fn begin(
+        path: PathBuf,
+        (bus, behind_after): (&str, Duration),
+        keeping: Keeping,
+        now: Instant,
+        wall: SystemTime,
+    ) -> Self {
+        let header = Header::new(super::FORMAT, bus, vec![">".to_owned()], wall, behind_after);
+        let (recorder, standing, watches, is_paused, warned_at) = Default::default();
+        let [attended_at, tried_at, synced_at] = [now; 3];
+        let mut keeper = Self {
+            path,
+            header,
+            keeping,
+            recorder,
+            standing,
+            watches,
+            attended_at,
+            is_paused,
+            tried_at,
+            synced_at,
+            warned_at,
+            now,
+        };
         keeper.begin_recorder(wall);
         keeper
     }
 
-    /// Logs all that was handed over until now.
-    pub fn take(&mut self, queue: &mut Queue, now: Instant, wall: SystemTime) {
+    /// Logs all that was handed over until now. The application was last in a poll at `polled_at`.
+    pub fn take(&mut self, queue: &mut Queue, polled_at: Instant, now: Instant, wall: SystemTime) {
         let (whole_entries, lacks_notices, mut index) = (queue.whole_entries, queue.lacks_notices, 0);
         self.now = now;
         queue.drain(|at, entry| {
@@ -51,16 +80,20 @@ impl Keeper {
                 self.end_recorder();
             }
             index += 1;
+            self.attend(at);
             match entry {
-                Entry::Event(event) => self.write(at, Recorded::Event(event)),
-                Entry::Update(line) => self.write(at, Recorded::State(&line)),
-                Entry::Unwatched(remaining) => {
-                    let standing = self.recorder.as_ref().map_or(&self.standing, |it| it.0.standing());
-                    let lines = standing.picture.removals_beyond(&remaining);
-                    lines.iter().for_each(|line| self.write(at, Recorded::State(line)));
+                Entry::Event(event) => self.write(at, Item::Recorded(Recorded::Event(event))),
+                Entry::Update(line, None) => self.write(at, Item::Recorded(Recorded::State(&line))),
+                Entry::Update(line, Some(watch)) => {
+                    let mut watches = std::mem::take(&mut self.watches);
+                    watches.note(watch, line, |line| self.write(at, Item::Recorded(Recorded::State(line))));
+                    self.watches = watches;
                 }
+                Entry::Call(call) => self.note_call(at, call),
             }
         });
+        self.attend(polled_at.min(now));
+        self.note_absence(now);
         if whole_entries.is_some() {
             self.end_recorder();
             self.warn("it does not keep up; cure: give it a faster disk, or the desk more cores");
@@ -82,12 +115,54 @@ impl Keeper {
         self.with_recorder(self.now, |it, at| it.finish(at, |line| recording::write_end(line, at, false, false)));
     }
 
+    fn note_call(&mut self, at: Instant, call: Call) {
+        let note = match call {
+            Call::Watch(watch, pattern) => {
+                let note = Note::standing(Cause::Incomplete, &pattern, Duration::ZERO);
+                self.watches.add(watch, pattern);
+                note
+            }
+            Call::Unwatch(watch) => {
+                let standing = self.recorder.as_ref().map_or(&self.standing, |it| it.0.standing());
+                let lines = self.watches.remove(watch, &standing.picture);
+                lines.iter().for_each(|line| self.write(at, Item::Recorded(Recorded::State(line))));
+                Note::Unsubscribed { remaining: self.watches.patterns() }
+            }
+            Call::Unsubscribe(remaining) => Note::Unsubscribed { remaining },
+        };
+        self.write(at, Item::Note(&note));
+    }
+
+    /// The application was taking events, or waiting for them, at this time.
     #[inline]
-    fn write(&mut self, at: Instant, recorded: Recorded<'_>) {
-        if self.recorder.is_none() {
-            self.standing.note(recorded);
+    fn attend(&mut self, at: Instant) {
+        if at > self.attended_at {
+            self.note_absence(at);
+            self.attended_at = at;
+            if std::mem::take(&mut self.is_paused) {
+                self.write(at, Item::Note(&Note::ended(Cause::Paused, Loss::UNNAMED)));
+            }
         }
-        self.with_recorder(at, |recorder, at| recorder.write(at, recorded));
+    }
+
+    /// This thread goes on writing while the application hangs, so the log must say that it does.
+    #[inline]
+    fn note_absence(&mut self, at: Instant) {
+        let overdue = (at - self.attended_at).saturating_sub(self.header.tolerance());
+        if overdue > LONGEST_ABSENCE && !std::mem::replace(&mut self.is_paused, true) {
+            self.write(at, Item::Note(&Note::standing(Cause::Paused, Loss::UNNAMED, overdue)));
+        }
+    }
+
+    #[inline]
+    fn write(&mut self, at: Instant, item: Item<'_>) {
+        if self.recorder.is_none() {
+            self.standing.keep_up(0, item);
+        }
+        self.with_recorder(at, |recorder, at| match item {
+            Item::Recorded(recorded) => recorder.write(at, recorded),
+            Item::Note(note) => recorder.write_note(at, note),
+        });
     }
 
     #[inline]
@@ -128,30 +203,32 @@ mod tests {
     use lineside_proto::{Behind, Epoch, Event, Message, Seq, Source, TopicKind};
 
     use super::*;
-    use crate::archive::Archive;
-    use crate::recording::{End, Recording};
+    use crate::evidence::Flaw;
+    use crate::excerpt::{Bound, Excerpt, Wanted};
 
     /// Overfills one queue with this event, adds a `Behind`, and reads the log from a second later.
-    fn after_too_many(filler: Event<'_>) -> (bool, End) {
+    fn after_too_many(filler: Event<'_>) -> (bool, Vec<Flaw>) {
         let (folder, mut queue) = (tempfile::TempDir::new().unwrap(), Queue::default());
         let clocks = |seconds| {
             let time = Duration::from_secs(seconds);
             (Instant::default() + time, SystemTime::UNIX_EPOCH + time)
         };
         let keeping = Keeping::new(Duration::MAX, u64::MAX, drop);
-        let mut keeper = Keeper::begin(folder.path().into(), "bus", keeping, clocks(1).0, clocks(1).1);
+        let mut keeper =
+            Keeper::begin(folder.path().into(), ("bus", Duration::from_secs(5)), keeping, clocks(1).0, clocks(1).1);
         (0..200).for_each(|_| queue.add_event(clocks(2).0, filler));
         let behind = Event::Behind(Behind::new("signal", Duration::ZERO));
         queue.add_event(clocks(2).0, behind);
-        [3, 5].map(clocks).into_iter().for_each(|(now, wall)| keeper.take(&mut queue, now, wall));
+        [3, 5].map(clocks).into_iter().for_each(|(now, wall)| keeper.take(&mut queue, now, now, wall));
         keeper.finish();
-        let reader = Archive::open(folder.path()).unwrap().read(Some(clocks(4).1), None, false).unwrap();
+        let period = &|_, _| Ok([Some(Bound::Wall(clocks(4).1)), None]);
+        let excerpt = Excerpt::find(folder.path(), &Wanted { period, patterns: &[], is_restaged: false }).unwrap();
         let mut is_behind = false;
-        let end = Recording::of_archive(reader).each(|_, recorded| {
+        let played = excerpt.play(excerpt.open().unwrap(), |_, recorded| {
             is_behind |= matches!(recorded, Recorded::Event(it) if it == behind);
             Ok(true)
         });
-        (is_behind, end.unwrap())
+        (is_behind, played.unwrap().0.flaws)
     }
 
     #[test]
@@ -159,8 +236,8 @@ mod tests {
         let (source, large) = (Source { publisher: "box", epoch: Epoch(1) }, "x".repeat(1 << 20));
         let mut change = Message::new(source, "signal", "signal", Seq(1), large.as_bytes());
         change.kind = TopicKind::State;
-        assert!(matches!(after_too_many(Event::Message(change)), (true, End::Whole(_))));
+        assert!(matches!(after_too_many(Event::Message(change)), (true, flaws) if flaws.is_empty()));
         let notice = Event::Unicast(Source { publisher: &large, ..source });
-        assert!(matches!(after_too_many(notice), (false, End::Partial(_))));
+        assert!(matches!(after_too_many(notice), (false, flaws) if matches!(flaws[..], [Flaw::Partial])));
     }
 }

@@ -8,12 +8,13 @@
 mod keeper;
 mod payloads;
 mod queue;
+mod watches;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::keeper::Keeper;
 pub use self::payloads::{Payloads, payload_bytes};
-pub use self::queue::Queue;
+pub use self::queue::{Call, Queue};
 
 /// In the header of each segment.
 pub const FORMAT: &str = "lineside-audit-1";

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use lineside_history::format::Time;
 use lineside_proto::{Epoch, Event, Message, Seq, TopicKind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -12,6 +13,7 @@ use super::{Fingerprint, fingerprint};
 use crate::TopicFilter;
 use crate::archive::{self, Archive};
 use crate::recording::{Recorded, Recording};
+use crate::timeline::{nanos, time_of};
 
 /// About so much memory is taken by the payloads that are looked for at once, with so much for each besides its bytes.
 const MOST_BYTES: usize = 64 << 20;
@@ -64,17 +66,17 @@ impl Payloads {
         let Some((earliest, latest)) = self.list_wanted(from)? else { return Ok(()) };
         let mut missing = self.found.len();
         for margin in MARGINS {
-            let (mut recording, origin) = self.open_source(earliest.checked_sub(margin))?;
-            let end = origin.map_or(Duration::MAX, |it| (latest + margin).duration_since(it).unwrap_or_default());
+            let period = [earliest.checked_sub(margin).unwrap_or(SystemTime::UNIX_EPOCH), latest + margin];
+            let (mut recording, end) = self.open_source(Some(period))?;
             recording.each(|cue, recorded| {
                 if let Recorded::Event(Event::Message(it)) = recorded
                     && let Some(place @ None) = self.found.get_mut(&Key::new(&it, fingerprint(it.payload)))
                 {
                     (*place, missing) = (Some(it.payload.into()), missing - 1);
                 }
-                Ok(missing > 0 && cue.at <= end)
+                Ok(missing > 0 && end.is_none_or(|it| cue.at <= it))
             })?;
-            if missing == 0 || origin.is_none() {
+            if missing == 0 || end.is_none() {
                 break;
             }
         }
@@ -84,14 +86,14 @@ impl Payloads {
     /// Says when the first and the last of them were published.
     fn list_wanted(&mut self, from: Duration) -> Result<Option<(SystemTime, SystemTime)>> {
         let origin = self.log.origin();
-        let reader = self.log.skipped_to(origin + from)?;
+        let reader = self.log.skipped_to(origin.saturating_add(nanos(from)));
         let (later_origin, mut log) = (reader.origin(), Recording::of_archive(reader));
         let (mut bytes, mut last, mut span) = (0, from, None);
         (log.filter, self.found_before) = (TopicFilter::new(self.patterns.clone()), Duration::MAX);
         self.found.clear();
         log.each(|cue, recorded| {
-            let time = later_origin + cue.at;
-            let at = time.duration_since(origin).unwrap_or_default();
+            let time = later_origin.saturating_add(nanos(cue.at));
+            let at = Duration::from_nanos(time.saturating_sub(origin));
             if at > self.until || (bytes > MOST_BYTES && at > last) {
                 self.found_before = at;
                 return Ok(false);
@@ -99,7 +101,8 @@ impl Payloads {
             if let Recorded::Event(Event::Message(it)) = recorded
                 && let Some(key) = Key::of_logged(&it).filter(|_| at >= from)
             {
-                let published = time.checked_sub(it.age).unwrap_or(SystemTime::UNIX_EPOCH);
+                let published = self.log.archive.timeline.wall_at(time).checked_sub(it.age);
+                let published = published.unwrap_or(SystemTime::UNIX_EPOCH);
                 let (earliest, latest) = span.unwrap_or((published, published));
                 span = Some((earliest.min(published), latest.max(published)));
                 (bytes, last) = (bytes + ENTRY_BYTES + payload_bytes(&it), at);
@@ -110,16 +113,18 @@ impl Payloads {
         Ok(span)
     }
 
-    /// With the time from which its cues count. A file has none, and is read whole.
-    fn open_source(&self, from: Option<SystemTime>) -> Result<(Recording, Option<SystemTime>)> {
+    /// With the cue at which the period ends. A file has none, and is read whole.
+    fn open_source(&self, period: Option<[SystemTime; 2]>) -> Result<(Recording, Option<Duration>)> {
         if !self.source.is_dir() {
             ensure!(self.source.is_file(), "{} is no file or folder", self.source.display());
             return Ok((Recording::open(&self.source, u64::MAX)?, None));
         }
         let archive = Archive::open(&self.source).with_context(|| format!("cannot read {}", self.source.display()))?;
-        let reader = archive.read(from, None, false)?;
-        let origin = reader.origin();
-        Ok((Recording::of_archive(reader), Some(origin)))
+        let [from, until] = [0, 1].map(|end| period.map(|it| time_of(it[end])));
+        let period = archive.timeline.locate(from, until);
+        let reader = archive.read_between(period.from, Time::MAX, false);
+        let end = period.until.map(|it| Duration::from_nanos(it.saturating_sub(reader.origin())));
+        Ok((Recording::of_archive(reader), end))
     }
 }
 

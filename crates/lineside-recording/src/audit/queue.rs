@@ -1,6 +1,7 @@
 //! What has been handed over and waits to be logged. It is bounded, and adding to it never waits.
 
 use lineside_proto::{Event, Instant, TopicKind};
+use lineside_state::WatchId;
 
 use super::fingerprint;
 use crate::state_output::StateLine;
@@ -27,9 +28,17 @@ pub struct Queue {
 
 pub(super) enum Entry<'a> {
     Event(Event<'a>),
-    Update(StateLine),
-    /// A watch has ended, and these patterns remain.
-    Unwatched(Vec<String>),
+    /// With the watch that was told, if it is of a topic.
+    Update(StateLine, Option<WatchId>),
+    Call(Call),
+}
+
+/// A call of the application's that changes what it is handed.
+pub enum Call {
+    Watch(WatchId, String),
+    Unwatch(WatchId),
+    /// A subscription has ended, and these patterns remain.
+    Unsubscribe(Vec<String>),
 }
 
 impl Queue {
@@ -53,18 +62,21 @@ impl Queue {
         self.add(now, Entry::Event(shell), self.text.len() - before.0 + self.payloads.len() - before.1);
     }
 
-    pub fn add_update(&mut self, now: Instant, line: StateLine) {
+    pub fn add_update(&mut self, now: Instant, line: StateLine, watch: Option<WatchId>) {
         if self.has_room(false) {
             let bytes = line.heap_bytes();
-            self.add(now, Entry::Update(line), bytes);
+            self.add(now, Entry::Update(line, watch), bytes);
         }
     }
 
-    /// A watch has ended, and these patterns remain.
-    pub fn add_unwatched(&mut self, now: Instant, remaining: Vec<String>) {
+    pub fn add_call(&mut self, now: Instant, call: Call) {
         if self.has_room(false) {
-            let bytes = remaining.iter().map(|it| size_of::<String>() + it.len()).sum();
-            self.add(now, Entry::Unwatched(remaining), bytes);
+            let bytes = match &call {
+                Call::Watch(_, pattern) => pattern.len(),
+                Call::Unwatch(_) => 0,
+                Call::Unsubscribe(remaining) => remaining.iter().map(|it| size_of::<String>() + it.len()).sum(),
+            };
+            self.add(now, Entry::Call(call), bytes);
         }
     }
 

@@ -90,14 +90,9 @@ impl Network {
         subscriber.subscribe(now, PATTERN, Duration::ZERO).unwrap();
         let mut watches = Watches::new(Pace::Every);
         let patterns = Patterns(vec![(watches.watch(now, &mut watcher, PATTERN, &[]).unwrap(), PATTERN.to_owned())]);
-        let (format, bus, started) = (recording::FORMAT.to_owned(), String::new(), String::new());
-        let header = serde_json::to_string(&Header {
-            format,
-            bus,
-            patterns: vec![PATTERN.to_owned()],
-            started,
-            is_partial: false,
-        });
+        let (started, limit) = (std::time::UNIX_EPOCH, settings().behind_after);
+        let header =
+            serde_json::to_string(&Header::new(recording::FORMAT, "", vec![PATTERN.to_owned()], started, limit));
         let (file, transcript) = ((header.unwrap() + "\n").into(), Transcript::default());
         self.recorder =
             Some(Recorder { started: self.time, subscriber, watcher: (watcher, watches), patterns, transcript, file });

@@ -110,7 +110,7 @@ impl DurableSubscriber {
             live.change(|now, protocol| protocol.subscribe(now, pattern, now - rewind_to))??;
         }
         let around = Around { live, errands: Errands::new(config)?, token: Arc::default() };
-        let audit = Audit::open(config, "durable")?;
+        let audit = Audit::open(config, "durable", &around.live)?;
         let (tended_at, pulled_at) = Default::default();
         Ok(Self { follower, around, file: None, birthplace: Birthplace::here(), boot, tended_at, pulled_at, audit })
     }

@@ -142,6 +142,12 @@ impl<'a> Batch<'a> {
             .inspect(move |&event| audit.iter().for_each(|it| it.note_event(crate::clock::now(), event)))
     }
 
+    /// For a recorder: a look at the protocol between two events.
+    #[doc(hidden)]
+    pub fn look<T>(&self, look: impl FnOnce(Instant, &lineside_proto::Subscriber) -> T) -> Option<T> {
+        self.shared.lock().ok().map(|engine| look(crate::clock::now(), &engine.protocol))
+    }
+
     /// Whether no events are left.
     #[inline]
     pub fn is_empty(&self) -> bool {

@@ -65,7 +65,7 @@ impl Subscriber {
     /// Joins a bus that runs over something other than the kernel's multicast.
     pub fn with_transport(config: &Config, transport: impl Into<Box<dyn Transport>>) -> Result<Self> {
         let subscriber = Self::unaudited(config, transport)?;
-        Ok(Self { audit: Audit::open(config, "subscriber")?, ..subscriber })
+        Ok(Self { audit: Audit::open(config, "subscriber", &subscriber)?, ..subscriber })
     }
 
     /// For a layer that hands over events of its own.
@@ -91,7 +91,9 @@ impl Subscriber {
     /// If a stream has already delivered later messages, the earlier ones are named in a notice instead, as
     /// [overtaken](crate::Cause::Overtaken).
     pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
-        Ok(self.change(|now, protocol| protocol.subscribe(now, pattern, rewind))??)
+        let id = self.change(|now, protocol| protocol.subscribe(now, pattern, rewind))??;
+        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern));
+        Ok(id)
     }
 
     /// Like [`subscribe`](Self::subscribe), for an application that wants the present rather than the past. No message is
@@ -99,7 +101,9 @@ impl Subscriber {
     /// [too old](crate::Cause::TooOld), and is not fetched. Of the subscriptions that select a topic, the most patient counts.
     pub fn subscribe_within(&mut self, pattern: &str, max_age: Duration) -> Result<SubscriptionId> {
         self.has_had_max_age = true;
-        Ok(self.change(|now, protocol| protocol.subscribe_within(now, pattern, max_age))??)
+        let id = self.change(|now, protocol| protocol.subscribe_within(now, pattern, max_age))??;
+        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern));
+        Ok(id)
     }
 
     /// Ends a subscription, and says whether it existed.
@@ -108,6 +112,7 @@ impl Subscriber {
     /// [`Unsubscribed`](crate::Cause::Unsubscribed), for what was still to come.
     pub fn unsubscribe(&mut self, id: SubscriptionId) -> Result<bool> {
         self.progress.room = 0;
+        self.audit.iter_mut().for_each(|it| it.note_unsubscription(id));
         self.change(|now, protocol| {
             protocol.shorten_loan(0);
             protocol.unsubscribe(now, id)
@@ -117,6 +122,7 @@ impl Subscriber {
     /// For bindings, in which it may be called in the middle of a batch: the same, but the [`rest`](Self::rest) still comes.
     #[doc(hidden)]
     pub fn unsubscribe_after_batch(&mut self, id: SubscriptionId) -> Result<bool> {
+        self.audit.iter_mut().for_each(|it| it.note_unsubscription(id));
         self.change(|now, protocol| protocol.unsubscribe(now, id))
     }
 
@@ -269,8 +275,15 @@ impl Subscriber {
         self.standby.shared.lock().map(|engine| engine.left_out_peers()).unwrap_or_default()
     }
 
-    /// It is `None` in the child of a fork.
-    pub(crate) fn look<T>(&self, look: impl FnOnce(Instant, &proto::Subscriber) -> T) -> Option<T> {
+    /// For another thread: gives about when the application last left a poll, or a time to come while it is in one.
+    pub(crate) fn last_poll(&self) -> impl Fn() -> Instant + Send + use<> {
+        let shared = std::sync::Arc::downgrade(&self.standby.shared);
+        move || shared.upgrade().map_or(Instant::default(), |it| it.last_poll())
+    }
+
+    /// For a recorder, too. It is `None` in the child of a fork.
+    #[doc(hidden)]
+    pub fn look<T>(&self, look: impl FnOnce(Instant, &proto::Subscriber) -> T) -> Option<T> {
         self.standby.shared.lock().ok().map(|engine| look(clock::now(), &engine.protocol))
     }
 

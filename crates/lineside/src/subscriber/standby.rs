@@ -168,6 +168,11 @@ impl Shared {
         Ok(engine)
     }
 
+    /// About when the application last left a poll. It lies ahead while the application is in one.
+    pub(super) fn last_poll(&self) -> Instant {
+        Instant::from_nanos(self.away_from.load(SeqCst))
+    }
+
     pub(super) fn is_here(&self) -> bool {
         self.birthplace.is_here()
     }

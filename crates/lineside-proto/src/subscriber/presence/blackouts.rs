@@ -25,6 +25,8 @@ pub struct Cuts {
     pub has_met_life_late: bool,
     /// And no known publisher lived through the time before that.
     pub has_ended_blackout: bool,
+    /// How often that has been so.
+    pub blackouts: u32,
 }
 
 /// A life that has answered, by our clock.
@@ -97,6 +99,7 @@ impl Blackouts {
                     };
                     self.covered_until = eldest.filter(|it| read_until - it.answered_at > patience(it))?.born_by;
                     self.cuts.has_ended_blackout |= self.late_birth > from;
+                    self.cuts.blackouts += u32::from(self.late_birth > from);
                     return Some((from, self.covered_until));
                 }
             }

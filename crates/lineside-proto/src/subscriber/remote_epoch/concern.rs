@@ -21,6 +21,11 @@ impl RemoteEpoch {
                 .is_none_or(|(rights, hosts)| hosts.iter().any(|&host| rights.permit_any(&self.name, host, pattern)))
     }
 
+    /// The patterns that it has promised to keep to, if it has stated any.
+    pub fn scope(&self) -> Option<impl Iterator<Item = &str>> {
+        self.admission.concern.scope.to_wire().map(|it| it.split(' '))
+    }
+
     /// Whether it can have no topic that is wanted, or ever was. This costs nothing to ask.
     pub fn is_of_no_concern(&self) -> bool {
         self.admission.concern.is_wanted == Some(false)

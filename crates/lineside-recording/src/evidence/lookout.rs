@@ -1,0 +1,177 @@
+//! Finds the doubts that no notice tells of, and the topics that a vague notice concerns, for a recorder to write down.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lineside_proto::{Event, Instant, Loss, Subscriber};
+
+use super::{Cause, LONGEST_TURN, Note};
+
+/// A publisher under another key counts until it has been unheard for this long.
+const OTHER_KEY_LASTS: Duration = Duration::from_secs(1);
+
+/// `Deaf` comes this long after the last publisher was heard.
+const DEAF_AFTER: Duration = Duration::from_millis(500);
+
+/// `Blackout` comes within this time of `Hearing`, or not at all.
+const BLACKOUT_WITHIN: Duration = Duration::from_secs(5);
+
+/// The notice for an epoch that only other publishers have heard does not say when that lived. They tell of it within this time.
+const MISSED_WITHIN: Duration = Duration::from_secs(10);
+
+/// What the recorder's host and its watcher have shown so far.
+#[derive(Default)]
+pub struct Surroundings {
+    /// How many datagrams have come under another key.
+    pub under_other_keys: u64,
+    pub has_unanswered_peer: bool,
+    /// The patterns of which the watcher lacks some state.
+    pub incomplete: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Lookout {
+    last_turn: Duration,
+    looked_at: Duration,
+    /// The doubts that it has said stand.
+    standing: BTreeSet<(Cause, String)>,
+    /// While `>` is behind: the patterns that it has been said to stand for.
+    unnamed: Option<Vec<String>>,
+    under_other_keys: u64,
+    other_key_heard_at: Option<Duration>,
+    /// The patterns that have yet to have all of their state for the first time. It is absent before the first look.
+    loading: Option<Vec<String>>,
+    /// The latest time in which nothing was heard.
+    silence: Option<Silence>,
+    /// How many blackouts the subscriber has put down to a cut.
+    cuts: u32,
+}
+
+struct Silence {
+    from: Duration,
+    /// Absent while the recorder is deaf.
+    until: Option<Duration>,
+    /// The host was off the network, or the recorder was paused.
+    has_fault: bool,
+}
+
+impl Lookout {
+    /// Call it before writing anything else of this time.
+    pub fn begin_turn(&mut self, at: Duration) -> Option<Note> {
+        let from = std::mem::replace(&mut self.last_turn, at);
+        (at - from > LONGEST_TURN).then(|| {
+            let silence = self.silence.get_or_insert(Silence { from, until: Some(at), has_fault: true });
+            (silence.until, silence.has_fault) = (silence.until.map(|_| at), true);
+            Note::past(Cause::Paused, at - from)
+        })
+    }
+
+    /// Whether [`explain`](Self::explain) must see it.
+    #[inline]
+    pub fn minds(event: &Event<'_>) -> bool {
+        match event {
+            Event::Loss(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_) => true,
+            Event::Behind(it) => it.topic == Loss::UNNAMED,
+            Event::Current(it) => it.topic == Loss::UNNAMED,
+            _ => false,
+        }
+    }
+
+    /// The note to write before this event, if any.
+    pub fn explain(&mut self, event: Event<'_>, now: Instant, subscriber: &Subscriber) -> Option<Note> {
+        let at = self.last_turn;
+        match event {
+            Event::Loss(loss) => {
+                let topics = subscriber.topics_of_loss(&loss).map(|topics| Note::LossTopics { topics });
+                let ago = self.silence.as_ref().map_or(MISSED_WITHIN, |it| at - it.from);
+                return topics.or((loss.stream == Loss::UNNAMED).then(|| Note::past(Cause::Lost, ago)));
+            }
+            Event::Behind(_) => {
+                // If its cause has gone already, it may have been any publisher.
+                let late = subscriber.unnamed_topics(now).late;
+                self.unnamed = Some(Vec::new());
+                return self.widen_unnamed(if late.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { late });
+            }
+            Event::Current(_) => self.unnamed = None,
+            Event::Deaf(_) => {
+                let from = at.saturating_sub(DEAF_AFTER);
+                self.silence.get_or_insert(Silence { from, until: None, has_fault: false }).until = None;
+            }
+            Event::Hearing => self.silence.iter_mut().for_each(|it| it.until = Some(at)),
+            Event::Blackout(length) => {
+                let cuts = subscriber.cuts().blackouts;
+                let is_cut = std::mem::replace(&mut self.cuts, cuts) < cuts;
+                let from = self.silence.as_ref().map_or(at, |it| it.from);
+                return (is_cut || self.silence.as_ref().is_some_and(|it| it.has_fault))
+                    .then(|| Note::past(Cause::CutOff, length.max(at - from)));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// The host was off the network in the latest time for which the recorder has been deaf.
+    pub fn note_cut(&mut self) {
+        self.silence.iter_mut().for_each(|it| it.has_fault = true);
+    }
+
+    /// Call it five times a second, after a turn's events.
+    pub fn look(&mut self, now: Instant, subscriber: &Subscriber, around: &Surroundings) -> Vec<Note> {
+        let (at, unnamed) = (self.last_turn, subscriber.unnamed_topics(now));
+        let since_last = at - std::mem::replace(&mut self.looked_at, at);
+        self.silence.take_if(|it| it.until.is_some_and(|until| at - until > BLACKOUT_WITHIN));
+        if std::mem::replace(&mut self.under_other_keys, around.under_other_keys) < around.under_other_keys {
+            self.other_key_heard_at = Some(at);
+        }
+        let loading = self.loading.get_or_insert_with(|| around.incomplete.clone());
+        loading.retain(|it| around.incomplete.contains(it));
+
+        // Each with the time for which it has stood. Every recorder lacks some answers in its first moments.
+        let (all, has_begun) = (|| Loss::UNNAMED.to_owned(), at > LONGEST_TURN);
+        let mut doubts = Vec::from_iter(unnamed.lost.into_iter().map(|it| (Cause::Unheard, it, since_last)));
+        doubts.extend(loading.iter().filter(|_| has_begun).map(|it| (Cause::Incomplete, it.clone(), at)));
+        doubts.extend((has_begun && around.has_unanswered_peer).then(|| (Cause::UnansweredPeer, all(), at)));
+        let has_other_key = self.other_key_heard_at.is_some_and(|it| at - it < OTHER_KEY_LASTS);
+        doubts.extend(has_other_key.then(|| (Cause::OtherKey, all(), since_last)));
+
+        let stood = std::mem::take(&mut self.standing);
+        let mut notes = Vec::from_iter(self.widen_unnamed(unnamed.late));
+        for (cause, pattern, ago) in doubts {
+            let key = (cause, pattern);
+            notes.extend((!stood.contains(&key)).then(|| Note::standing(cause, &key.1, ago)));
+            self.standing.insert(key);
+        }
+        notes.extend(stood.difference(&self.standing).map(|(cause, pattern)| Note::ended(*cause, pattern)));
+        notes
+    }
+
+    /// The notes to write before the last line, for what can no longer turn out well.
+    pub fn finish(&self, around: &Surroundings) -> Vec<Note> {
+        let cut = self.silence.as_ref().filter(|it| it.has_fault && it.until.is_none());
+        let cut = cut.map(|it| Note::past(Cause::CutOff, self.last_turn - it.from));
+        let peer = around.has_unanswered_peer.then(|| Note::Doubt {
+            cause: Cause::UnansweredPeer,
+            subject: Loss::UNNAMED.to_owned(),
+            topics: vec![Loss::UNNAMED.to_owned()],
+            is_loss: true,
+            ago_us: self.last_turn.as_micros() as u64,
+            length_us: None,
+        });
+        cut.into_iter().chain(peer).collect()
+    }
+
+    fn widen_unnamed(&mut self, mut topics: Vec<String>) -> Option<Note> {
+        let known = self.unnamed.as_mut()?;
+        topics.retain(|it| !known.contains(it));
+        known.extend(topics.iter().cloned());
+        let (cause, subject) = (Cause::Behind, Loss::UNNAMED.to_owned());
+        (!topics.is_empty()).then_some(Note::Doubt {
+            cause,
+            subject,
+            topics,
+            is_loss: false,
+            ago_us: 0,
+            length_us: None,
+        })
+    }
+}
