@@ -77,6 +77,8 @@ pub struct Ledger {
     pledge: Pledge,
     chains: Table<Chain>,
     has_state: bool,
+    /// How many spans it has begun.
+    spans_begun: u64,
     /// The marks of the last window, or of a longer backlog, and one before those.
     history: VecDeque<Mark>,
     /// What was published from this uptime on has yet to be sent.
@@ -91,7 +93,7 @@ impl Ledger {
         }
         let (pledge, chains, history) = (Pledge::default(), Table::new(), VecDeque::new());
         let (step, unsent_from) = (window / STEPS_PER_WINDOW, Duration::MAX);
-        Ok(Self { run, window, step, pledge, chains, has_state: false, history, unsent_from })
+        Ok(Self { run, window, step, pledge, chains, has_state: false, spans_begun: 0, history, unsent_from })
     }
 
     /// The run that it was opened in.
@@ -103,6 +105,12 @@ impl Ledger {
     #[inline]
     pub fn through(&self) -> Option<u64> {
         self.pledge.through()
+    }
+
+    /// How many spans it has begun. A pledge has only the last [`MAX_SPANS`], so heartbeats must keep up with this.
+    #[inline]
+    pub fn spans_begun(&self) -> u64 {
+        self.spans_begun
     }
 
     /// The highest number on any topic that has been [forgotten](Self::forget).
@@ -179,6 +187,7 @@ impl Ledger {
             _ => {}
         }
         spans.push(Span { after: number, through: number });
+        self.spans_begun += 1;
         Ok(())
     }
 
@@ -255,7 +264,11 @@ impl Ledger {
         let mark = mark.map(|index| self.history[index]);
         if mark.map(|it| it.through) != pledge.through() {
             pledge.spans.retain(|span| mark.is_some_and(|mark| span.after <= mark.through));
-            pledge.spans.last_mut().zip(mark).into_iter().for_each(|(last, mark)| last.through = mark.through);
+            match (pledge.spans.last_mut(), mark.map(|it| it.through)) {
+                (Some(last), Some(through)) if through <= last.through => last.through = through,
+                // It stood in an empty span, which a second jump has replaced, or in one that is no longer kept.
+                (_, through) => pledge.spans.extend(through.map(|through| Span { after: through, through })),
+            }
             // A source that has gone since has gone at once.
             pledge.lease = pledge.lease.and(mark.and_then(|it| it.lease));
             pledge.is_closed = false;

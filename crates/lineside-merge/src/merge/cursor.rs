@@ -27,6 +27,7 @@ pub(super) struct StallAlarm {
 pub(super) struct Deadlines {
     pub now: Duration,
     pub window: Duration,
+    pub patience: Duration,
     /// When the first member that is known was born.
     pub began_at: Duration,
     /// The highest position that had been announced a window ago.
@@ -88,7 +89,15 @@ impl Cursor {
                 member.sent_at >= Some(since) && (is_level || member.span_after(self.at).is_some())
             })
         };
-        let may_fill = members.iter().filter(is_heard).filter(is_awaited).any(|it| offer(it) == Some(self.at));
+        // What has left one member's window is a window old already, so it does not wait again for one that has hung.
+        let has_expired = members
+            .iter()
+            .any(|it| it.span_after(self.at).is_some() && progress(it).is_some_and(|it| it.base > self.at.number));
+        let is_at_work = |it: &&Member| {
+            !has_expired || it.span_after(self.at).is_some() || deadlines.now < it.advanced_at + deadlines.patience
+        };
+        let mut awaited = members.iter().filter(is_heard).filter(is_awaited).filter(is_at_work);
+        let may_fill = awaited.any(|it| offer(it) == Some(self.at));
         // What has left one member's window has left an absent one's too.
         // Nor does it hold up the next run of a feed that has had no member at all for a window.
         let may_wait = through < Position::end_of(self.at.run) || self.at > deadlines.window_old;

@@ -34,8 +34,14 @@ impl Digests {
     /// Whether it is certain that this event has not been delivered.
     #[inline]
     pub fn lacks(&self, position: Position, digest: u64) -> bool {
+        self.slots[self.index_of(position)].0 < position || self.contradicts(position, digest)
+    }
+
+    /// Whether another event is known to have been delivered at this position.
+    #[inline]
+    pub fn contradicts(&self, position: Position, digest: u64) -> bool {
         let slot = self.slots[self.index_of(position)];
-        slot.0 < position || (slot.0 == position && slot.1 != digest)
+        slot.0 == position && slot.1 != digest
     }
 
     /// Consecutive numbers get neighbouring slots. Adding the higher bits spreads numbers that rise in large steps.

@@ -1,56 +1,90 @@
 //! What members have announced and when. This decides what is current and how long a gap has lasted.
+//!
+//! A member's lease lets it vouch between two calls to `alive`, on the assumption that its source has given nothing more.
+//! That assumption is dropped for a reader that lacks what another member may have had by then.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::{MemberId, Position};
 
-/// The length of each history: a window of 10 s for 20 members that beat 20 times a second. Going beyond it can only
-/// make a topic seem staler than it is.
-const MAX_HISTORY: usize = 4096;
-
 /// A heartbeat of a member that was level with its source.
 #[derive(Debug, Clone, Copy, Hash)]
-struct Voucher {
-    member: MemberId,
+pub(super) struct Voucher {
+    pub member: MemberId,
+    pub through: Position,
+    pub sent_at: Duration,
+    /// When the member's application last said that it was level.
+    pub level_at: Duration,
+    pub lease_until: Duration,
+}
+
+/// One or more rises of the highest announced position.
+#[derive(Debug, Clone, Copy, Hash)]
+struct High {
     through: Position,
-    sent_at: Duration,
-    lease_until: Duration,
+    /// When the first and the last of them were heard.
+    first_at: Duration,
+    last_at: Duration,
+    /// A member may have had this position, or a later one, since then. After a cut that is long before it was heard.
+    unseen_from: Duration,
 }
 
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Freshness {
     behind_after: Duration,
-    /// In the order of their sending.
+    max_history: usize,
+    /// In the order of their sending. Beyond `max_history` the oldest are dropped, which can only make a topic seem staler.
     vouchers: VecDeque<Voucher>,
-    /// Each time at which the highest announced position rose, and that position.
-    highs: VecDeque<(Duration, Position)>,
-    /// When it last rose. Rises that come close together share an entry, which has the time of the first.
-    rose_at: Duration,
+    /// Ascending in every field. Beyond `max_history` the older half is kept in less detail.
+    highs: VecDeque<High>,
 }
 
 impl Freshness {
-    pub fn new(behind_after: Duration) -> Self {
-        Self { behind_after, vouchers: VecDeque::new(), highs: VecDeque::new(), rose_at: Duration::ZERO }
+    pub fn new(behind_after: Duration, max_history: usize) -> Self {
+        Self { behind_after, max_history: max_history.max(8), vouchers: VecDeque::new(), highs: VecDeque::new() }
     }
 
-    /// The source has reached this position.
-    pub fn announce(&mut self, now: Duration, position: Position) {
-        let is_full = self.highs.len() == MAX_HISTORY;
-        match self.highs.back_mut() {
-            Some(last) if position <= last.1 => return,
-            Some(last) if is_full || now < last.0 + self.behind_after / 64 => last.1 = position,
-            _ => self.highs.push_back((now, position)),
+    /// The source has reached this position. The member that says so had not, as far as is known, at `unseen_from`.
+    pub fn announce(&mut self, now: Duration, through: Position, unseen_from: Duration) {
+        if self.highs.back().is_some_and(|last| through <= last.through) {
+            return;
         }
-        self.rose_at = self.rose_at.max(now);
+        for high in self.highs.iter_mut().rev().take_while(|it| it.unseen_from > unseen_from) {
+            high.unseen_from = unseen_from;
+        }
+        match self.highs.back_mut() {
+            Some(last) if now < last.first_at + self.behind_after / 64 => {
+                (last.through, last.last_at) = (through, last.last_at.max(now));
+            }
+            _ => self.highs.push_back(High { through, first_at: now, last_at: now, unseen_from }),
+        }
+        if self.highs.len() > self.max_history {
+            self.coarsen();
+        }
     }
 
-    pub fn vouch(&mut self, member: MemberId, through: Position, sent_at: Duration, lease_until: Duration) {
-        if self.vouchers.len() == MAX_HISTORY {
+    /// Joins neighbours among the older half, so that those are spread evenly over their time.
+    #[cold]
+    fn coarsen(&mut self) {
+        let mut older = Vec::from_iter(self.highs.drain(..self.max_history / 2));
+        let step = (older[older.len() - 1].first_at - older[0].first_at) / (self.max_history / 4) as u32;
+        older.dedup_by(|later, earlier| {
+            let is_near = later.first_at <= earlier.first_at + step;
+            if is_near {
+                (earlier.through, earlier.last_at) = (later.through, later.last_at);
+            }
+            is_near
+        });
+        older.into_iter().rev().for_each(|high| self.highs.push_front(high));
+    }
+
+    pub fn vouch(&mut self, voucher: Voucher) {
+        if self.vouchers.len() == self.max_history {
             self.vouchers.pop_front();
         }
-        let place = self.vouchers.partition_point(|voucher| voucher.sent_at <= sent_at);
-        self.vouchers.insert(place, Voucher { member, through, sent_at, lease_until });
+        let place = self.vouchers.partition_point(|it| it.sent_at <= voucher.sent_at);
+        self.vouchers.insert(place, voucher);
     }
 
     /// The member had lost its source by this time.
@@ -66,22 +100,20 @@ impl Freshness {
 
     /// Forgets what no question about the last `window` needs.
     pub fn trim(&mut self, now: Duration, window: Duration) {
-        while self.highs.get(1).is_some_and(|next| next.0 + window <= now) {
+        while self.highs.get(1).is_some_and(|next| next.last_at + window <= now) {
             self.highs.pop_front();
         }
         while self.vouchers.pop_front_if(|voucher| voucher.sent_at + window <= now).is_some() {}
     }
 
-    /// The highest position that had been announced `age` before `now`.
+    /// The highest position that had been announced `age` before `now`. It can err high.
     pub fn announced(&self, now: Duration, age: Duration) -> Position {
-        let later = self.highs.partition_point(|high| high.0.saturating_add(age) <= now);
-        later.checked_sub(1).map_or(Position::ORIGIN, |index| self.highs[index].1)
+        self.highest(|high| high.first_at.saturating_add(age) <= now).unwrap_or(Position::ORIGIN)
     }
 
-    /// A position that had certainly been announced before this time. [`Self::announced`] can err high.
+    /// A position that had certainly been announced before this time.
     pub fn surely_announced_before(&self, time: Duration) -> Option<Position> {
-        let begun = self.highs.partition_point(|high| high.0 < time);
-        Some(self.highs[begun.checked_sub(if self.rose_at < time { 1 } else { 2 })?].1)
+        self.highest(|high| high.last_at < time)
     }
 
     /// The position in the member's first voucher from this time on.
@@ -92,23 +124,33 @@ impl Freshness {
 
     /// The lowest position whose [lag](Self::lag) is under `limit`.
     pub fn due(&self, now: Duration, limit: Duration) -> Option<Position> {
-        let valid = self.vouchers.iter().filter(|voucher| self.age_of(voucher, now) < limit);
-        Some(valid.map(|voucher| voucher.through).min()?.max(self.announced(now, limit)))
+        let may_be_old = self.highest(|high| high.unseen_from.saturating_add(limit) <= now).unwrap_or_default();
+        let recent = self.vouchers.iter().rev().take_while(|it| now.saturating_sub(it.sent_at) < limit);
+        let needed = recent.filter(|it| self.age_of(it, now) < limit).map(|voucher| {
+            if now.saturating_sub(voucher.level_at) < limit { voucher.through } else { voucher.through.max(may_be_old) }
+        });
+        Some(needed.min()?.max(self.announced(now, limit)))
     }
 
     /// How far behind a reader at this position is. A member that trails cannot hide what another has announced.
     pub fn lag(&self, now: Duration, position: Position) -> Option<Duration> {
+        let lacked = self.highs.get(self.highs.partition_point(|high| high.through <= position));
         let mut vouched = None;
         for voucher in self.vouchers.iter().rev() {
             if vouched.is_some_and(|best| now.saturating_sub(voucher.sent_at) >= best) {
                 break;
             } else if voucher.through <= position {
-                vouched = Some(self.age_of(voucher, now).min(vouched.unwrap_or(Duration::MAX)));
+                let in_doubt_for = lacked.map(|high| now.saturating_sub(high.unseen_from.max(voucher.level_at)));
+                let age = self.age_of(voucher, now).max(in_doubt_for.unwrap_or_default());
+                vouched = Some(age.min(vouched.unwrap_or(Duration::MAX)));
             }
         }
-        let vouched = vouched?;
-        let overtaken = self.highs.get(self.highs.partition_point(|high| high.1 <= position));
-        Some(vouched.max(overtaken.map_or(Duration::ZERO, |high| now.saturating_sub(high.0))))
+        Some(vouched?.max(lacked.map_or(Duration::ZERO, |high| now.saturating_sub(high.first_at))))
+    }
+
+    /// The position of the last entry that passes a test, which all before it pass too.
+    fn highest(&self, test: impl FnMut(&High) -> bool) -> Option<Position> {
+        Some(self.highs[self.highs.partition_point(test).checked_sub(1)?].through)
     }
 
     /// A voucher is `behind_after` old at the latest when its lease ends, so a hung member vouches for no longer.

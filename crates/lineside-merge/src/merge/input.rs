@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::cursor::Gap;
+use super::freshness::Voucher;
 use super::member::{Catalog, Member, Progress};
 use super::state::{Alignment, align, empty_from};
 use super::subscription::Subscription;
@@ -71,22 +72,33 @@ impl Merge {
         if pledge.lease.is_none() && member.pledge.lease.is_some() {
             self.freshness.end_leases(id, sent_at);
         }
-        member.pledge.clone_from(pledge);
-        (member.sent_at, member.forgotten) = (Some(sent_at), member.forgotten.max(pledge.forgotten));
+        let last_sent_at = member.hear(now, sent_at, pledge, &self.config);
         let Some(through) = pledge.through().filter(|_| member.speaks_for_feed()) else { return };
-        let position = member.position(through);
-        if let Some(lease) = pledge.lease.filter(|lease| pledge.uptime < lease.until) {
-            let age = pledge.uptime.saturating_sub(lease.level_at).saturating_add(self.config.max_skew);
-            let is_disputed = position < self.freshness.announced(sent_at, age);
-            if !is_disputed {
-                self.freshness.vouch(id, position, sent_at, sent_at.saturating_add(lease.until - pledge.uptime));
-            } else if !member.is_disputed && through < Position::END {
+        let (position, returned_at) = (member.position(through), member.returned_at);
+        if let Some(lease) = pledge.lease.filter(|lease| pledge.uptime < lease.until && !pledge.is_closed) {
+            let level_at = sent_at.saturating_sub(pledge.uptime.saturating_sub(lease.level_at));
+            let trailed_at = |time: Duration| {
+                self.freshness.surely_announced_before(time.saturating_sub(self.config.max_skew)) > Some(position)
+            };
+            // One that has finished its run claims nothing about the next.
+            let was_disputed =
+                std::mem::replace(&mut member.is_disputed, trailed_at(level_at) && through < Position::END);
+            if member.is_disputed && !was_disputed {
                 sink.push(Event::Disagreement { member: id, topic: None, position });
             }
-            // One that has finished its run claims nothing about the next.
-            member.is_disputed = is_disputed && through < Position::END;
+            if !trailed_at(sent_at) {
+                // After a cut, members are heard again one by one. The first may have hung while another went on.
+                let is_unheard = |it: &Member| {
+                    it.speaks_for_feed() && !it.pledge.is_closed && !it.is_heard(returned_at, self.config.patience)
+                };
+                let is_early = now < returned_at + self.config.patience
+                    && (!self.absent_runs.is_empty() || self.members.iter().any(|it| it.id != id && is_unheard(it)));
+                let lease_until = sent_at.saturating_add(lease.until - pledge.uptime);
+                let sent_at = if is_early { level_at } else { sent_at };
+                self.freshness.vouch(Voucher { member: id, through: position, sent_at, level_at, lease_until });
+            }
         }
-        self.freshness.announce(now, position);
+        self.freshness.announce(now, position, last_sent_at);
     }
 
     /// Whether the caller must [begin again](Self::restart_catalog) to declare this member's names. That is so after a
@@ -266,7 +278,7 @@ impl Merge {
         }
         if topic.would_hold(position, record.after, &self.delivery) {
             if member.speaks_for_feed() {
-                self.freshness.announce(now, position);
+                self.freshness.announce(now, position, record.published_at);
             }
             topic.advance(&self.members, &mut self.delivery, sink);
             let has_room = self.delivery.held_bytes + held_cost(record.payload) <= self.config.max_held_bytes;

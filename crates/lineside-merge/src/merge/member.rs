@@ -1,9 +1,10 @@
 //! What a subscriber knows of one member, and the ranges of positions that follow from it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Rights;
-use crate::{MemberId, Pledge, Position, Span};
+use super::{Config, Rights};
+use crate::{MAX_SPANS, MemberId, Pledge, Position, Span};
 
 /// What a member can account for on one topic, or on the names that it does not list.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -27,6 +28,11 @@ pub(super) struct Member {
     /// The latest, and when it was sent.
     pub pledge: Pledge,
     pub sent_at: Option<Duration>,
+    /// When it was first heard, or heard again after a silence, and when it was last heard to have read more.
+    pub returned_at: Duration,
+    pub advanced_at: Duration,
+    /// The spans of all the pledges that have been heard, ascending. Others may have passed between two pledges.
+    spans: VecDeque<Span>,
     /// The highest `forgotten` in any pledge or page of the catalog.
     pub forgotten: u64,
     pub catalog: Catalog,
@@ -47,8 +53,38 @@ pub(super) enum Catalog {
 
 impl Member {
     pub fn new(id: MemberId, run: u64, rights: Rights) -> Self {
-        let (pledge, catalog) = (Pledge::default(), Catalog::Reading);
-        Self { id, run, rights, pledge, sent_at: None, forgotten: 0, catalog, is_disputed: false }
+        Self {
+            id,
+            run,
+            rights,
+            pledge: Pledge::default(),
+            sent_at: None,
+            returned_at: Duration::ZERO,
+            advanced_at: Duration::ZERO,
+            spans: VecDeque::new(),
+            forgotten: 0,
+            catalog: Catalog::Reading,
+            is_disputed: false,
+        }
+    }
+
+    /// Takes its latest pledge. Returns the time of the one before, or else of its birth.
+    pub fn hear(&mut self, now: Duration, sent_at: Duration, pledge: &Pledge, config: &Config) -> Duration {
+        let last_sent_at = self.sent_at.replace(sent_at).unwrap_or(sent_at.saturating_sub(pledge.uptime));
+        if sent_at > last_sent_at + config.patience {
+            self.returned_at = now;
+        }
+        if pledge.through() > self.pledge.through() {
+            self.advanced_at = now;
+        }
+        if let Some(first) = pledge.spans.first() {
+            while self.spans.pop_back_if(|it| it.through >= first.after).is_some() {}
+        }
+        self.spans.extend(&pledge.spans);
+        self.spans.drain(..self.spans.len().saturating_sub(config.max_spans.max(MAX_SPANS)));
+        self.pledge.clone_from(pledge);
+        self.forgotten = self.forgotten.max(pledge.forgotten);
+        last_sent_at
     }
 
     pub fn position(&self, number: u64) -> Position {
@@ -88,7 +124,7 @@ impl Member {
     /// The span that has the position after this one.
     #[inline]
     pub fn span_after(&self, cursor: Position) -> Option<&Span> {
-        let span = self.pledge.spans.iter().rfind(|span| span.after <= cursor.number)?;
+        let span = &self.spans[self.spans.partition_point(|span| span.after <= cursor.number).checked_sub(1)?];
         (cursor.run == self.run && cursor.number < span.through).then_some(span)
     }
 
@@ -96,6 +132,11 @@ impl Member {
     pub fn offer(&self, progress: Progress, cursor: Position) -> Option<Position> {
         let from = cursor.max(self.position(progress.base));
         let (last, earlier) = self.pledge.spans.split_last()?;
+        // A member that has jumped may have spans before its pledge's first. Its stream brings whatever it has of those.
+        if let Some(first) = earlier.first().filter(|it| from.run == self.run && from.number < it.after) {
+            let next_known = &self.spans[self.spans.partition_point(|span| span.through <= from.number)];
+            return Some(from.max(self.position(progress.through.min(first.after).min(next_known.after))));
+        }
         // The last span grows for as long as the member is open.
         let last = Span { through: if self.pledge.is_closed { last.through } else { Position::END }, ..*last };
         let span = earlier.iter().chain([&last]).find(|span| from < self.position(span.through))?;

@@ -51,6 +51,10 @@ pub struct Config {
     pub max_members: usize,
     /// About how many of the latest events are remembered, at 24 bytes each, to compare later copies with.
     pub compared_events: usize,
+    /// The most heartbeats and announced positions that are remembered in full. Beyond it, old ones are dated less exactly.
+    pub max_history: usize,
+    /// The most spans that are remembered for each member. Beyond it, a topic that lags can get a notice though it lacks nothing.
+    pub max_spans: usize,
 }
 
 /// What a member may publish.
@@ -107,6 +111,8 @@ pub struct Merge {
     freshness: Freshness,
     /// The runs of the members that have left, and may have published what no other has.
     absent_runs: SmallVec<[u64; 2]>,
+    /// The subscriber has not listened for long enough to have heard every member.
+    is_discovering: bool,
 }
 
 impl Merge {
@@ -122,14 +128,20 @@ impl Merge {
             dropped_through: Position::ORIGIN,
             unowed: Vec::new(),
             first_birth: None,
-            freshness: Freshness::new(config.behind_after),
+            freshness: Freshness::new(config.behind_after, config.max_history),
             absent_runs: SmallVec::new(),
+            is_discovering: false,
         }
     }
 
     /// Changes [`Config::window`] and [`Config::max_held_bytes`].
     pub fn set_limits(&mut self, window: Duration, max_held_bytes: usize) {
         (self.config.window, self.config.max_held_bytes) = (window, max_held_bytes);
+    }
+
+    /// While members may simply not have been heard yet, subscriptions wait for them, for up to [`Config::patience`].
+    pub fn set_discovering(&mut self, is_discovering: bool) {
+        self.is_discovering = is_discovering;
     }
 
     /// A member was born at this time. However old a subscription is, it gets no open notice within a window of the first birth.
@@ -158,7 +170,6 @@ impl Merge {
             answered_by: SmallVec::new(),
             partial_answers: Vec::new(),
             is_settled: false,
-            awaits_silent_member: false,
         });
     }
 
@@ -170,7 +181,7 @@ impl Merge {
     }
 
     /// Takes a member's answer, from [`Ledger::locate`](crate::Ledger::locate). The next review starts the subscription.
-    /// If it has had to start without a level member's answer, this one may move its start forward at once.
+    /// If it has started already, a higher answer moves its start forward at once.
     pub fn answer(
         &mut self,
         now: Duration,
@@ -190,11 +201,7 @@ impl Merge {
             subscription.partial_answers.extend(reached.map(|reached| (member.id, reached)));
             return self.begin_topics_later(index, sink);
         }
-        if answer.is_some_and(|it| it.was_level) {
-            let is_silent = |it: &Member| !it.pledge.is_closed && !it.is_heard(now, self.config.patience);
-            subscription.awaits_silent_member = !self.absent_runs.is_empty() || self.members.iter().any(is_silent);
-            subscription.is_settled = true;
-        }
+        subscription.is_settled |= answer.is_some_and(|it| it.was_level) && !member.pledge.is_closed;
         match &mut subscription.phase {
             Phase::Locating(locating) => locating.hear(now, reached),
             Phase::Started(_) => reached.into_iter().for_each(|reached| self.start_later(index, reached, sink)),

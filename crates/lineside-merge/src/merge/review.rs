@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::cursor::{Cursor, Deadlines};
 use super::state::{has_ended, try_align};
+use super::subscription::Inquiry;
 use super::topic::Topic;
 use super::{Merge, matching};
 use crate::{Cause, Event, Position, Sink, Subject};
@@ -23,13 +24,12 @@ impl Merge {
     fn review_since(&mut self, now: Duration, impatient_since: Option<Duration>, sink: &mut impl Sink) {
         std::mem::take(&mut self.unowed).into_iter().for_each(|key| self.begin_later(key, sink));
         // One that started first could deliver what follows the start of an earlier one, which would then need a notice.
-        let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(now, self.config.patience));
+        let awaited = self.subscriptions.iter().filter(|it| it.is_about_to_start(self.inquiry(now)));
         let waits_from = awaited.map(|it| it.since).min().unwrap_or(Duration::MAX);
         for index in 0..self.subscriptions.len() {
             let subscription = &self.subscriptions[index];
             if subscription.since <= waits_from
-                && let Some(asked) =
-                    subscription.decide(now, self.config.patience, || self.reached_by(subscription.since))
+                && let Some(asked) = subscription.decide(self.inquiry(now), || self.reached_by(subscription.since))
             {
                 self.start(index, asked, sink);
             }
@@ -39,6 +39,7 @@ impl Merge {
         let deadlines = Deadlines {
             now,
             window,
+            patience: self.config.patience,
             began_at: self.first_birth.unwrap_or_default(),
             window_old: self.freshness.announced(now, window),
             patience_old: self.freshness.announced(now, self.config.patience),
@@ -51,6 +52,10 @@ impl Merge {
             self.advance(&deadlines, sink);
         }
         self.check_stalls_and_drop(&deadlines, sink);
+    }
+
+    fn inquiry(&self, now: Duration) -> Inquiry<'_> {
+        Inquiry { now, patience: self.config.patience, members: &self.members, is_discovering: self.is_discovering }
     }
 
     /// The highest position that the starts of subscriptions show the source to have reached by this time.

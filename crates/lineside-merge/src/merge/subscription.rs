@@ -23,10 +23,8 @@ pub(super) struct Subscription {
     pub answered_by: SmallVec<[MemberId; 2]>,
     /// The answers of members with fewer rights. Each counts only for the topics that its member has declared.
     pub partial_answers: Vec<(MemberId, Position)>,
-    /// A member that was level has answered. Until then its start may be too early.
+    /// A member that was level has answered. The others are still asked, since that one may have hung.
     pub is_settled: bool,
-    /// Another was silent then. It is still asked, since the one that answered may just have hung.
-    pub awaits_silent_member: bool,
 }
 
 #[derive(Debug, Clone, Hash)]
@@ -43,6 +41,15 @@ pub(super) struct Locating {
     first_answer_at: Option<Duration>,
     /// Every answer is a position that the source had reached by `since`, so the highest is the closest.
     highest: Option<Position>,
+}
+
+/// Who may yet give a subscription a better answer, and how long it waits for one.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Inquiry<'a> {
+    pub now: Duration,
+    pub patience: Duration,
+    pub members: &'a [Member],
+    pub is_discovering: bool,
 }
 
 /// The matching names that have no cursor of their own.
@@ -76,20 +83,18 @@ impl Locating {
 
 impl Subscription {
     /// Where the subscription begins, once that can be decided. It is the origin if no member is old enough to say.
-    pub fn decide(
-        &self,
-        now: Duration,
-        patience: Duration,
-        known: impl FnOnce() -> Option<Position>,
-    ) -> Option<Position> {
-        let Phase::Locating(locating) = &self.phase else { return None };
-        let is_decided = self.is_settled || now >= locating.first_answer_at? + patience;
-        is_decided.then(|| locating.start(known()))
+    pub fn decide(&self, inquiry: Inquiry<'_>, known: impl FnOnce() -> Option<Position>) -> Option<Position> {
+        let (Phase::Locating(locating), Inquiry { now, patience, .. }) = (&self.phase, inquiry) else { return None };
+        let may_say_more = |it: &Member| {
+            let is_ahead = it.pledge.through().map(|through| it.position(through)) > locating.highest;
+            is_ahead && it.speaks_for_feed() && it.is_heard(now, patience) && self.has_question_for(it.id)
+        };
+        let is_best = self.is_settled && !inquiry.is_discovering && !inquiry.members.iter().any(may_say_more);
+        (is_best || now >= locating.first_answer_at? + patience).then(|| locating.start(known()))
     }
 
     pub fn has_question_for(&self, member: MemberId) -> bool {
-        (self.unnamed().is_none() || !self.is_settled || self.awaits_silent_member)
-            && !self.answered_by.contains(&member)
+        !self.answered_by.contains(&member)
     }
 
     pub fn unnamed(&self) -> Option<&Unnamed> {
@@ -114,8 +119,8 @@ impl Subscription {
     }
 
     /// Whether it has had an answer, and waits only for a better one.
-    pub fn is_about_to_start(&self, now: Duration, patience: Duration) -> bool {
-        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && self.decide(now, patience, || None).is_none())
+    pub fn is_about_to_start(&self, inquiry: Inquiry<'_>) -> bool {
+        matches!(&self.phase, Phase::Locating(it) if it.first_answer_at.is_some() && self.decide(inquiry, || None).is_none())
     }
 
     /// The member has left, or its rights have changed. What it has said for the whole feed still counts.

@@ -146,9 +146,13 @@ impl Topic {
     ) {
         let position = Position::new(run, record.number);
         let differs = if position <= self.cursor.at {
-            position > self.cursor.unbroken_from
-                && (position > self.last_told
-                    || delivery.digests.lacks(position, digest(self.name_hash, record.payload)))
+            let digest = digest(self.name_hash, record.payload);
+            if position > self.cursor.unbroken_from {
+                position > self.last_told || delivery.digests.lacks(position, digest)
+            } else {
+                // This topic was not owed the position, but another may have had it.
+                delivery.digests.contradicts(position, digest)
+            }
         } else if self.held.is_empty() && self.is_next(position, record.after, delivery) {
             self.deliver(member, position, (record.payload, record.published_at), delivery, sink);
             false

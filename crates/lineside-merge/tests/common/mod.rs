@@ -29,6 +29,8 @@ pub fn config() -> Config {
         max_topics: 100_000,
         max_members: 2,
         compared_events: 1 << 14,
+        max_history: 4096,
+        max_spans: 4096,
     }
 }
 

@@ -54,5 +54,7 @@ pub fn config() -> Config {
         max_topics: NAMES.len(),
         max_members: 256,
         compared_events: 64,
+        max_history: 4096,
+        max_spans: 4096,
     }
 }

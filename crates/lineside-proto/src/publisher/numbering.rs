@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_merge::{Ledger, LedgerError, Position};
+use lineside_merge::{Ledger, LedgerError, MAX_SPANS, Position};
 
 use super::member::Member;
 use super::parts::{Life, Publisher};
@@ -13,6 +13,9 @@ use crate::{Accepted, Error, Instant, Seq, TopicId, TopicKind, TopicMap};
 
 /// What a [`Located`] takes besides the items of its two sections.
 const LOCATED_BYTES: usize = 40;
+
+/// Half of what a heartbeat can state, so that a desk may lose one.
+const SPANS_PER_BEAT: u64 = MAX_SPANS as u64 / 2;
 
 impl Publisher {
     /// Makes it one of several that publish the same source, in this run of that source. It has a [name](crate::member::name)
@@ -182,7 +185,12 @@ impl Publisher {
         let member = self.member.as_mut().expect("it was checked");
         member.record = record;
         if outcome.is_ok() {
+            let spans_begun = member.ledger.spans_begun();
             member.ledger.publish(key, number).expect("it was checked");
+            // A heartbeat states only the latest spans, so a member that keeps missing events must beat more often.
+            if member.ledger.spans_begun() / SPANS_PER_BEAT > spans_begun / SPANS_PER_BEAT {
+                self.heartbeat_timer.hurry();
+            }
             let stored_at = self.window.published_at(stream, self.window.newest(stream)).expect("it was just stored");
             member.ledger.note_time(stored_at - self.born_at);
         }

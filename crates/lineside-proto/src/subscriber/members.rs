@@ -146,8 +146,11 @@ impl Subscriber {
         };
         let absent = members.iter().filter(|&&it| is_whole(it) && self.epoch(it).is_absent());
         let absent_runs = Vec::from_iter(absent.filter_map(|&it| Some(self.desk.merger.member(it)?.run)));
+        // No watch is complete until then, so the wait costs it little.
+        let is_discovering = self.desk.has_watcher && self.is_discovering();
         if let Some((feed, _)) = self.desk.merger.feed_mut(slot) {
             feed.merge.set_absent(absent_runs);
+            feed.merge.set_discovering(is_discovering);
             feed.set_limits(window.unwrap_or(feed.voice.names.window), self.desk.hold.limit_bytes() / 4);
             (feed.voice.stall_cause, feed.has_passed_refused) =
                 (stall_cause, feed.has_passed_refused || passes_refused);

@@ -219,9 +219,7 @@ fn numbers_may_begin_again_once_the_run_is_finished() {
     (0..2).for_each(|index| world.start(index, 0));
     world.run(200);
     assert_ends_current(&mut world);
-    // The members publish before they first say that they are level, as they would a backlog. So the topic is behind
-    // until those messages have been read.
-    assert_eq!(world.take_notices(), ["behind alarm.north", "new epoch"]);
+    assert_eq!(world.take_notices(), ["new epoch"]);
 }
 
 #[test]

@@ -25,6 +25,12 @@ const MAX_MEMBERS: usize = 64;
 /// At 100,000 messages a second, copies are compared if they come within 160 ms of each other.
 const COMPARED_EVENTS: usize = 1 << 14;
 
+/// A window of 10 s for 20 members that beat 20 times a second.
+const MAX_HISTORY: usize = 4096;
+
+/// A window of 10 s for a member that misses 400 events a second.
+const MAX_SPANS_KEPT: usize = 4096;
+
 #[derive(Debug)]
 pub struct Feed {
     pub merge: Merge,
@@ -75,6 +81,8 @@ impl Feed {
             max_topics: 2 * MAX_TOPICS,
             max_members: MAX_MEMBERS,
             compared_events: COMPARED_EVENTS,
+            max_history: MAX_HISTORY,
+            max_spans: MAX_SPANS_KEPT,
         };
         Self {
             merge: Merge::new(config),
