@@ -114,7 +114,7 @@ pub enum Event<'a> {
         payload: Option<&'a [u8]>,
         /// The member whose copy came first.
         member: MemberId,
-        /// As in that member's record.
+        /// As in that member's record. Under a `max_age` it can be earlier, if the member was not level.
         published_at: Duration,
     },
     /// Any events of the subject in this range will not be delivered. There may have been none.

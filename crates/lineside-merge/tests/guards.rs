@@ -113,3 +113,14 @@ fn a_member_beyond_the_limit_is_refused_until_another_leaves() {
     merge.leave(A, &mut seen);
     assert_eq!(merge.join(MemberId(3), 1, Rights::WholeFeed), Ok(()));
 }
+
+#[test]
+fn a_full_history_disputes_no_member_that_is_within_the_skew() {
+    let (mut merge, _, mut seen) = scene(Config { max_history: 64, window: ms(600_000), ..config() });
+    for at in (1000..60_000).step_by(50) {
+        merge.hear(ms(at), A, ms(at), &pledge(ms(at), at), &mut seen);
+        merge.hear(ms(at), B, ms(at), &pledge(ms(at), at - 100), &mut seen);
+        assert!(merge.lag(ms(at), Position::new(1, at - 100)) < Some(ms(250)));
+    }
+    assert_eq!(seen.disputed, []);
+}

@@ -145,3 +145,17 @@ fn the_history_reaches_back_one_window() {
     }
     assert_eq!([19_999, 20_000].map(|at| ledger.locate(ms(at)).map(|it| it.through)), [None, Some(2000)]);
 }
+
+#[test]
+fn a_pledge_for_before_a_second_jump_claims_nothing_of_the_first() {
+    let mut ledger = Ledger::new(1, ms(10_000)).unwrap();
+    let topic = ledger.declare("a", Kind::Messages);
+    ledger.publish(topic, 1).unwrap();
+    ledger.note_time(ms(10));
+    ledger.resume_after(11).unwrap();
+    ledger.note_time(ms(20));
+    ledger.publish(topic, 22).unwrap();
+    ledger.note_time(ms(30));
+    let spans = ledger.pledge_before(ms(40), ms(25)).spans;
+    assert_eq!(Vec::from_iter(spans.iter().map(|it| (it.after, it.through))), [(0, 1), (11, 11)]);
+}

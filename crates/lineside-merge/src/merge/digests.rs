@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Position;
+use crate::{Position, Record};
 
 /// A table of fixed size, in which an event displaces only an earlier one.
 #[derive(Debug, Clone, Hash)]
@@ -37,6 +37,12 @@ impl Digests {
         self.slots[self.index_of(position)].0 < position || self.contradicts(position, digest)
     }
 
+    /// Whether a later event has displaced whatever was delivered at this position.
+    #[inline]
+    pub fn has_forgotten(&self, position: Position) -> bool {
+        self.slots[self.index_of(position)].0 > position
+    }
+
     /// Whether another event is known to have been delivered at this position.
     #[inline]
     pub fn contradicts(&self, position: Position, digest: u64) -> bool {
@@ -48,5 +54,35 @@ impl Digests {
     #[inline]
     fn index_of(&self, Position { number, .. }: Position) -> usize {
         number.wrapping_add(number >> 10).wrapping_add(number >> 20) as usize & (self.slots.len() - 1)
+    }
+}
+
+/// How much of one member's stream of a topic has been compared.
+#[derive(Debug, Clone, Default, Hash)]
+pub(super) struct Copies {
+    /// The number of its last record.
+    last_record: u64,
+    /// Its copies of the events up to this number may not all have been compared. Later ones have been.
+    pub uncompared_through: u64,
+}
+
+impl Copies {
+    /// The stream has brought this record, perhaps after passing over others.
+    #[inline]
+    pub fn note_record(&mut self, record: &Record<'_>, is_too_late_to_compare: bool) {
+        if is_too_late_to_compare {
+            self.uncompared_through = self.uncompared_through.max(record.number);
+        } else if record.after > self.last_record {
+            self.uncompared_through = self.uncompared_through.max(record.after);
+        }
+        self.last_record = record.number;
+    }
+
+    /// The stream has nothing more up to `through`, and the topic's last event has the number `told`.
+    #[inline]
+    pub fn note_read(&mut self, through: u64, told: u64) {
+        if self.last_record < told && told <= through {
+            self.uncompared_through = self.uncompared_through.max(told);
+        }
     }
 }

@@ -34,7 +34,7 @@ struct High {
 pub(super) struct Freshness {
     behind_after: Duration,
     max_history: usize,
-    /// In the order of their sending. Beyond `max_history` the oldest are dropped, which can only make a topic seem staler.
+    /// In the order of their sending. Beyond `max_history` some older ones are dropped, which can only make a topic seem staler.
     vouchers: VecDeque<Voucher>,
     /// Ascending in every field. Beyond `max_history` the older half is kept in less detail.
     highs: VecDeque<High>,
@@ -60,28 +60,15 @@ impl Freshness {
             _ => self.highs.push_back(High { through, first_at: now, last_at: now, unseen_from }),
         }
         if self.highs.len() > self.max_history {
-            self.coarsen();
+            let join =
+                |earlier: &mut High, later: &High| (earlier.through, earlier.last_at) = (later.through, later.last_at);
+            thin(&mut self.highs, |it| it.first_at, join);
         }
     }
 
-    /// Joins neighbours among the older half, so that those are spread evenly over their time.
-    #[cold]
-    fn coarsen(&mut self) {
-        let mut older = Vec::from_iter(self.highs.drain(..self.max_history / 2));
-        let step = (older[older.len() - 1].first_at - older[0].first_at) / (self.max_history / 4) as u32;
-        older.dedup_by(|later, earlier| {
-            let is_near = later.first_at <= earlier.first_at + step;
-            if is_near {
-                (earlier.through, earlier.last_at) = (later.through, later.last_at);
-            }
-            is_near
-        });
-        older.into_iter().rev().for_each(|high| self.highs.push_front(high));
-    }
-
     pub fn vouch(&mut self, voucher: Voucher) {
-        if self.vouchers.len() == self.max_history {
-            self.vouchers.pop_front();
+        if self.vouchers.len() >= self.max_history {
+            thin(&mut self.vouchers, |it| it.sent_at, |_, _| {});
         }
         let place = self.vouchers.partition_point(|it| it.sent_at <= voucher.sent_at);
         self.vouchers.insert(place, voucher);
@@ -158,4 +145,19 @@ impl Freshness {
         let since_lapse = now.checked_sub(voucher.lease_until).map(|it| it + self.behind_after);
         now.saturating_sub(voucher.sent_at).max(since_lapse.unwrap_or_default())
     }
+}
+
+/// Joins neighbours in the older half of a full history, so that about half as many are spread evenly over its time.
+#[cold]
+fn thin<T>(history: &mut VecDeque<T>, time: impl Fn(&T) -> Duration, join: impl Fn(&mut T, &T)) {
+    let mut older = Vec::from_iter(history.drain(..history.len() / 2));
+    let step = time(&older[older.len() - 1]).saturating_sub(time(&older[0])) / (older.len() / 2) as u32;
+    older.dedup_by(|later, earlier| {
+        let is_near = time(later) <= time(earlier) + step;
+        if is_near {
+            join(earlier, later);
+        }
+        is_near
+    });
+    older.into_iter().rev().for_each(|entry| history.push_front(entry));
 }

@@ -3,6 +3,7 @@
 //! The transport reads each member's stream of a topic in order. It reports only what it has read itself, and the merge
 //! works out which ranges of positions follow from that.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use super::cursor::Gap;
@@ -75,7 +76,7 @@ impl Merge {
         let last_sent_at = member.hear(now, sent_at, pledge, &self.config);
         let Some(through) = pledge.through().filter(|_| member.speaks_for_feed()) else { return };
         let (position, returned_at) = (member.position(through), member.returned_at);
-        if let Some(lease) = pledge.lease.filter(|lease| pledge.uptime < lease.until && !pledge.is_closed) {
+        if let Some(lease) = pledge.lease.filter(|_| member.is_level) {
             let level_at = sent_at.saturating_sub(pledge.uptime.saturating_sub(lease.level_at));
             let trailed_at = |time: Duration| {
                 self.freshness.surely_announced_before(time.saturating_sub(self.config.max_skew)) > Some(position)
@@ -86,7 +87,8 @@ impl Merge {
             if member.is_disputed && !was_disputed {
                 sink.push(Event::Disagreement { member: id, topic: None, position });
             }
-            if !trailed_at(sent_at) {
+            member.is_level = !trailed_at(sent_at);
+            if member.is_level {
                 // After a cut, members are heard again one by one. The first may have hung while another went on.
                 let is_unheard = |it: &Member| {
                     it.speaks_for_feed() && !it.pledge.is_closed && !it.is_heard(returned_at, self.config.patience)
@@ -130,7 +132,10 @@ impl Merge {
         if let Some(topic) = key.map(|key| &mut self.topics[key]) {
             match topic.track_mut(id) {
                 Some(track) => track.retired_by = None,
-                None => topic.tracks.push(Track { member: id, progress: None, retired_by: None }),
+                None => {
+                    let copies = (kind == Kind::State).then(Box::default);
+                    topic.tracks.push(Track { member: id, progress: None, retired_by: None, copies });
+                }
             }
         }
         key.filter(|_| self.has_partial_answers()).into_iter().for_each(|key| self.begin_later(key, sink));
@@ -141,7 +146,7 @@ impl Merge {
     /// from there on, which spares a state topic the snapshot that a retired one cannot give.
     pub fn note_retired(&mut self, id: MemberId, key: TopicKey, by: u64) {
         if let Some(track) = self.topics.get_mut(key).and_then(|topic| topic.track_mut(id)) {
-            track.retired_by.get_or_insert(by);
+            track.retired_by.get_or_insert(NonZeroU64::new(by).unwrap_or(NonZeroU64::MIN));
         }
     }
 
@@ -243,9 +248,12 @@ impl Merge {
     /// The member's stream has been read as far as a heartbeat listed it. `through` is from that heartbeat's pledge.
     #[inline]
     pub fn note_read(&mut self, id: MemberId, key: TopicKey, through: u64) {
-        let track = self.topics.get_mut(key).and_then(|topic| topic.track_mut(id));
-        if let Some(progress) = track.and_then(|track| track.progress.as_mut()) {
-            progress.through = progress.through.max(through);
+        if let Some(topic) = self.topics.get_mut(key) {
+            let told = if topic.last_told.run == self.delivery.run { topic.last_told.number } else { 0 };
+            if let Some(Track { progress: Some(progress), copies, .. }) = topic.track_mut(id) {
+                progress.through = progress.through.max(through);
+                copies.iter_mut().for_each(|it| it.note_read(through, told));
+            }
         }
     }
 
@@ -286,7 +294,16 @@ impl Merge {
                 return Err(NotTaken::Full);
             }
         }
-        topic.take((id, member.run), record, &mut self.delivery, sink);
+        let mut record = *record;
+        if !member.is_level
+            && let Some(max_age) = topic.max_age_at_cursor()
+        {
+            // It may be of a backlog, so it is only as young as a heartbeat from before it shows.
+            let too_old = max_age.saturating_mul(2);
+            let age = self.freshness.lag(now, member.position(record.number - 1)).map_or(too_old, |it| it.min(too_old));
+            record.published_at = record.published_at.min(now.saturating_sub(age));
+        }
+        topic.take((id, member.run), &record, &mut self.delivery, sink);
         Ok(())
     }
 

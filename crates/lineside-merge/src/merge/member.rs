@@ -38,6 +38,8 @@ pub(super) struct Member {
     pub catalog: Catalog,
     /// It claims to be level while it is far behind another, and that has been reported.
     pub is_disputed: bool,
+    /// By its latest pledge its lease holds, and it is not known to trail another.
+    pub is_level: bool,
 }
 
 /// How far a member's silence about a name can be believed.
@@ -65,6 +67,7 @@ impl Member {
             forgotten: 0,
             catalog: Catalog::Reading,
             is_disputed: false,
+            is_level: false,
         }
     }
 
@@ -83,6 +86,7 @@ impl Member {
         self.spans.extend(&pledge.spans);
         self.spans.drain(..self.spans.len().saturating_sub(config.max_spans.max(MAX_SPANS)));
         self.pledge.clone_from(pledge);
+        self.is_level = !pledge.is_closed && pledge.lease.is_some_and(|lease| pledge.uptime < lease.until);
         self.forgotten = self.forgotten.max(pledge.forgotten);
         last_sent_at
     }

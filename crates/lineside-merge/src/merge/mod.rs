@@ -47,6 +47,9 @@ pub struct Config {
     pub max_held_bytes: usize,
     /// The most topics that may have cursors. Beyond it, the subscriptions' unnamed topics fall behind.
     pub max_topics: usize,
+    /// The most topics that are kept though no member lists them, since a gap or a new run may have hidden their retirement.
+    /// Beyond it, those that have been quiet for longest count among the unnamed.
+    pub max_unlisted: usize,
     /// The most members' epochs that may be known at once.
     pub max_members: usize,
     /// About how many of the latest events are remembered, at 24 bytes each, to compare later copies with.
@@ -223,6 +226,19 @@ impl Merge {
         }
     }
 
+    /// A member's silence has counted for names that it may not publish. So each subscription begins again where it
+    /// began before, and goes back for those names as a rewind would.
+    pub fn start_again(&mut self, now: Duration) {
+        for subscription in &mut self.subscriptions {
+            if let Some(start) = subscription.unnamed().map(|it| it.start) {
+                let mut locating = Locating::new(None);
+                locating.hear(now, Some(start));
+                subscription.phase = Phase::Locating(locating);
+                subscription.start_by(start);
+            }
+        }
+    }
+
     /// Ends a subscription. Topics that no other matches stop at once. Each gets an open notice if it is not current, or
     /// may lack what some member had published [`Config::owed_until`] ago.
     pub fn unsubscribe(&mut self, now: Duration, id: SubscriptionId, sink: &mut impl Sink) {
@@ -302,6 +318,27 @@ impl Merge {
     #[inline]
     pub fn position(&self, topic: TopicKey) -> Option<Position> {
         Some(self.topics.get(topic).filter(|it| it.is_wanted)?.cursor.at)
+    }
+
+    /// The position after which a topic is owed events of which nothing has been delivered or named.
+    pub fn untold_after(&self, topic: TopicKey) -> Option<Position> {
+        self.topics.get(topic).map(|it| it.last_told.max(it.owed_from))
+    }
+
+    /// A number up to which a member's copies of a state topic's changes may not all have been compared. Later ones have been.
+    pub fn uncompared_through(&self, member: MemberId, topic: TopicKey) -> Option<u64> {
+        Some(self.topics.get(topic)?.track(member)?.copies.as_ref()?.uncompared_through)
+    }
+
+    /// The highest position that has been announced.
+    pub fn announced(&self, now: Duration) -> Position {
+        self.freshness.announced(now, Duration::ZERO)
+    }
+
+    /// Whether a member with all rights has read this far.
+    pub fn has_member_at(&self, position: Position) -> bool {
+        let mut whole = self.members.iter().filter(|it| it.speaks_for_feed());
+        whole.any(|it| it.pledge.through().is_some_and(|through| it.position(through) >= position))
     }
 
     /// The members that have declared a topic.

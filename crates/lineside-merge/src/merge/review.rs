@@ -174,6 +174,12 @@ impl Merge {
                 unlisted.push(topic.key);
             }
         }
+        // A notice or a new run is no retirement, so those that have had only that are kept while there is room.
+        let mut kept = Vec::from_iter(unlisted.extract_if(.., |key| self.topics[*key].awaits_retirement()));
+        if let Some(excess @ 1..) = kept.len().checked_sub(self.config.max_unlisted) {
+            kept.sort_by_key(|&key| self.topics[key].last_told);
+            unlisted.extend(&kept[..excess]);
+        }
         for key in unlisted {
             let topic = &self.topics[key];
             if !topic.is_wanted || (self.can_stand_in_for(topic) && sink.unread_after(key).is_none()) {

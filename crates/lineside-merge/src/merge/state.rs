@@ -25,7 +25,7 @@ pub(super) fn empty_at(cursor: &Cursor, member: &Member) -> Option<Position> {
 pub(super) fn empty_from(topic: &Topic, member: &Member, from: Position) -> Option<Position> {
     let Catalog::Read { through, has_whole_state: true } = member.catalog else { return None };
     let first = match topic.track(member.id) {
-        Some(track) => track.retired_by?,
+        Some(track) => track.retired_by?.get(),
         // A topic that was forgotten at a higher number may still have had keys.
         None => member.speaks_for_feed().then_some(member.forgotten)?,
     };

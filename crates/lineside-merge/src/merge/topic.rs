@@ -1,6 +1,7 @@
 //! One topic of a feed: its cursor, the records that came before their turn, and each member's progress on it.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -8,7 +9,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cursor::{Cursor, Deadlines, Gap, StallAlarm};
-use super::digests::{Digests, digest};
+use super::digests::{Copies, Digests, digest};
 use super::freshness::Freshness;
 use super::member::{Member, Progress};
 use super::state::Alignment;
@@ -47,13 +48,15 @@ struct Endings {
 }
 
 /// A member that has declared the topic.
-#[derive(Debug, Clone, Copy, Hash)]
+#[derive(Debug, Clone, Hash)]
 pub(super) struct Track {
     pub member: MemberId,
     /// Absent until the member's stream has been placed.
     pub progress: Option<Progress>,
     /// The member had retired the topic by this number, and has not declared it again.
-    pub retired_by: Option<u64>,
+    pub retired_by: Option<NonZeroU64>,
+    /// Present for keyed state, whose watcher compares the member's keys where its changes were not compared.
+    pub copies: Option<Box<Copies>>,
 }
 
 #[derive(Debug, Clone, Hash)]
@@ -70,6 +73,8 @@ pub(super) struct Topic {
     pub is_untold: bool,
     /// The last thing told was a message or a change, so the application takes the topic to exist.
     pub is_live: bool,
+    /// The last event that was delivered is its retirement.
+    is_retired: bool,
     /// Once no subscription matches it, it is kept only so that a rewind repeats nothing.
     pub is_wanted: bool,
     pub max_age: Option<Duration>,
@@ -97,6 +102,7 @@ impl Topic {
             last_told: Position::ORIGIN,
             is_untold: true,
             is_live: false,
+            is_retired: false,
             is_wanted: true,
             max_age: None,
             endings: None,
@@ -114,6 +120,11 @@ impl Topic {
     /// The last thing told was a message, a change or a notice.
     pub fn may_be_known(&self) -> bool {
         self.is_live || (self.last_told > Position::ORIGIN && self.last_told == self.cursor.unbroken_from)
+    }
+
+    /// Whether it is a topic of messages that the application has been told of, and has not been told is retired.
+    pub fn awaits_retirement(&self) -> bool {
+        self.is_wanted && self.alignment.is_none() && !self.is_untold && !self.is_retired
     }
 
     pub fn track(&self, member: MemberId) -> Option<&Track> {
@@ -145,7 +156,11 @@ impl Topic {
         sink: &mut impl Sink,
     ) {
         let position = Position::new(run, record.number);
-        let differs = if position <= self.cursor.at {
+        let is_copy = position <= self.cursor.at;
+        if let Some(copies) = self.track_mut(member).and_then(|it| it.copies.as_mut()) {
+            copies.note_record(record, is_copy && delivery.digests.has_forgotten(position));
+        }
+        let differs = if is_copy {
             let digest = digest(self.name_hash, record.payload);
             if position > self.cursor.unbroken_from {
                 position > self.last_told || delivery.digests.lacks(position, digest)
@@ -395,7 +410,7 @@ impl Topic {
         sink: &mut impl Sink,
     ) {
         (self.cursor.at, self.last_told, self.is_live) = (position, position, payload.is_some());
-        self.is_untold = false;
+        (self.is_untold, self.is_retired) = (false, payload.is_none());
         sink.push(Event::Delivered { topic: self.key, position, payload, member, published_at });
         if delivery.digests.note(position, digest(self.name_hash, payload)) {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });

@@ -27,6 +27,7 @@ pub fn config() -> Config {
         owed_until: Duration::MAX,
         max_held_bytes: 1 << 20,
         max_topics: 100_000,
+        max_unlisted: 4096,
         max_members: 2,
         compared_events: 1 << 14,
         max_history: 4096,

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use lineside_merge::{Cause, Config, MemberId, Merge, Position, Rights, SubscriptionId};
+use lineside_merge::{Cause, Config, Kind, MemberId, Merge, Position, Rights, SubscriptionId};
 use lineside_oracle::{About, Breach, Entitlement, Item, Judge, Name, Request, Source, Tick, Verdict, View, require};
 
 use crate::inbox::Inbox;
 use crate::member::{Packet, Question};
-use crate::source::{BEHIND_AFTER, NAMES, SCALE, STALE_AFTER, WINDOW, matching, time};
+use crate::source::{BEHIND_AFTER, MESSAGE, NAMES, SCALE, STALE_AFTER, WINDOW, kind_of, matching, time};
 use crate::spoilt::Spoiler;
 use crate::transport::{Parts, Transport};
 
@@ -34,6 +34,7 @@ pub struct Desk {
     pub history: Vec<Item>,
     pub spoiler: Spoiler,
     max_held_bytes: usize,
+    max_unlisted: usize,
     inbox: Inbox,
     /// How many of the inbox's items have been judged as they were queued.
     items_seen: usize,
@@ -55,6 +56,7 @@ impl Desk {
             history: Vec::new(),
             spoiler: Spoiler::default(),
             max_held_bytes: config.max_held_bytes,
+            max_unlisted: config.max_unlisted,
             inbox: Inbox::default(),
             items_seen: 0,
             socket: VecDeque::new(),
@@ -155,7 +157,14 @@ impl Desk {
         self.judge.accounts.require_settled(source, source.top())?;
         require!(self.merge.held_bytes() == 0, Memory, self.merge.held_bytes());
         for name in (0..NAMES.len()).filter(|&name| self.judge.accounts.names[name].is_open) {
-            let has_ended = source.is_retired(name) && !is_listed(name);
+            // A topic of messages whose retirement the application was never given may live, for all that it knows.
+            let last_event = self.history.iter().rev().find_map(|item| match *item {
+                Item::Delivered { name: of, body, .. } if of == name => Some(body),
+                Item::Opened(of) if of == name => Some(MESSAGE),
+                _ => None,
+            });
+            let may_live = self.max_unlisted > 0 && kind_of(name) == Kind::Messages && last_event != Some(None);
+            let has_ended = source.is_retired(name) && !is_listed(name) && !may_live;
             require!(!has_ended && self.wanting(name).next().is_some(), Memory, name);
         }
         Ok(())

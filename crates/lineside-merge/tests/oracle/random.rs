@@ -68,7 +68,11 @@ impl Scenario {
             let current_from = if matches!(weather, Served | Holes) { 0 } else { CALM_FROM };
             let (max_held_bytes, compared_events) =
                 (rng.choice([0, 300, 1 << 20]).unwrap(), rng.choice([1, 64]).unwrap());
-            let config = Config { max_held_bytes, compared_events, ..config() };
+            let [max_history, max_spans, max_unlisted] =
+                [[16, 4096], [0, 4096], [0, NAMES.len()]].map(|it| rng.choice(it).unwrap());
+            // A short history dates the start of a stall early, so it can bring an open notice though nothing is lost.
+            let max_history = if weather == Chaos { max_history } else { config().max_history };
+            let config = Config { max_held_bytes, compared_events, max_history, max_spans, max_unlisted, ..config() };
             let mut desk = Desk::new(config, Entitlement { loses_nothing: weather != Chaos, current_from });
             desk.set_rights(3, Rights::Partial);
             world.desks.push(desk);

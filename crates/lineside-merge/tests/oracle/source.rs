@@ -52,6 +52,7 @@ pub fn config() -> Config {
         owed_until: Duration::MAX,
         max_held_bytes: 1 << 20,
         max_topics: NAMES.len(),
+        max_unlisted: NAMES.len(),
         max_members: 256,
         compared_events: 64,
         max_history: 4096,

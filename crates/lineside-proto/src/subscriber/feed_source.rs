@@ -63,6 +63,17 @@ impl<'a> MergedFeed<'a> {
         self.member(member).is_some_and(|it| it.run == self.source().epoch.0 && it.through() >= Some(number))
     }
 
+    /// Whether the desk may have passed over any of a member's copies of a topic's changes above this number.
+    pub fn has_uncompared(self, member: Epoch, topic: TopicId, above: u64) -> bool {
+        let ids = self.member(member).and_then(|it| it.id).zip(self.feed.key_of(topic));
+        ids.and_then(|(member, key)| self.feed.merge.uncompared_through(member, key)) > Some(above)
+    }
+
+    /// Whether only members that may not publish a topic are left to speak for it, so that its cursor proves nothing.
+    pub fn is_refused(self, topic: TopicId) -> bool {
+        self.feed.is_refused(topic)
+    }
+
     /// Whether a member had no keys on a topic at some number from this one up to the topic's cursor.
     pub fn shows_empty(self, member: Epoch, topic: TopicId, from: u64) -> bool {
         let ids = self.member(member).and_then(|it| it.id).zip(self.feed.key_of(topic));

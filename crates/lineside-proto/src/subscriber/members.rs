@@ -9,7 +9,7 @@ use super::desk::Desk;
 use super::parts::Subscriber;
 use super::presence::Standing;
 use super::remote_epoch::RemoteEpoch;
-use super::streams::{Ended, Feed, Merger, Vitals};
+use super::streams::{Ended, Feed, Merger, Vitals, desk_time};
 use crate::time::ms;
 use crate::{Cause, Instant, Loss, SubscriptionId, topic};
 
@@ -137,7 +137,8 @@ impl Subscriber {
         let window = members.iter().map(|&it| self.epoch(it).liveness.window()).max();
         self.compare_rights(now, slot, &members, &present);
         let is_whole = |slot| self.desk.merger.member(slot).is_some_and(|it| it.rights == Rights::WholeFeed);
-        let passes_refused = present.iter().any(|&it| is_whole(it) && self.epoch(it).admission.offends);
+        let offenders = present.iter().filter(|&&it| is_whole(it) && self.epoch(it).admission.offends);
+        let passes = Vec::from_iter(offenders.filter_map(|&it| self.epoch(it).streams().refusals.pass.clone()));
         let heard = || members.iter().map(|&it| self.epoch(it)).filter(|it| it.is_live() && !it.liveness.has_closed());
         let stall_cause = match (heard().any(|it| !it.is_barred()), heard().next()) {
             (true, _) => Cause::Overdue,
@@ -153,9 +154,9 @@ impl Subscriber {
             feed.merge.set_discovering(is_discovering);
             feed.set_limits(window.unwrap_or(feed.voice.names.window), self.desk.hold.limit_bytes() / 4);
             (feed.voice.stall_cause, feed.has_passed_refused) =
-                (stall_cause, feed.has_passed_refused || passes_refused);
+                (stall_cause, feed.has_passed_refused || !passes.is_empty());
         }
-        for &member in &present {
+        for member in Vec::from_iter(present.iter().copied().filter(|&it| self.is_judged(it))) {
             let (epoch, clock) = (self.epoch(member).epoch, self.epoch(member).survey.clock);
             self.desk.reader(now, member).iter_mut().for_each(|reader| reader.join(epoch, clock));
         }
@@ -171,6 +172,9 @@ impl Subscriber {
             let mut sink = self.desk.sink();
             let (merger, mut out) = sink.for_merge(now);
             let Some((feed, all)) = merger.feed_mut(slot) else { return };
+            if feed.has_passed_refused {
+                feed.refuse_unlisted(|name| passes.iter().any(|it| !it.permits(name)));
+            }
             feed.advance(all, &mut out);
             self.departed.take_in_runs(&mut feed.voice.former_authors);
             if !present.iter().filter_map(|&it| all[it].as_ref()?.id).any(|id| feed.merge.needs_catalog(id)) {
@@ -184,6 +188,12 @@ impl Subscriber {
         if self.desk.merger.feed(slot).is_some_and(Feed::was_led_astray) {
             self.remove_feed(now, slot);
         }
+    }
+
+    /// Whether it is known if the desk's list refuses a member. A rule by address shows that only with the member's topics.
+    fn is_judged(&self, slot: usize) -> bool {
+        self.desk.guard.rights.as_ref().is_none_or(|it| !it.has_addresses())
+            || self.desk.merger.member(slot).is_some_and(|it| it.has_shown_names(self.epoch(slot).streams()))
     }
 
     fn conclude_review(&mut self, now: Instant, slot: usize, members: &[usize]) {
@@ -267,6 +277,20 @@ impl Subscriber {
                 epoch.streams().refusals.pass.as_ref().is_some_and(|it| it.falls_short_of_feed(&fellows, is_wanted));
             (member, if is_partial || epoch.is_barred() { Rights::Partial } else { Rights::WholeFeed })
         }));
+        // A member that has just come may publish topics that were passed over while only a refused one was heard.
+        let has_hidden_topics = |&(slot, rights): &(usize, Rights)| {
+            let was_trusted = self.desk.merger.member(slot).is_some_and(|it| it.id.is_some() && it.rights != rights);
+            was_trusted
+                && rights == Rights::Partial
+                && self.epoch(slot).admission.offends
+                && !self.epoch(slot).is_barred()
+        };
+        if is_joining
+            && verdicts.iter().any(has_hidden_topics)
+            && let Some((feed, _)) = self.desk.merger.feed_mut(slot).filter(|it| it.0.has_passed_refused)
+        {
+            feed.merge.start_again(desk_time(now));
+        }
         for (member, rights) in verdicts {
             self.desk
                 .reader(now, member)

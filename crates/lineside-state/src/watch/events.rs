@@ -4,7 +4,7 @@ use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, Subs
 
 use super::alarms::Alarm;
 use super::dates::Span;
-use super::parts::Watches;
+use super::parts::{Watch, Watches};
 use super::update::{Hearing, Lapse, WatchId};
 use super::view::Standing;
 use crate::change::{Change, split_age};
@@ -45,6 +45,14 @@ impl Watches {
                     let is_excused = is_chosen || (is_end && closed_first());
                     self.losses += u64::from(!is_excused);
                 }
+            }
+            // A whole topic may have come and gone, which no snapshot makes up for.
+            Event::Loss(Loss { source, cause, .. }) if self.feeds.contains_key(source.publisher) => {
+                let is_of_concern =
+                    |(&id, watch): (_, &Watch)| watch.was_ever_complete && self.patterns.admits(id, source.publisher);
+                let is_chosen = matches!(cause, Cause::TooOld | Cause::Unsubscribed);
+                self.losses += u64::from(!is_chosen && self.watches.iter().any(is_of_concern));
+                self.has_news = true;
             }
             Event::Retired(it) => match self.table.fed_by(it.source.epoch, it.topic_id) {
                 Some(slot) => self.end_stream(now, slot, Lapse::Retired),

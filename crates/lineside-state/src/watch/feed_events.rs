@@ -166,7 +166,7 @@ impl Watches {
 
     pub(super) fn handle_disagreement(&mut self, now: Instant, it: &Disagreement<'_>) {
         self.with_members_topic(it.source, it.topic, |this, topic| {
-            topic.began_empty = false;
+            topic.began_empty_at = None;
             if topic.audit.judge(now, it.source.epoch, topic.number, false) {
                 this.tell_of_difference(it.source.publisher, it.topic, it.seq.0);
             }
@@ -329,9 +329,9 @@ impl Watches {
         } else {
             topic.progress = Progress::Broken;
         }
-        topic.began_empty = !has_snapshot && last == 0;
-        if let Some((member, ..)) = whole.filter(|it| last > it.2 || it.1.checksum == topic.audit.checksum()) {
-            topic.audit.judge(now, member, number, true);
+        topic.began_empty_at = (!has_snapshot && last == 0).then_some(number);
+        if let Some((member, _, through)) = whole.filter(|it| last > it.2 || it.1.checksum == topic.audit.checksum()) {
+            topic.audit.judge(now, member, through, true);
         }
     }
 

@@ -1,17 +1,18 @@
 //! The part of the periodic review that is about feeds: whose topics to show, what to ask of members, and what has ended.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use compact_str::CompactString;
 use lineside_proto::{Epoch, Instant, MergedFeed, StateSource, Subscriber};
 
-use super::audit::MOST_VERDICTS;
+use super::audit::{MOST_VERDICTS, recheck_after};
 use super::feed_events::Names;
 use super::feed_topic::{Feed, FeedTopic, Progress, Wish};
 use super::freshness::lag_of;
 use super::parts::Watches;
 use super::roster::{Holder, is_given_up, is_running};
-use super::stream::Stream;
+use super::stream::{SNAPSHOT_OVERHEAD_BYTES, Stream};
 use super::update::{Lapse, Pace};
 use super::view::Standing;
 
@@ -24,6 +25,7 @@ struct Survey<'a, 'b> {
     /// Those of them that have a whole state, and are level with their source.
     live: &'b [StateSource<'a>],
     first_lists: &'b [(Epoch, u32)],
+    recheck_after: Duration,
 }
 
 impl Watches {
@@ -75,7 +77,10 @@ impl Watches {
                     feed.first_lists.push((from.source().epoch, from.topic_count()));
                 }
             }
-            let survey = Survey { feed: merged, members: &members, live: &live, first_lists: &feed.first_lists };
+            let shown = feed.topics.values().filter_map(|it| self.table.streams.get(it.slot?));
+            let bytes = shown.map(|it| it.replica.bytes() + SNAPSHOT_OVERHEAD_BYTES).sum();
+            let (first_lists, recheck_after) = (&feed.first_lists, recheck_after(bytes, live.len()));
+            let survey = Survey { feed: merged, members: &members, live: &live, first_lists, recheck_after };
             for (from, hosts) in members.iter().filter_map(|it| Some((it.source(), it.hosts()?))) {
                 feed.hosts.insert(from.epoch, (from.publisher.into(), hosts));
             }
@@ -116,11 +121,14 @@ impl Watches {
     }
 
     /// The list of who may publish what has changed, so keys may be those of a member that it now refuses. Has such topics
-    /// compared again, and returns the slots of the streams whose keys only such members are known to have held.
-    pub(super) fn doubt_feeds(&mut self, subscriber: &Subscriber) -> Vec<usize> {
+    /// compared again. If no other member is known to have held a topic's keys, they are fetched from one that may publish
+    /// it. Returns the slots of the streams for which there is none.
+    pub(super) fn doubt_feeds(&mut self, now: Instant, subscriber: &Subscriber) -> Vec<usize> {
         let (mut feeds, mut refused) = (std::mem::take(&mut self.feeds), Vec::new());
         let running =
             BTreeSet::from_iter(subscriber.state_sources().filter(|&it| is_running(it)).map(|it| it.source().epoch));
+        let open = subscriber.state_sources().filter(|it| it.is_current() && !it.is_closed());
+        let open = BTreeSet::from_iter(open.map(|it| it.source().epoch));
         for Feed { topics, hosts, .. } in feeds.values_mut() {
             for (name, topic) in topics {
                 let is_refused = |epoch| {
@@ -131,11 +139,18 @@ impl Watches {
                 let holders = Vec::from_iter(topic.audit.holders());
                 if !hosts.keys().any(|&it| is_refused(it)) {
                     continue;
-                } else if !holders.is_empty() && holders.into_iter().all(is_refused) {
-                    refused.extend(self.slot_of(topic));
+                }
+                if holders.iter().all(|&it| is_refused(it)) {
+                    if !hosts.keys().any(|&it| open.contains(&it) && !is_refused(it)) {
+                        let is_of_refused = !holders.is_empty() || hosts.keys().all(|&it| is_refused(it));
+                        refused.extend(self.slot_of(topic).filter(|_| is_of_refused));
+                    } else if !holders.is_empty() {
+                        topic.set_progress(Progress::Broken);
+                        self.lapse_topic(now, topic, Lapse::Loss);
+                    }
                 }
                 topic.audit.keep_only(|it| !running.contains(&it) && !is_refused(it));
-                topic.began_empty = false;
+                topic.began_empty_at = None;
             }
         }
         self.feeds = feeds;
@@ -194,7 +209,10 @@ impl Watches {
         (may_fetch, wishes): (bool, &mut Vec<Wish>),
     ) {
         self.slot_of(topic);
-        if topic.is_in_step() {
+        if feed.is_refused(topic.id) && topic.slot.is_some() {
+            topic.set_progress(Progress::Broken);
+            self.lapse_topic(now, topic, Lapse::Loss);
+        } else if topic.is_in_step() {
             self.review_topic_in_step(now, subscriber, survey, (names, topic), wishes);
         } else {
             let is_offered = members.iter().any(|it| it.may_publish(names.1) && !it.is_barred());
@@ -230,7 +248,7 @@ impl Watches {
         &mut self,
         now: Instant,
         subscriber: &Subscriber,
-        Survey { feed, members, live, first_lists }: Survey<'_, '_>,
+        Survey { feed, members, live, first_lists, recheck_after }: Survey<'_, '_>,
         (names, topic): (Names<'_>, &mut FeedTopic),
         wishes: &mut Vec<Wish>,
     ) {
@@ -275,13 +293,14 @@ impl Watches {
         } else {
             live
         };
-        for epoch in topic.review_audit(now, (feed, live), first_lists, wishes) {
+        for epoch in topic.review_audit(now, (feed, live), (first_lists, recheck_after), wishes) {
             let member = live.iter().find(|it| it.source().epoch == epoch).expect("only live members are compared");
             self.tell_of_difference(member.source().publisher, names.1, topic.number);
         }
         let differing = live.iter().filter(|it| topic.audit.differs(it.source().epoch)).count();
         let merged = topic.slot.and_then(|slot| self.table.streams[slot].merged.as_mut());
-        if merged.is_some_and(|it| std::mem::replace(&mut it.is_disputed, differing > 0) != it.is_disputed) {
+        let is_disputed = differing > 0 || live.iter().any(|it| topic.audit.cannot_compare(it.source().epoch));
+        if merged.is_some_and(|it| std::mem::replace(&mut it.is_disputed, is_disputed) != it.is_disputed) {
             self.check_freshness_at = now;
         }
         if differing > 0 {

@@ -99,8 +99,8 @@ pub(super) struct FeedTopic {
     pub number: u64,
     /// Its last event was a change, so it exists even if it has no keys.
     pub has_changed: bool,
-    /// It came into step with no keys, and has had neither a retirement nor a doubt since.
-    pub began_empty: bool,
+    /// The number at which it came into step with no keys, if it has had neither a retirement nor a doubt since.
+    pub began_empty_at: Option<u64>,
     pub audit: Audit,
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
@@ -123,7 +123,7 @@ impl FeedTopic {
             slot: None,
             number: 0,
             has_changed: false,
-            began_empty: false,
+            began_empty_at: None,
             audit: Audit::default(),
             fetch: None,
             calm_until: Instant::default(),
@@ -141,7 +141,7 @@ impl FeedTopic {
     /// Any snapshot that is on its way was asked for before this, and is of no use.
     pub fn set_progress(&mut self, progress: Progress) -> Progress {
         self.fetch.iter_mut().for_each(|it| it.is_void = true);
-        self.began_empty = false;
+        self.began_empty_at = None;
         std::mem::replace(&mut self.progress, progress)
     }
 
@@ -150,7 +150,11 @@ impl FeedTopic {
     pub fn is_declared(&self, now: Instant, feed: MergedFeed<'_>, members: &[StateSource<'_>], is_shown: bool) -> bool {
         let known = members.iter().filter(|it| is_shown || !it.lacks_names());
         let mut holders = known.filter(|it| feed.open_topic_of(it.source().epoch, self.id).is_some());
-        holders.any(|it| it.is_live(now) || (is_running(*it) && feed.has_read(it.source().epoch, self.number)))
+        holders.any(|it| {
+            // A member of a later run says nothing of this one, and is a reason only to keep what is shown.
+            let is_level = it.is_live(now) && (is_shown || feed.has_read(it.source().epoch, 0));
+            is_level || (is_running(*it) && feed.has_read(it.source().epoch, self.number))
+        })
     }
 
     /// Whether its cursor is so much later than `declared_at` that no change of it is yet to come, even from a member that trails.
@@ -223,7 +227,7 @@ impl FeedTopic {
         &mut self,
         now: Instant,
         (feed, live): (MergedFeed<'_>, &[StateSource<'_>]),
-        first_lists: &[(Epoch, u32)],
+        (first_lists, recheck_after): (&[(Epoch, u32)], Duration),
         wishes: &mut Vec<Wish>,
     ) -> Vec<Epoch> {
         let mut differing = Vec::new();
@@ -233,11 +237,11 @@ impl FeedTopic {
             let from = from.filter(|_| !fetch.is_void && feed.open_topic_of(member, self.id) == Some(topic));
             match from.map(|&from| (from, from.snapshot_through(topic))) {
                 Some((_, Some(through))) if feed.cursor(self.id).is_some_and(|it| it.1 < through) => return differing,
-                Some((_, Some(through))) => match self.audit.end_asking(through).zip(fetch.summary) {
+                Some((_, Some(through))) => match self.audit.end_asking(member, through).zip(fetch.summary) {
                     Some((ours, theirs)) => {
-                        differing.extend(
-                            self.audit.judge(now, member, self.number, ours == theirs.checksum).then_some(member),
-                        );
+                        let agrees = ours == theirs.checksum;
+                        let number = if agrees { through } else { self.number };
+                        differing.extend(self.audit.judge(now, member, number, agrees).then_some(member));
                         self.tries = 0;
                     }
                     None => self.audit.give_up_asking(now),
@@ -247,18 +251,21 @@ impl FeedTopic {
                     self.tries = self.tries.saturating_add(1);
                     self.audit.give_up_asking(now);
                 }
-                None => _ = self.audit.end_asking(0),
+                None => _ = self.audit.end_asking(member, u64::MAX),
             }
             self.fetch = None;
             wishes.push(Wish::GiveUp(member, topic));
         }
         let mut unasked = Vec::new();
         for member in live.iter().map(|it| it.source().epoch) {
-            if !self.audit.is_open(now, member, self.number) {
+            let agreed_at = self.audit.agreed_at(now, member, self.number, recheck_after);
+            let is_doubted = agreed_at.is_some_and(|number| feed.has_uncompared(member, self.id, number));
+            if !is_doubted && !self.audit.is_open(now, member, self.number) {
             } else if let Some(topic) = feed.open_topic_of(member, self.id) {
                 // Both began with no keys, and the merge has compared every change since.
-                if self.began_empty && first_lists.iter().any(|&(it, count)| it == member && topic.0 >= count) {
-                    self.audit.judge(now, member, self.number, true);
+                let is_new_to_both = first_lists.iter().any(|&(it, count)| it == member && topic.0 >= count);
+                if let Some(number) = self.began_empty_at.filter(|_| is_new_to_both && !is_doubted) {
+                    self.audit.judge(now, member, number, true);
                 } else if self.audit.may_ask(now) && feed.has_read(member, 0) {
                     unasked.push((member, topic));
                 }

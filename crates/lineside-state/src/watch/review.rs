@@ -117,7 +117,7 @@ impl Watches {
             hosts.is_some_and(|hosts| !subscriber.would_permit(&it.publisher, hosts, &it.topic))
         });
         refused.retain(|&slot| self.table.streams[slot].merged.is_none());
-        refused.extend(self.doubt_feeds(subscriber));
+        refused.extend(self.doubt_feeds(now, subscriber));
         for slot in refused {
             if let Some((epoch, topic)) = self.table.disconnect(slot) {
                 subscriber.want_snapshot(now, epoch, topic, None);

@@ -1,11 +1,15 @@
 //! One feed from several members. `MEMBER_SEEDS=FROM..TO` in the environment runs other random worlds.
 
 mod beginnings;
+mod caps;
 mod changeovers;
 mod keys;
+mod leases;
+mod refusals;
 mod restarts;
 mod rewinds;
 mod runs;
+mod signals;
 mod trains;
 mod world;
 

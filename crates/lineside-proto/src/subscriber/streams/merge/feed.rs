@@ -22,6 +22,9 @@ pub(super) const PATIENCE: Duration = ms(200);
 /// The epochs of one feed's members that are merged at once.
 const MAX_MEMBERS: usize = 64;
 
+/// The topics that are remembered by name though no member lists them, and their retirement may have been missed.
+const MAX_UNLISTED: usize = 4096;
+
 /// At 100,000 messages a second, copies are compared if they come within 160 ms of each other.
 const COMPARED_EVENTS: usize = 1 << 14;
 
@@ -57,15 +60,13 @@ pub struct Feed {
     pub(super) left_at: Duration,
     /// Subscriptions begin no earlier than this, since an earlier merge of the feed served them until then.
     pub(super) owes_from: Instant,
-    /// A member that spoke for the feed has lost that right, and no other has vouched for the present since.
-    pub(super) is_tainted: bool,
+    /// What had been announced when a member that spoke for the feed lost that right, until another has read as far.
+    pub(super) tainted_through: Option<Position>,
     /// The count of the last ended subscription that has had its notices.
     pub(super) settled_ends: u64,
     pub(super) review_due_at: Instant,
     /// Whether any member vouched for the present at the last review. A change does not wait for the next.
     pub(super) is_vouched: bool,
-    /// How many disagreements have been told since a time.
-    pub(super) alarms: (u32, Instant),
 }
 
 impl Feed {
@@ -79,6 +80,7 @@ impl Feed {
             max_skew: SKEW,
             max_held_bytes: 0,
             max_topics: 2 * MAX_TOPICS,
+            max_unlisted: MAX_UNLISTED,
             max_members: MAX_MEMBERS,
             compared_events: COMPARED_EVENTS,
             max_history: MAX_HISTORY,
@@ -100,11 +102,10 @@ impl Feed {
             left_at: Duration::ZERO,
 
             owes_from: Instant::default(),
-            is_tainted: false,
+            tainted_through: None,
             settled_ends: 0,
             review_due_at: Instant::default(),
             is_vouched: false,
-            alarms: (0, Instant::default()),
         }
     }
 
@@ -137,7 +138,7 @@ impl Feed {
 
     /// Whether only a member that has since been refused put it so far ahead that those which are trusted count for nothing.
     pub fn was_led_astray(&self) -> bool {
-        self.is_tainted && self.voice.epochs.iter().any(|it| self.merge.is_disputed(it.0))
+        self.tainted_through.is_some() && self.voice.epochs.iter().any(|it| self.merge.is_disputed(it.0))
     }
 
     pub fn has_topics(&self) -> bool {
@@ -218,6 +219,20 @@ impl Feed {
         Some(key)
     }
 
+    pub fn is_refused(&self, topic: TopicId) -> bool {
+        self.key_of(topic).is_some_and(|key| self.voice.topic(key).is_passed_over)
+    }
+
+    /// Finds the living topics that no member supplies, and whose cursors a member that may not publish them would move.
+    pub fn refuse_unlisted(&mut self, is_refused: impl Fn(&str) -> bool) {
+        for topic in self.voice.topics.iter_mut().flatten() {
+            topic.is_passed_over = !topic.is_retired
+                && self.merge.members_with(topic.key).next().is_none()
+                && is_refused(&self.voice.names.entry(topic.id).name);
+            self.refused.extend((topic.is_passed_over && topic.refused_after.is_none()).then_some(topic.key));
+        }
+    }
+
     /// The desk's list has let a member publish a topic. If no other could, names what has been passed over.
     pub(super) fn admit(&mut self, member: MemberId, key: TopicKey, out: &mut Output<'_>) {
         let (Some(cursor), run) = (self.merge.position(key), self.voice.run()) else { return };
@@ -225,7 +240,8 @@ impl Feed {
         if !self.has_passed_refused || self.merge.members_with(key).any(|it| it != member) {
             return;
         }
-        let after = refused_after.filter(|it| it.run == run).map_or(0, |it| it.number);
+        let after =
+            refused_after.max(self.merge.untold_after(key)).filter(|it| it.run == run).map_or(0, |it| it.number);
         let (merge, mut teller) = self.teller(out);
         if cursor > Position::new(run, after) {
             let last = Some(cursor.number).filter(|_| cursor < Position::end_of(run));

@@ -5,6 +5,7 @@
 //! `teller` puts what comes out in the inbox, where the feed is an author with a slot of its own: its `voice`. `subscribing`
 //! begins and ends subscriptions. A `review` moves cursors and measures each `lag`, and `spares` tells of lost members.
 
+mod disputes;
 mod feed;
 mod lag;
 mod member;

@@ -79,8 +79,9 @@ impl Reader<'_> {
 
     /// What the member may publish has changed, so all its streams are declared and placed again.
     pub fn set_rights(&mut self, rights: Rights) {
-        self.feed.is_tainted |=
-            self.member.id.is_some() && (self.member.rights, rights) == (Rights::WholeFeed, Rights::Partial);
+        if self.member.id.is_some() && (self.member.rights, rights) == (Rights::WholeFeed, Rights::Partial) {
+            self.feed.tainted_through = Some(self.feed.merge.announced(desk_time(self.out.now)));
+        }
         self.member.rights = rights;
         self.member.id.into_iter().for_each(|id| self.feed.merge.set_rights(id, rights));
         self.member.remove_all_links();
@@ -171,7 +172,7 @@ impl Reader<'_> {
             let Some(stream) = names.stream_of(topic) else { continue };
             let is_admitted = self.member.admitted.remove(&topic);
             let Some((key, is_new)) = self.link(id, (stream, topic), names, subscriptions) else { continue };
-            if is_admitted {
+            if is_admitted || self.feed.voice.topic(key).refused_after.is_some() {
                 self.feed.admit(id, key, &mut self.out);
             }
             let Some(above) = self.feed.merge.needs_placing(id, key) else { continue };

@@ -1,5 +1,6 @@
 //! A feed's regular review: moves its cursors, and measures how fresh that makes its topics.
 
+use super::disputes::Dispute;
 use super::feed::{Feed, PATIENCE};
 use super::lag::Lag;
 use super::member::Member;
@@ -10,9 +11,6 @@ use crate::time::ms;
 use crate::{Cause, Instant, Loss, topic};
 use lineside_merge::{Merge, Position};
 use std::time::Duration;
-
-/// Members that are fed by different sources disagree about everything.
-const ALARMS_PER_SECOND: u32 = 64;
 
 /// A review goes through every topic, so with very many they are further apart, and leave time to read the socket.
 const FEW_TOPICS: usize = 1000;
@@ -52,10 +50,11 @@ impl Feed {
         if std::mem::take(&mut self.voice.has_lost) {
             members().for_each(|member| out.inbox.note_loss(member.slot));
         }
-        for (id, key, seq) in std::mem::take(&mut self.voice.disputes) {
-            self.alarms = if now - self.alarms.1 >= Duration::from_secs(1) { (0, now) } else { self.alarms };
-            if let Some(member) = members().find(|it| it.id == Some(id) && self.alarms.0 < ALARMS_PER_SECOND) {
-                self.alarms.0 += 1;
+        let is_known = |&(id, key, _): &Dispute| {
+            members().any(|it| it.id == Some(id)) && key.is_none_or(|key| self.merge.position(key).is_some())
+        };
+        for (id, key, seq) in self.voice.disputes.take(now, out.has_watcher, is_known) {
+            if let Some(member) = members().find(|it| it.id == Some(id)) {
                 out.inbox.push(
                     member.slot,
                     QueuedEvent::Disagreement { topic: key.and_then(|it| member.topic_of(it)), seq },
@@ -115,6 +114,7 @@ impl Feed {
             // If an open notice has taken it to the end of its run, only the next run can make it current.
             let own_fresh_at =
                 fresh_at(position).filter(|_| position.number < Position::END || topic.standing.is_empty());
+            let own_fresh_at = own_fresh_at.filter(|_| !topic.is_passed_over);
             topic.lag.update(own_fresh_at, unread, read);
             topic.standing.note_fresh(own_fresh_at);
             if topic.is_retired {
@@ -131,7 +131,7 @@ impl Feed {
         voice.standing.note_fresh(unnamed_fresh_at);
         let rest = (REST_PER_TOPIC * voice.keys.len().saturating_sub(FEW_TOPICS) as u32).min(LONGEST_REST);
         (self.review_due_at, self.is_vouched) = (out.now + rest.min(first_due - now), merge.due(now).is_some());
-        self.is_tainted &= !self.is_vouched;
+        self.tainted_through.take_if(|it| self.merge.has_member_at(*it));
     }
 
     /// The lag of each wanted topic, and of `>`.

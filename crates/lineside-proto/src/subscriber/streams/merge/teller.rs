@@ -15,9 +15,6 @@ use std::time::Duration;
 /// A message that is younger than this at one survey is judged in time by the next.
 const OLD_AFTER: Duration = Duration::from_millis(50);
 
-/// No more disagreements than this wait for a review.
-const MAX_DISPUTES: usize = 64;
-
 /// A voice, with all that it needs for one call.
 pub(super) struct Teller<'a, 'b> {
     pub voice: &'a mut Voice,
@@ -104,8 +101,7 @@ impl Teller<'_, '_> {
                 self.voice.is_run_open = false;
             }
             Event::Disagreement { member, topic, position } => {
-                let has_room = self.voice.disputes.len() < MAX_DISPUTES;
-                self.voice.disputes.extend(has_room.then_some((member, topic, position.number)));
+                self.voice.disputes.add((member, topic, position.number))
             }
             Event::OutOfStep(topic) => self.step(topic, StepChange::OutOfStep),
             Event::InStep { topic, basis, since } => {
@@ -145,6 +141,7 @@ impl Teller<'_, '_> {
             lag: Lag::default(),
             wanted_from: Duration::ZERO,
             refused_after: None,
+            is_passed_over: false,
             standing: Standing::default(),
         });
         voice.keys.insert(id, key);

@@ -10,6 +10,7 @@ use compact_str::CompactString;
 use lineside_merge::{MemberId, Position, SubscriptionId, TopicKey};
 use rustc_hash::FxHashMap;
 
+use super::disputes::Disputes;
 use super::lag::Lag;
 use crate::subscriber::streams::authors::{Author, Names};
 use crate::subscriber::streams::chunk::{QueuedEvent, Scope, Spot, UNDATED};
@@ -50,7 +51,7 @@ pub struct Voice {
     /// The authors of earlier runs whose events may still wait, each with their names and the number after their last.
     pub former_authors: Vec<(Author, u64, NameTable)>,
     /// These wait for a review, which knows the members.
-    pub(super) disputes: Vec<(MemberId, Option<TopicKey>, u64)>,
+    pub(super) disputes: Disputes,
     pub(super) has_lost: bool,
     /// It has delivered a message that may be too old for the inbox to wait for its next look.
     pub(super) has_old_news: bool,
@@ -86,6 +87,8 @@ pub(super) struct Topic {
     pub wanted_from: Duration,
     /// Present while the desk's list lets no member publish it: where its open notice began.
     pub refused_after: Option<Position>,
+    /// Besides that, its cursor is being moved by the silence of a member that may not publish it.
+    pub is_passed_over: bool,
     /// Until it is told anything, or has caught up with them.
     pub standing: Standing,
 }
@@ -163,7 +166,7 @@ impl Voice {
             lingering: Vec::new(),
             subscriptions: BTreeMap::new(),
             former_authors: Vec::new(),
-            disputes: Vec::new(),
+            disputes: Disputes::default(),
             has_lost: false,
             has_old_news: false,
             stall_cause: Cause::Overdue,

@@ -15,6 +15,8 @@ pub struct Railway {
     pub viewers: Vec<Viewer>,
     /// Only members without state can miss part of their source.
     pub has_state: bool,
+    /// Which members have a long lease from their next start on.
+    pub has_long_lease: [bool; 3],
 }
 
 impl Railway {
@@ -23,7 +25,7 @@ impl Railway {
         let mut bus = Bus::new(seed);
         bus.start_feed("bystander");
         let (members, readers, viewers) = Default::default();
-        Self { bus, source: Source::new(), members, readers, viewers, has_state: true }
+        Self { bus, source: Source::new(), members, readers, viewers, has_state: true, has_long_lease: [false; 3] }
     }
 
     /// With so many members, and desks that have met them.
@@ -86,6 +88,7 @@ impl Railway {
     }
 
     pub fn start_so(&mut self, index: usize, start: Start) -> &mut Member {
+        let start = Start { has_long_lease: self.has_long_lease[index], ..start };
         self.members[index].insert(Member::start(&mut self.bus, &self.source, index, start))
     }
 

@@ -8,8 +8,9 @@ use lineside_proto::member;
 
 use crate::bus::Bus;
 
-/// Every member's pledge.
+/// A member's pledge. A long one is only for worlds in which some member is always well, since nothing else shows a hang.
 pub const WITHIN_MS: u64 = 300;
+const LONG_WITHIN_MS: u64 = 30_000;
 
 /// A member may trail its source by this much.
 pub const MOST_SKEW_MS: u64 = 120;
@@ -184,13 +185,16 @@ pub struct Start {
     pub is_loading: bool,
     /// It declares none of the trains that are running.
     pub declares_nothing: bool,
+    /// It promises a sign of life only every [`LONG_WITHIN_MS`].
+    pub has_long_lease: bool,
 }
 
 impl Member {
     /// It loads the source's state as of a place in the present run.
     pub fn start(bus: &mut Bus, source: &Source, index: usize, start: Start) -> Self {
         let (&(run, first), name) = (source.runs.last().unwrap(), member::name("feed", &index.to_string()).unwrap());
-        let (node, now, loaded) = (bus.start_member(&name, run, WITHIN_MS), bus.now(), (start.place - first) as u64);
+        let within_ms = if start.has_long_lease { LONG_WITHIN_MS } else { WITHIN_MS };
+        let (node, now, loaded) = (bus.start_member(&name, run, within_ms), bus.now(), (start.place - first) as u64);
         bus.feed(node).publisher.resume_after(now, loaded).unwrap();
         let (run, is_loading) = (source.runs.len() - 1, start.has_state);
         let mut member = Self { node, run, place: start.place, is_loading, ..Self::default() };

@@ -30,6 +30,8 @@ struct World {
     churn: Option<u16>,
     /// A desk that is cut off may still hear, or still be heard.
     has_one_way_cuts: bool,
+    /// The list's rule has only addresses, so a member that is refused looks no different from a feed that is.
+    lists_no_names: bool,
 }
 
 impl World {
@@ -50,6 +52,7 @@ impl World {
             bars_second: false,
             churn: None,
             has_one_way_cuts: false,
+            lists_no_names: false,
         }
     }
 
@@ -236,9 +239,8 @@ impl World {
         self.tell(format_args!("the list bars member 1: {bars_second}"));
         let hosts = (0..if bars_second { 1 } else { 2 }).map(|host| Ipv4Addr::new(192, 0, 2, 1 + host).into());
         let (mut rights, now) = (Rights::default(), self.railway.bus.now());
-        rights
-            .add(&format!("*{GUARDED}"), Grant { names: Some(vec!["feed".into()]), addresses: Some(hosts.collect()) })
-            .unwrap();
+        let names = (!self.lists_no_names).then(|| vec!["feed".into()]);
+        rights.add(&format!("*{GUARDED}"), Grant { names, addresses: Some(hosts.collect()) }).unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
         self.railway.viewers.iter_mut().filter(|_| bars_second).for_each(|it| it.may_remove = Some(GUARDED_STATE));
         self.bars_second = bars_second;
@@ -288,7 +290,23 @@ fn trains_come_and_go_with_no_loss_or_warning_while_one_member_at_a_time_fails()
 }
 
 fn fail_anything(seed: u64, churn: Option<u16>, has_one_way_cuts: bool) {
-    let mut world = World { churn, has_one_way_cuts, ..World::new(seed, seed.is_multiple_of(2)) };
+    fail_members_from(0, World { churn, has_one_way_cuts, ..World::new(seed, seed.is_multiple_of(2)) }, seed);
+}
+
+/// Member 0 stays well, so a long lease excuses no old value, and a refused member no missing topic.
+fn fail_all_but_one_member(seed: u64) {
+    let mut world = World::new(seed, !seed.is_multiple_of(4));
+    world.lists_no_names = world.railway.bus.dice.bool();
+    for index in 0..world.railway.members.iter().flatten().count() {
+        world.railway.has_long_lease[index] = world.railway.bus.dice.u8(..4) > 0;
+        world.railway.kill(index);
+        world.start(index);
+        world.run(300);
+    }
+    fail_members_from(1, world, seed);
+}
+
+fn fail_members_from(first: usize, mut world: World, seed: u64) {
     let count = world.railway.members.iter().flatten().count();
     world.has_rights = count == 3 && world.railway.bus.dice.bool();
     if world.has_rights {
@@ -301,7 +319,7 @@ fn fail_anything(seed: u64, churn: Option<u16>, has_one_way_cuts: bool) {
     world.railway.bus.loss = world.railway.bus.dice.choice([0.0, 0.02]).unwrap();
     world.run(1000);
     for _ in 0..14 {
-        let (index, choice) = (world.railway.bus.dice.usize(..count), world.railway.bus.dice.u8(..13));
+        let (index, choice) = (world.railway.bus.dice.usize(first..count), world.railway.bus.dice.u8(..13));
         let is_away = |node: &usize| {
             let node = &world.railway.bus.nodes[*node];
             node.is_cut || node.is_paused || node.is_mute || node.is_deaf
@@ -312,7 +330,7 @@ fn fail_anything(seed: u64, churn: Option<u16>, has_one_way_cuts: bool) {
             4 if world.railway.bus.dice.bool() => world.begin_numbers_again(),
             4..7 if world.railway.members[index].is_some() => world.fail(index, &PLAIN_FAULTS),
             7 if world.railway.members[index].is_some() => world.fail(index, &OTHER_FAULTS),
-            8 if world.has_rights => world.list_rights(0, index > 0),
+            8 if world.has_rights => world.list_rights(0, index > first),
             9 => {
                 let back = world.railway.bus.dice.usize(..=world.railway.source.log.len());
                 world.railway.kill(index);
@@ -355,4 +373,9 @@ fn the_same_holds_while_subscriptions_keep_changing() {
 #[test]
 fn the_same_holds_for_desks_that_are_cut_off_in_one_direction() {
     for_seeds(0..200, |seed| fail_anything(seed, [None, None, Some(30), None, Some(300)][seed as usize % 5], true));
+}
+
+#[test]
+fn the_same_holds_with_long_leases_and_rules_by_address_while_one_member_stays_well() {
+    for_seeds(0..200, fail_all_but_one_member);
 }
