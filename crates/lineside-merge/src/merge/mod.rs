@@ -406,6 +406,7 @@ impl Merge {
     /// The source had reached this position before a subscription that has started. It is owed nothing up to there.
     fn start_later(&mut self, index: usize, reached: Position, sink: &mut impl Sink) {
         let subscription = &mut self.subscriptions[index];
+        let reached = subscription.unnamed().and_then(|it| it.at_most).map_or(reached, |it| it.min(reached));
         let Some(unnamed) = subscription.unnamed_mut().filter(|it| it.start < reached) else { return };
         (unnamed.asked, unnamed.start) = (reached, reached);
         if unnamed.cursor.at < reached {
@@ -472,7 +473,8 @@ impl Merge {
             }
             tell_overtaken(subject, (wished, start));
         }
-        let unnamed = Unnamed { asked, start, cursor: Cursor::new(start), is_empty: false };
+        let at_most = if let Phase::Locating(it) = &self.subscriptions[index].phase { it.at_most } else { None };
+        let unnamed = Unnamed { asked, start, at_most, cursor: Cursor::new(start), is_empty: false };
         self.subscriptions[index].phase = Phase::Started(unnamed);
         let subscription = &self.subscriptions[index];
         for topic in self.topics.iter_mut().filter(|it| (self.config.matches)(&subscription.pattern, &it.name)) {

@@ -58,6 +58,8 @@ pub(super) struct Unnamed {
     /// Where members said that it begins, and where order allowed it to.
     pub asked: Position,
     pub start: Position,
+    /// As in [`Locating`]. No later answer moves the start beyond it.
+    pub at_most: Option<Position>,
     pub cursor: Cursor,
     /// None of them has any keys at the cursor, so a state topic that begins here needs no snapshot.
     pub is_empty: bool,
@@ -111,11 +113,10 @@ impl Subscription {
         Some(answers.map(|it| it.1).fold(self.unnamed()?.asked, Position::max))
     }
 
-    /// If it has yet to start, it does so no later than this.
+    /// If it has yet to start, it does so no later than this. Nor does a late answer move its start beyond it.
     pub fn start_by(&mut self, position: Position) {
-        if let Phase::Locating(locating) = &mut self.phase {
-            locating.at_most = Some(locating.at_most.map_or(position, |it| it.min(position)));
-        }
+        let (Phase::Locating(Locating { at_most, .. }) | Phase::Started(Unnamed { at_most, .. })) = &mut self.phase;
+        *at_most = Some(at_most.map_or(position, |it| it.min(position)));
     }
 
     /// Whether it has had an answer, and waits only for a better one.

@@ -715,7 +715,7 @@ fn subscriptions_that_fall_a_window_behind_together_share_one_notice_from_the_ea
     bus.run(ms(1000));
     [0, 1500, 2500].into_iter().for_each(|rewind| _ = bus.subscribe(desk, "u", ms(rewind)));
     bus.run(ms(11_000));
-    assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:5.. PublisherGone", "> 1:3.. PublisherGone"]);
+    assert_eq!(messages_and_notices(&mut bus, desk), ["> 1:5.. PublisherGone", "> 1:4.. PublisherGone"]);
 }
 
 #[test]

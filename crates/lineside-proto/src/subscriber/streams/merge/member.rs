@@ -7,7 +7,6 @@ use compact_str::CompactString;
 use lineside_merge::{MemberId, Pledge, Rights, TopicKey};
 use rustc_hash::FxHashMap;
 
-use super::reading::MemberStreams;
 use super::spares::Lap;
 use crate::subscriber::freshness::PublisherClock;
 use crate::subscriber::streams::name_table::{BEFORE_ORIGIN, desk_time};
@@ -149,11 +148,6 @@ impl Member {
     /// A number that is at least that of anything which it published at this uptime. A catalog rounds uptimes down.
     pub(super) fn through_after(&self, uptime: Duration) -> Option<u64> {
         self.pledges.get(self.pledges.partition_point(|it| it.0.uptime <= uptime.saturating_add(ms(1))))?.0.through()
-    }
-
-    /// Whether the desk has read its catalog, as far as some heartbeat counted that.
-    pub fn has_shown_names(&self, streams: &impl MemberStreams) -> bool {
-        self.pledges.iter().any(|it| streams.has_names(it.1))
     }
 
     /// The last number that it has pledged.

@@ -294,6 +294,11 @@ impl Reader<'_> {
 }
 
 impl Member {
+    /// Whether the desk has read its catalog, as far as some heartbeat counted that.
+    pub fn has_shown_names(&self, streams: &impl MemberStreams) -> bool {
+        self.pledges.iter().any(|it| streams.has_names(it.1))
+    }
+
     /// What it must be asked about its streams.
     pub fn placings<'a>(&'a self, feed: &'a Feed) -> impl Iterator<Item = Placing> + 'a {
         self.unplaced.iter().filter_map(move |&stream| {
