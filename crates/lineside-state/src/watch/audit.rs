@@ -16,6 +16,9 @@ use crate::change::{Change, Checksum};
 /// long members have to retire a topic themselves, which spares them the question.
 const REST: Duration = Duration::from_secs(1);
 
+/// A new watch waits this long for the members to be compared before it is complete, so that `get` sees a dispute.
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(250);
+
 /// The oldest verdicts beyond these are dropped. It is as many members as a subscriber merges at once.
 pub(super) const MOST_VERDICTS: usize = 64;
 
@@ -56,12 +59,13 @@ pub(super) struct Audit {
     /// This member's last answer came too late to be compared.
     uncomparable: Option<Epoch>,
     asks_at: Instant,
+    began_at: Instant,
 }
 
 impl Audit {
     /// For a replica that has just come into step.
-    pub fn of(replica: &Replica) -> Self {
-        let mut audit = Self::default();
+    pub fn of(now: Instant, replica: &Replica) -> Self {
+        let mut audit = Self { began_at: now, ..Self::default() };
         replica.values().iter().for_each(|(key, value)| audit.checksum.replace(key, None, Some(value.as_slice())));
         audit
     }
@@ -97,6 +101,11 @@ impl Audit {
     pub fn agreed_at(&self, now: Instant, member: Epoch, number: u64, rest: Duration) -> Option<u64> {
         let verdict = self.verdicts.iter().find(|it| it.member == member && it.agrees)?;
         (number > verdict.number && now >= verdict.found_at + rest).then_some(verdict.number)
+    }
+
+    /// Whether the keys have only just come, and this member has yet to be compared with them.
+    pub fn awaits(&self, now: Instant, member: Epoch) -> bool {
+        now < self.began_at + FIRST_ANSWER_WITHIN && self.verdicts.iter().all(|it| it.member != member)
     }
 
     pub fn may_ask(&self, now: Instant) -> bool {

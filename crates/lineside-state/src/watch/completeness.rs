@@ -120,7 +120,8 @@ impl Watches {
             watch.held_since = (is_new && self.roster.has_strangers && listened < since + PATIENCE).then_some(since);
             let listed_at = concerning(watch, &self.late_listings, subscriber).fold(self.listed_at, Instant::min);
             let is_unlisted = listed_at < watch.began_at.min(fresh_from);
-            let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted);
+            let is_comparing = watch.feeds.is_comparing && !watch.was_ever_complete;
+            let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted || is_comparing);
             watch.covers = covers.filter(|_| !is_held);
             watch.was_ever_complete |= watch.covers.is_some();
             self.is_holding |= is_held;

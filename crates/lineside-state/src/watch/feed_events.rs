@@ -324,7 +324,7 @@ impl Watches {
             let hides_changes = !are_all_new || summary.is_some_and(|it| it.hides_changes);
             stream.began_with_a_sum = before.map_or(hides_changes, |_| began_with_a_sum);
             stream.merged = Some(Merged { topic: topic.id, reached: (topic.run, number), is_disputed: false });
-            (stream.has_last_state, topic.audit) = (false, Audit::of(&stream.replica));
+            (stream.has_last_state, topic.audit) = (false, Audit::of(now, &stream.replica));
             self.note_standing(now, slot);
         } else {
             topic.progress = Progress::Broken;

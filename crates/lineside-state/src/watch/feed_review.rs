@@ -303,6 +303,11 @@ impl Watches {
         if merged.is_some_and(|it| std::mem::replace(&mut it.is_disputed, is_disputed) != it.is_disputed) {
             self.check_freshness_at = now;
         }
+        if topic.fetch.is_some() && live.iter().any(|it| topic.audit.awaits(now, it.source().epoch)) {
+            for id in self.patterns.selecting(names.0, names.1) {
+                self.watches.get_mut(&id).expect("a pattern goes with its watch").feeds.is_comparing = true;
+            }
+        }
         if differing > 0 {
             for id in self.patterns.selecting(names.0, names.1) {
                 self.watches.get_mut(&id).expect("a pattern goes with its watch").feeds.has_dispute = true;

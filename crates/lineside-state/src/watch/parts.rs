@@ -68,6 +68,8 @@ pub(super) struct FeedsOfWatch {
     pub listed_at: Option<Instant>,
     /// Live members differ about one of the watch's topics.
     pub has_dispute: bool,
+    /// One of them has just come into step, and a live member is being asked whether it has the same keys.
+    pub is_comparing: bool,
 }
 
 impl FeedsOfWatch {

@@ -130,3 +130,19 @@ fn a_watcher_counts_a_gap_in_which_a_whole_topic_may_have_lived() {
     it.run(1000);
     assert_eq!(it.desk(desk).subscriber.counters().state_losses, 1);
 }
+
+#[test]
+fn a_new_watch_is_never_sound_while_members_differ() {
+    lineside_seeds::for_each_seed(0..12, |seed| {
+        let mut it = Signals::new(seed);
+        [("a", "clear"), ("b", "danger")].into_iter().for_each(|(name, aspect)| _ = it.member(name, (1, 5), aspect));
+        it.run(500 + seed * 5);
+        let desk = it.watcher();
+        let watch = *it.desk(desk).patterns.keys().next().unwrap();
+        for _ in 0..600 {
+            it.run(1);
+            let status = it.status(desk, watch);
+            assert!(!(status.is_complete && status.is_fresh));
+        }
+    });
+}
