@@ -24,6 +24,13 @@ impl Grant {
         self.names.as_ref().is_none_or(|names| names.iter().any(is_named)) && self.covers(host)
     }
 
+    /// Whether it has the name of this publisher, of its feed, or of another member of that.
+    fn names_author_of(&self, publisher: &str) -> bool {
+        let feed = member::feed_of(publisher);
+        let is_of_feed = |name: &str| feed.is_some() && (Some(name) == feed || member::feed_of(name) == feed);
+        self.names.iter().flatten().any(|name| name == publisher || is_of_feed(name))
+    }
+
     fn covers(&self, host: Ipv4Addr) -> bool {
         self.addresses.as_ref().is_none_or(|nets| nets.iter().any(|net| net.contains(&host)))
     }
@@ -97,6 +104,22 @@ impl Rights {
         })
     }
 
+    /// What a publisher may publish of the topics that these patterns select.
+    pub(crate) fn entitlement(&self, publisher: &str, hosts: [Ipv4Addr; 2], wanted: &[&str]) -> Entitlement {
+        let has_any = wanted.iter().any(|it| hosts.iter().any(|&host| self.permit_any(publisher, host, it)));
+        let mut entitlement = Entitlement { has_any, ..Entitlement::default() };
+        for (pattern, grant) in self.patterns.iter().zip(&self.grants) {
+            let topic = plainest_topic([pattern, pattern], pattern.split('.').count());
+            let is_wanted = wanted.iter().any(|it| topic::overlap(it, pattern));
+            let is_permitted = hosts.iter().any(|&host| self.permit(publisher, host, &topic));
+            let is_selective = grant.names.is_some() || grant.addresses.is_some();
+            entitlement.is_listed |= is_wanted && is_selective && hosts.iter().any(|&it| grant.admits(publisher, it));
+            entitlement.lacks_a_right_of_its_name |= is_wanted && !is_permitted && grant.names_author_of(publisher);
+            entitlement.rules.push(is_wanted && is_permitted);
+        }
+        entitlement
+    }
+
     /// Whether rules have this name, and each of them puts it on other hosts.
     pub fn disown(&self, publisher: &str, host: Ipv4Addr) -> bool {
         let names = [publisher].into_iter().chain(member::feed_of(publisher));
@@ -110,6 +133,26 @@ impl Rights {
 fn plainest_topic(patterns: [&str; 2], tokens: usize) -> String {
     let word = |place| patterns.iter().find_map(|it| it.split('.').nth(place).filter(|it| !topic::has_wildcard(it)));
     Vec::from_iter((0..tokens).map(|place| word(place).unwrap_or(" "))).join(".")
+}
+
+/// What the list lets one epoch publish, of the topics that a desk wants.
+#[derive(Debug, Default)]
+pub(crate) struct Entitlement {
+    /// Whether there is any such topic.
+    pub has_any: bool,
+    /// Whether a rule lets it in by its name or its address.
+    pub is_listed: bool,
+    /// Whether it is kept from topics that a rule gives to its name, or its feed.
+    pub lacks_a_right_of_its_name: bool,
+    /// For each rule, whether it may publish the topics of that rule's pattern.
+    rules: Vec<bool>,
+}
+
+impl Entitlement {
+    /// Whether it has every right that another epoch has.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.rules.iter().zip(&other.rules).all(|(&own, &theirs)| own || !theirs)
+    }
 }
 
 /// The list, as it applies to one epoch.
@@ -130,11 +173,9 @@ impl Pass {
 
     /// For a member: whether it lacks a right that `is_wanted`, and that its feed has by name or one of these `fellows` has.
     pub fn falls_short_of_feed(&self, fellows: &[&Self], is_wanted: impl Fn(&str) -> bool) -> bool {
-        let feed = member::feed_of(&self.publisher);
-        let is_of_feed = |name: &String| Some(name.as_str()) == feed || member::feed_of(name) == feed;
         self.rights.patterns.iter().zip(&self.rights.grants).any(|(pattern, grant)| {
             let topic = plainest_topic([pattern, pattern], pattern.split('.').count());
-            let is_feeds = grant.names.iter().flatten().any(is_of_feed) || fellows.iter().any(|it| it.permits(&topic));
+            let is_feeds = grant.names_author_of(&self.publisher) || fellows.iter().any(|it| it.permits(&topic));
             is_feeds && !self.permits(&topic) && is_wanted(pattern)
         })
     }

@@ -6,10 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lineside_history::Bookmark;
-use lineside_history::follow::{Clocks, Dialler, Errand, Follower, Peer, Plan, Step, Surroundings, TEND_EVERY, Visit};
+use lineside_history::follow::{
+    Clocks, Dialler, Errand, Follower, Limits, Peer, Plan, Step, Surroundings, TEND_EVERY, Visit,
+};
 use lineside_history::store::{Session, Store};
 use lineside_history::wire::{Connection, Reply, Request};
-use lineside_proto::{Group, Instant, Settings, Subscriber};
+use lineside_proto::{Group, Instant, Rights, Settings, Subscriber};
 
 /// What a connection can reach at this moment.
 #[derive(Default)]
@@ -36,6 +38,11 @@ struct Ahead {
     visit: Visit,
     network: Network,
     ready: VecDeque<Step>,
+}
+
+struct Around<'a> {
+    live: &'a Subscriber,
+    network: &'a Network,
 }
 
 pub(crate) struct Desk {
@@ -77,13 +84,13 @@ impl Connection for Line {
     }
 }
 
-impl Surroundings for Network {
+impl Surroundings for Around<'_> {
     fn start(&mut self, plan: Plan) -> Box<dyn Errand> {
-        Box::new(Ahead { visit: Visit::new(plan), network: self.clone(), ready: VecDeque::new() })
+        Box::new(Ahead { visit: Visit::new(plan), network: self.network.clone(), ready: VecDeque::new() })
     }
 
-    fn permits(&self, _: &Peer, _: &str) -> bool {
-        true
+    fn histories_with(&self, pattern: &str) -> Vec<(String, bool)> {
+        self.live.histories_with(pattern).map(|(name, is_feed)| (name.to_owned(), is_feed)).collect()
     }
 }
 
@@ -103,44 +110,63 @@ impl Desk {
         bookmark: Bookmark,
         clocks: Clocks,
         settings: &Settings,
-        most_held_bytes: usize,
+        limits: Limits,
+        rights: Option<Arc<Rights>>,
         seed: [u8; 32],
     ) -> Self {
         let (now, patterns) = (clocks.monotonic, bookmark.patterns().to_vec());
-        let (follower, rewind_to) = Follower::new(bookmark, clocks, settings.behind_after, most_held_bytes);
+        let (follower, rewind_to) = Follower::new(bookmark, clocks, settings.behind_after, limits);
         let mut live = Subscriber::new(settings.clone(), seed, now).unwrap();
+        rights.into_iter().for_each(|it| live.set_rights(now, it));
         live.leave_past_to_histories();
         patterns.iter().for_each(|pattern| _ = live.subscribe(now, pattern, now - rewind_to).unwrap());
         Self { live, follower, groups: BTreeSet::from([Group::CONTROL]), opened_at: now, tended_at: now }
     }
 
     /// Moves the follower on to its next event, as the library does.
-    pub fn advance(&mut self, now: Instant, network: &mut Network) -> bool {
+    pub fn advance(&mut self, now: Instant, network: &Network) -> bool {
+        self.live.check_freshness(now);
+        for _ in 0..self.live.notices() * usize::from(!self.follower.is_hungry()) {
+            self.take_live(now);
+        }
         loop {
             if self.follower.is_hungry() && now - self.tended_at >= TEND_EVERY {
                 self.tended_at = now;
                 self.follower.set_peers(self.live.acquaintances(now).map(Peer::from).collect());
-                self.follower.tend(now, self.live.lag(now).unwrap_or_default(), network);
+                let lag = self.live.lag(now).unwrap_or_default();
+                self.follower.tend(now, lag, &mut Around { live: &self.live, network });
+                self.report(now);
             }
-            let (mut count, mut needs_peers) = (0, false);
-            if self.follower.is_hungry() {
-                self.live.check_freshness(now);
-                for event in self.live.events(now).take(16) {
-                    needs_peers |= self.follower.take_live(now, event);
-                    count += 1;
-                }
-                self.live.consume_events(count);
-                if count < 16 {
+            let mut count = 0;
+            self.follower.note_poll();
+            while count < 16 && self.follower.is_hungry() {
+                if !self.take_live(now) {
                     self.follower.note_none_waits();
+                    break;
                 }
+                self.follower.digest(now, &mut Around { live: &self.live, network });
+                count += 1;
             }
-            if needs_peers {
-                self.follower.set_peers(self.live.acquaintances(now).map(Peer::from).collect());
-            }
-            let has_event = self.follower.advance(now, network);
+            let has_event = self.follower.advance(now, &mut Around { live: &self.live, network });
             if has_event || count == 0 {
                 return has_event;
             }
         }
+    }
+
+    pub fn report(&mut self, now: Instant) {
+        let (handover, readings) = self.follower.handover(now);
+        self.live.note_handover(now, handover, readings);
+    }
+
+    /// Says whether there was an event.
+    fn take_live(&mut self, now: Instant) -> bool {
+        let Some(event) = self.live.events(now).next() else { return false };
+        let needs_peers = self.follower.take_live(now, event);
+        self.live.consume_events(1);
+        if needs_peers {
+            self.follower.set_peers(self.live.acquaintances(now).map(Peer::from).collect());
+        }
+        true
     }
 }

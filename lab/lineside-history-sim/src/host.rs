@@ -15,8 +15,34 @@ use crate::{Published, SimulatedDisk};
 /// An event of a feed's source: the index of what is published, or nothing if the number is unused.
 pub(crate) type SourceLog = Vec<Option<usize>>;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Usual,
+    /// It runs for a time under a usual host's name.
+    Spare,
+    /// The same, and the desk's list refuses it. As a member it may be in a later run than the feed.
+    Stray {
+        runs_ahead: u64,
+    },
+}
+
+/// What befalls only the hosts of wider worlds.
+#[derive(Default)]
+pub(crate) struct Odd {
+    pub stops_at: Option<Instant>,
+    pub crashes_until: Instant,
+    pub cut_until: Instant,
+    pub is_away_until: Instant,
+    /// How far it is behind its source, and until when.
+    pub trails: (Duration, Instant),
+    /// Its next process has a scope with no wanted topic.
+    pub is_out_of_scope: bool,
+}
+
 pub(crate) struct Host {
     pub index: u8,
+    pub role: Role,
+    pub odd: Odd,
     /// The name that its events bear.
     pub author: String,
     pub is_member: bool,
@@ -49,6 +75,10 @@ pub(crate) struct Process {
     pub writer: Option<Writer>,
     pub store: Option<Arc<Store>>,
     pub is_closed: bool,
+    pub run: u64,
+    pub is_out_of_scope: bool,
+    /// How many desks its receipt had confirmed at the last look.
+    pub desks_confirmed: u32,
     /// The position and the index of each event that has yet to be confirmed.
     unconfirmed: Vec<(u64, usize)>,
     position: u64,
@@ -61,10 +91,33 @@ impl Host {
         self.processes.last_mut().filter(|it| !it.is_closed)
     }
 
+    pub fn is_stray(&self) -> bool {
+        matches!(self.role, Role::Stray { .. })
+    }
+
+    /// Another host with its name and its settings.
+    pub fn namesake(&self, index: u8, role: Role, disk: SimulatedDisk, now: Instant) -> Self {
+        Self {
+            index,
+            role,
+            odd: Odd::default(),
+            author: self.author.clone(),
+            disk,
+            backup: None,
+            processes: Vec::new(),
+            starts_at: now,
+            paused_until: now,
+            is_excused: true,
+            lives: 0,
+            ..*self
+        }
+    }
+
     /// A member begins after the given number of the given run.
     pub fn start(&mut self, now: Instant, settings: &Settings, (run, after): (u64, u64), dice: &mut Dice) {
         let name = if self.is_member { format!("{}/{}", self.author, self.index) } else { self.author.clone() };
-        let mut protocol = Publisher::new(settings.clone(), &name, dice.random(), now).unwrap();
+        let scope = Vec::from_iter(self.odd.is_out_of_scope.then(|| "u.>".to_owned()));
+        let mut protocol = Publisher::new(Settings { scope, ..settings.clone() }, &name, dice.random(), now).unwrap();
         let (epoch, run) = (protocol.epoch().0, self.is_member.then_some(run));
         let born_at = (WALL_CLOCK + now.as_nanos()).saturating_add_signed(self.skew * 1_000_000_000);
         let Self { keep_for, keep_bytes, waiting_bytes, .. } = *self;
@@ -79,18 +132,25 @@ impl Host {
             protocol.resume_after(now, after).unwrap();
         }
         self.lives += 1;
-        self.processes.push(Process {
+        let process = Process {
             protocol,
-            address: SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 10 + self.index), 15_000 + self.lives),
+            address: SocketAddrV4::new(
+                Ipv4Addr::new(10, 0, 0, self.index + if self.is_stray() { 100 } else { 10 }),
+                15_000 + self.lives,
+            ),
             born_at: now,
             writer,
             store,
             is_closed: false,
+            run: run.unwrap_or(0),
+            is_out_of_scope: self.odd.is_out_of_scope,
+            desks_confirmed: 0,
             unconfirmed: Vec::new(),
             position: if run.is_some() { after } else { 0 },
             topics: BTreeMap::new(),
             trains: 0,
-        });
+        };
+        self.processes.push(process);
     }
 }
 
@@ -118,6 +178,9 @@ impl Process {
     /// A plain publisher does something of its own choice.
     pub fn publish(&mut self, now: Instant, author: &str, truth: &mut Vec<Published>, dice: &mut Dice) {
         let (topic, is_retirement) = choose(author, &mut self.trains, dice);
+        if self.is_out_of_scope && topic.starts_with("w.") {
+            return;
+        }
         let is_shared = topic.contains(".shared.");
         let stream = if is_shared { format!("{author}.shared") } else { topic.clone() };
         let declare = || self.protocol.declare_stream(now, &stream, &[&topic]).unwrap()[0];
@@ -145,13 +208,26 @@ impl Process {
         });
     }
 
-    /// A member reads on in its source, and may miss some of it.
-    pub fn follow(&mut self, now: Instant, log: &SourceLog, truth: &mut [Published], misses: bool) {
+    /// A stray publishes what is not true.
+    pub fn forge(&mut self, now: Instant, author: &str) {
+        let id = self.protocol.declare(now, &format!("w.{author}.busy")).unwrap();
+        self.position += 1;
+        match self.run {
+            0 => _ = self.protocol.publish(now, id, &[0xff; 4]).unwrap(),
+            _ => _ = self.protocol.publish_numbered(now, now, id, self.position, &[0xff; 4]).unwrap(),
+        }
+    }
+
+    /// A member reads on in its source, up to what is `lag` old, and may miss some of it.
+    pub fn follow(&mut self, now: Instant, log: &SourceLog, truth: &mut [Published], misses: bool, lag: Duration) {
         if misses {
             self.position = log.len() as u64;
             self.protocol.resume_after(now, self.position).unwrap();
         }
         for &event in log.iter().skip(self.position as usize).take(50) {
+            if event.is_some_and(|it| now - truth[it].at < lag) {
+                break;
+            }
             self.position += 1;
             let Some(index) = event else {
                 self.protocol.skip_to(now, self.position).unwrap();

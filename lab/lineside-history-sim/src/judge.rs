@@ -15,7 +15,7 @@ pub enum Rule {
     Genuine,
     /// No message or retirement comes twice.
     Once,
-    /// A stream's messages come in order, and so do a publisher's epochs unless a notice has said otherwise.
+    /// A stream's messages come in order, and so do a publisher's epochs unless they ran side by side.
     InOrder,
     /// Whatever is passed over, or never comes, is named in a notice.
     NoSilentGap,
@@ -27,6 +27,14 @@ pub enum Rule {
     OldIsNotCurrent,
     /// Once the faults are over, the desk is current again.
     JoinsLive,
+    /// Once the faults are over, the messages of every publisher that runs come.
+    GoesOn,
+    /// A topic whose publisher is dead, with no successor, is behind.
+    DeadIsNotCurrent,
+    /// The counters describe what the application has been handed.
+    Counted,
+    /// A desk that a publisher's receipt confirms has every message of that epoch.
+    Confirmed,
     /// A history keeps to its size.
     Bounded,
 }
@@ -79,9 +87,19 @@ pub struct Judge {
     closed: BTreeSet<Life>,
     notices: Vec<Notice>,
     behind: BTreeSet<String>,
+    /// When each topic was last called current, since the application started.
+    current_at: BTreeMap<String, Instant>,
+    /// The publishers whose epochs may overlap, and so need come in no order.
+    pub(crate) apart: BTreeSet<String>,
+    /// Those with an epoch that had no history, which waits for no earlier one. A notice must say so.
+    pub(crate) has_switched: BTreeSet<String>,
+    /// The topics that the list has denied. They are behind only until their epoch closes.
+    pub(crate) denied: BTreeSet<String>,
+    /// Whether there is no fault that could hide an old message when its topic is called current.
+    pub(crate) is_calm: bool,
 }
 
-fn require(holds: bool, rule: Rule, what: impl FnOnce() -> String) -> Result<(), Breach> {
+pub(crate) fn require(holds: bool, rule: Rule, what: impl FnOnce() -> String) -> Result<(), Breach> {
     if holds { Ok(()) } else { Err(Breach(rule, what())) }
 }
 
@@ -99,6 +117,26 @@ impl Judge {
     /// The application has restarted, and takes every topic to be current.
     pub fn restart(&mut self) {
         self.behind.clear();
+        self.current_at.clear();
+    }
+
+    pub(crate) fn behind(&self) -> &BTreeSet<String> {
+        &self.behind
+    }
+
+    pub(crate) fn has(&self, index: usize) -> bool {
+        self.delivered.contains(&index)
+    }
+
+    /// Whether it has had a message from this publisher's history.
+    pub(crate) fn has_had(&self, author: &str) -> bool {
+        self.last_of_author.contains_key(author)
+    }
+
+    /// The topics of an epoch that the application has had, and that have not been retired.
+    pub(crate) fn topics_of<'a>(&'a self, epoch: u64, truth: &'a [Published]) -> impl Iterator<Item = &'a str> {
+        let shown = self.last_of_topic.iter().filter(move |it| it.0.0.1 == epoch && truth[*it.1].payload.is_some());
+        shown.map(|it| it.0.1.as_str())
     }
 
     /// How many messages and retirements have come, and how many notices of loss.
@@ -134,7 +172,14 @@ impl Judge {
             Event::NewEpoch(it) => _ = self.announced.insert((it.publisher.to_owned(), it.epoch.0)),
             Event::Closed(it) => _ = self.closed.insert((it.publisher.to_owned(), it.epoch.0)),
             Event::Behind(it) => _ = self.behind.insert(it.topic.to_owned()),
-            Event::Current(it) => _ = self.behind.remove(it.topic),
+            Event::Current(it) => {
+                self.behind.remove(it.topic);
+                // A retirement ends a topic's `Behind`, and says nothing of a later topic of that name.
+                let latest = self.last_of_topic.iter().filter(|(key, _)| key.1 == it.topic).map(|it| *it.1).max();
+                if latest.is_none_or(|index| truth[index].payload.is_some()) {
+                    self.current_at.insert(it.topic.to_owned(), now);
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -158,10 +203,13 @@ impl Judge {
             let is_in_turn = *last <= index || truth[*last].epoch == life.1;
             *last = index.max(*last);
             let was_in_doubt = || self.notices.iter().any(|it| it.life.0 == life.0 && it.last.is_none());
-            require(is_in_turn || was_in_doubt(), Rule::InOrder, || format!("{} follows a later epoch", name()))?;
+            let may_overlap = self.apart.contains(&life.0) || (self.has_switched.contains(&life.0) && was_in_doubt());
+            require(is_in_turn || may_overlap, Rule::InOrder, || format!("{} follows a later epoch", name()))?;
         }
         let is_old = now - published.last_published_at >= STALE_AFTER;
         require(!is_old || self.behind.contains(topic), Rule::OldIsNotCurrent, || format!("{}, {age:?} old", name()))?;
+        let was_called_current = self.current_at.get(topic).is_some_and(|&at| at - published.at >= 2 * STALE_AFTER);
+        require(!(self.is_calm && was_called_current), Rule::OldIsNotCurrent, || format!("{} was owed", name()))?;
         self.take(now, index, truth)
     }
 
@@ -212,6 +260,9 @@ impl Judge {
                 .iter()
                 .any(|((_, other), &it)| other == topic && it > last && truth[it].payload.is_none())
             {
+                continue;
+            }
+            if self.denied.contains(topic) && self.closed.contains(life) {
                 continue;
             }
             let next = truth[last + 1..].iter().find(|it| it.is_of(life) && it.topic == *topic);
@@ -272,7 +323,7 @@ fn was_retired_between(truth: &[Published], last: usize, it: &Published) -> bool
     earlier.filter(|other| other.epoch == it.epoch && other.topic == it.topic).any(|other| other.payload.is_none())
 }
 
-fn describe(it: &Published) -> String {
+pub(crate) fn describe(it: &Published) -> String {
     let what = if it.payload.is_some() { "message" } else { "retirement" };
     format!("{what} {} of {} by {} {:016x}, from {:?}", it.seq, it.topic, it.author, it.epoch, it.at)
 }

@@ -7,8 +7,11 @@ mod desk;
 mod disk;
 mod host;
 mod judge;
+mod oddities;
+mod reports;
 mod world;
 
 pub use disk::SimulatedDisk;
 pub use judge::{Breach, Judge, Published, Rule};
-pub use world::{Spoil, Tally, run, run_with_stopping_clock};
+pub use oddities::Oddity;
+pub use world::{Spoil, Tally, run, run_wider, run_with_stopping_clock};

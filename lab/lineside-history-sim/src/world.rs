@@ -5,21 +5,22 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use lineside_history::Bookmark;
-use lineside_history::follow::Clocks;
+use lineside_history::follow::{Clocks, Limits};
 use lineside_proto::{Cause, Destination, Event, Group, Instant, Loss, Membership, Seq, Settings};
 use rand::{Rng, SeedableRng};
 
 use crate::desk::{Desk, Network};
-use crate::host::{Host, SourceLog, choose, payload};
-use crate::{Breach, Judge, Published, Rule, SimulatedDisk};
+use crate::host::{Host, Odd, Process, Role, SourceLog, choose, payload};
+use crate::reports::Reports;
+use crate::{Breach, Judge, Oddity, Published, Rule, SimulatedDisk};
 
 pub(crate) type Dice = rand_chacha::ChaCha8Rng;
 
 pub(crate) const WALL_CLOCK: u64 = 1_800_000_000_000_000_000;
-const BEGINNING: Instant = Instant::from_nanos(1_000_000_000_000_000);
+pub(crate) const BEGINNING: Instant = Instant::from_nanos(1_000_000_000_000_000);
 const TICK: Duration = Duration::from_millis(10);
-const FAULTS_FOR: Duration = Duration::from_secs(40);
-const SETTLES_FOR: Duration = Duration::from_secs(25);
+pub(crate) const FAULTS_FOR: Duration = Duration::from_secs(40);
+pub(crate) const SETTLES_FOR: Duration = Duration::from_secs(25);
 /// Nothing is published at the very end.
 const DRAINS_FOR: Duration = Duration::from_secs(3);
 const FEED: &str = "feed";
@@ -45,6 +46,14 @@ pub enum Spoil {
     HideCurrent,
     /// Histories are given more room than they are judged by.
     Hoard,
+    /// Messages stop coming once the faults are over, with a notice that stands for them.
+    FallSilent,
+    /// `Behind` is dropped once the faults are over.
+    HideLateBehind,
+    /// The counters are the live subscriber's.
+    CountLive,
+    /// Publishers are told that their histories have been read.
+    ConfirmEarly,
 }
 
 /// What a world came to.
@@ -59,7 +68,7 @@ pub struct Tally {
 
 /// How much can go wrong.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd)]
-enum Weather {
+pub(crate) enum Weather {
     /// The desk restarts, and publishers close and are replaced at once.
     Calm,
     /// There are also crashes, losses of power, pauses and cuts.
@@ -68,42 +77,51 @@ enum Weather {
     Harsh,
 }
 
-struct World {
-    dice: Dice,
-    weather: Weather,
-    spoil: Option<Spoil>,
-    is_traced: bool,
-    now: Instant,
-    settings: Settings,
-    hosts: Vec<Host>,
+pub(crate) struct World {
+    pub dice: Dice,
+    pub weather: Weather,
+    pub spoil: Option<Spoil>,
+    pub is_traced: bool,
+    pub now: Instant,
+    pub settings: Settings,
+    pub hosts: Vec<Host>,
     /// One for each run of the feed.
-    logs: Vec<SourceLog>,
-    trains: u32,
-    truth: Vec<Published>,
+    pub logs: Vec<SourceLog>,
+    pub trains: u32,
+    pub truth: Vec<Published>,
     /// Each event that a host has said is on its disk.
-    confirmed: BTreeSet<(usize, u8)>,
-    in_flight: Vec<(SocketAddrV4, Destination, Vec<u8>)>,
-    network: Network,
-    desk: Option<Desk>,
-    desk_port: u16,
-    desk_boots: u64,
+    pub confirmed: BTreeSet<(usize, u8)>,
+    pub in_flight: Vec<(SocketAddrV4, Destination, Vec<u8>)>,
+    pub network: Network,
+    pub desk: Option<Desk>,
+    pub desk_port: u16,
+    pub desk_boots: u64,
     /// Whether its wall clock stands still in a reboot, and all that it has lost so.
-    desk_clock_stops: bool,
-    desk_clock_lost: Duration,
-    desk_starts_at: Instant,
-    desk_paused_until: Instant,
-    desk_cut_until: Instant,
+    pub desk_clock_stops: bool,
+    pub desk_clock_lost: Duration,
+    pub desk_starts_at: Instant,
+    pub desk_paused_until: Instant,
+    pub desk_cut_until: Instant,
     /// The most events that it takes in a tick.
-    desk_pace: u32,
-    most_held_bytes: usize,
-    origin: Option<Instant>,
-    judge: Judge,
-    saved: Option<(String, Judge)>,
+    pub desk_pace: u32,
+    pub desk_slow_until: Instant,
+    pub limits: Limits,
+    pub oddities: Vec<Oddity>,
+    /// A topic that the list denies, and until when.
+    pub denial: Option<(String, Instant)>,
+    /// All that it has ever denied.
+    pub denied: BTreeSet<String>,
+    /// The names that have had a stand-in.
+    pub judge_apart: BTreeSet<String>,
+    pub reports: Reports,
+    pub origin: Option<Instant>,
+    pub judge: Judge,
+    pub saved: Option<(String, Judge)>,
     /// When the desk, in its last run, last had each plain publisher's answer.
-    heard: BTreeMap<u64, Instant>,
+    pub heard: BTreeMap<u64, Instant>,
     /// For each member, the first event that was published after a saved bookmark had its name.
-    members_known: BTreeMap<u8, usize>,
-    resumes: usize,
+    pub members_known: BTreeMap<u8, usize>,
+    pub resumes: usize,
 }
 
 /// Runs the world of a seed. `SIM_TRACE=1` prints what happens in it.
@@ -118,14 +136,23 @@ pub fn run_with_stopping_clock(seed: u64) -> Result<Tally, Breach> {
     live_through(world)
 }
 
+/// The same world with these oddities too, as far as its weather allows.
+pub fn run_wider(seed: u64, oddities: &[Oddity]) -> Result<Tally, Breach> {
+    let mut world = World::new(seed, None);
+    world.widen(oddities);
+    live_through(world)
+}
+
 fn live_through(mut world: World) -> Result<Tally, Breach> {
     while world.now < BEGINNING + FAULTS_FOR + SETTLES_FOR + DRAINS_FOR {
         world.now += TICK;
         if world.now < BEGINNING + FAULTS_FOR && world.dice.random_ratio(1, 120) {
             world.strike();
         }
+        world.run_oddities();
         world.run_hosts()?;
         world.carry();
+        world.reports.note_hosts(&mut world.hosts);
         world.run_desk()?;
     }
     world.conclude()
@@ -146,6 +173,8 @@ impl World {
             let delay = if index == plain || dice.random() { 0 } else { dice.random_range(0..20_000) };
             Host {
                 index,
+                role: Role::Usual,
+                odd: Odd::default(),
                 author: if index < plain { format!("p{index}") } else { FEED.to_owned() },
                 is_member: index >= plain,
                 keeps_history: weather == Weather::Calm || dice.random_ratio(5, 6),
@@ -194,7 +223,13 @@ impl World {
             desk_paused_until: BEGINNING,
             desk_cut_until: BEGINNING,
             desk_pace: if dice.random() { 1000 } else { dice.random_range(4..20) },
-            most_held_bytes: if dice.random() { 1 << 20 } else { 8000 },
+            desk_slow_until: BEGINNING,
+            limits: Limits { held_bytes: if dice.random() { 1 << 20 } else { 8000 }, ..Limits::default() },
+            oddities: Vec::new(),
+            denial: None,
+            denied: BTreeSet::new(),
+            judge_apart: BTreeSet::new(),
+            reports: Reports::default(),
             origin: None,
             judge: Judge::default(),
             saved: None,
@@ -205,7 +240,7 @@ impl World {
         }
     }
 
-    fn trace(&self, what: impl FnOnce() -> String) {
+    pub(crate) fn trace(&self, what: impl FnOnce() -> String) {
         if self.is_traced {
             println!("{:7.2} {}", (self.now - BEGINNING).as_secs_f64(), what());
         }
@@ -222,7 +257,8 @@ impl World {
             Weather::Rough => 12,
             Weather::Harsh => 21,
         };
-        let (kind, index) = (self.dice.random_range(0..kinds), self.dice.random_range(0..self.hosts.len()));
+        let usual = self.hosts.iter().filter(|it| it.role == Role::Usual).count();
+        let (kind, index) = (self.dice.random_range(0..kinds), self.dice.random_range(0..usual));
         let (now, soon, late) = (self.now, self.later(3000), self.later(15_000));
         self.trace(|| {
             format!("** fault {kind} at host {index}, until {:?} or {:?}", soon - BEGINNING, late - BEGINNING)
@@ -297,10 +333,12 @@ impl World {
     fn begin_run(&mut self) {
         let (now, log) = (self.now, self.logs.last().unwrap());
         let is_level = |host: &Host| host.processes.last().is_some_and(|it| !it.is_closed && it.is_level_with(log));
-        if self.weather == Weather::Calm && !self.hosts.iter().filter(|it| it.is_member).all(is_level) {
+        if self.weather == Weather::Calm && !self.hosts.iter().filter(|it| it.is_member && !it.is_stray()).all(is_level)
+        {
             return;
         }
-        for host in self.hosts.iter_mut().filter(|it| it.is_member) {
+        // One that trails finishes the run in its own time.
+        for host in self.hosts.iter_mut().filter(|it| it.is_member && !it.is_stray() && now >= it.odd.trails.1) {
             let (index, may_finish) = (host.index, is_level(host) && host.paused_until <= now);
             match host.open() {
                 Some(process) if may_finish => {
@@ -319,9 +357,11 @@ impl World {
         // The source waits while no member reads it, or it would have events that nobody could know of.
         let log = self.logs.last().unwrap();
         let is_reading = |host: &Host| {
+            let is_level = |it: &Process| !it.is_closed && it.run == self.logs.len() as u64 && it.is_level_with(log);
             host.is_member
+                && !host.is_stray()
                 && host.paused_until <= now
-                && host.processes.last().is_some_and(|it| !it.is_closed && it.is_level_with(log))
+                && host.processes.last().is_some_and(is_level)
         };
         let reader = self.hosts.iter().position(is_reading);
         if is_publishing && reader.is_some() && self.dice.random_ratio(1, 3) {
@@ -337,7 +377,8 @@ impl World {
             if now < host.paused_until {
                 continue;
             }
-            if host.open().is_none() && now >= host.starts_at && !host.is_gone {
+            if host.open().is_none() && now >= host.starts_at.max(host.odd.is_away_until) && !host.is_gone {
+                let run = run + if let Role::Stray { runs_ahead } = host.role { runs_ahead } else { 0 };
                 let is_calm = self.weather == Weather::Calm;
                 let back = if is_calm { 20 } else { dice.random_range(0..100_u64).saturating_sub(50) };
                 let (room, is_spoilt) = (host.keep_bytes, self.spoil == Some(Spoil::Hoard));
@@ -348,12 +389,21 @@ impl World {
                 let has_history = host.keeps_history;
                 self.trace(|| format!("** host {index} starts {name} {epoch}, run {run}, history {has_history}"));
             }
-            let (host, log, dice) = (&mut self.hosts[index], self.logs.last().unwrap(), &mut self.dice);
+            let (host, dice) = (&mut self.hosts[index], &mut self.dice);
+            let (is_stray, lag) = (host.is_stray(), host.odd.trails.0 * u32::from(now < host.odd.trails.1));
             let (author, is_member, may_write) = (host.author.clone(), host.is_member, now >= host.disk_hangs_until);
             if let Some(process) = host.open() {
-                if is_member {
+                if is_stray {
+                    self.reports.strays.insert(process.protocol.epoch().0);
+                    dice.random_ratio(1, 3).then(|| process.forge(now, &author));
+                } else if is_member {
+                    let log = &self.logs[process.run as usize - 1];
                     let misses = self.weather > Weather::Calm && reader != Some(index) && dice.random_ratio(1, 1000);
-                    process.follow(now, log, &mut self.truth, misses && is_publishing);
+                    process.follow(now, log, &mut self.truth, misses && is_publishing, lag);
+                    if process.run < run && process.is_level_with(log) {
+                        process.protocol.finish(now).unwrap();
+                        self.confirmed.extend(process.close(now).into_iter().map(|it| (it, index as u8)));
+                    }
                 } else if is_publishing && dice.random_ratio(1, 3) {
                     process.publish(now, &author, &mut self.truth, dice);
                 }
@@ -368,7 +418,8 @@ impl World {
             let mut buffer = [0; 1500];
             for process in &mut host.processes {
                 while let Some(it) = process.protocol.poll_transmit(now, &mut buffer) {
-                    self.in_flight.push((process.address, it.to, buffer[..it.len].to_vec()));
+                    let datagram = (process.address, it.to, buffer[..it.len].to_vec());
+                    self.in_flight.extend((now >= host.odd.cut_until).then_some(datagram));
                 }
             }
             host.processes.retain(|it| !it.protocol.is_finished(now));
@@ -417,7 +468,11 @@ impl World {
             if let Some(desk) = self.desk.as_mut().filter(wants).filter(|_| !is_lost && from != desk_address) {
                 desk.live.handle_datagram(now, from, &bytes);
             }
-            let awake = self.hosts.iter_mut().filter(|it| it.paused_until <= now).flat_map(|it| &mut it.processes);
+            let awake = self
+                .hosts
+                .iter_mut()
+                .filter(|it| it.paused_until.max(it.odd.cut_until) <= now)
+                .flat_map(|it| &mut it.processes);
             for process in awake.filter(|it| it.address != from && !(from == desk_address && is_lost)) {
                 if to == Destination::Peer(process.address) || to == Destination::Group(Group::CONTROL) {
                     process.protocol.handle_datagram(now, from, &bytes);
@@ -425,7 +480,8 @@ impl World {
             }
         }
         let reach = &mut *self.network.0.lock().unwrap();
-        let is_open = |host: &&Host| !is_cut && now >= host.paused_until.max(host.unreachable_until);
+        let is_open =
+            |host: &&Host| !is_cut && now >= host.paused_until.max(host.unreachable_until).max(host.odd.cut_until);
         let processes = self.hosts.iter().filter(is_open).flat_map(|it| &it.processes);
         let stores = processes.filter_map(|it| Some((it.protocol.epoch().0, (it.store.clone()?, it.born_at))));
         reach.stores = stores.collect();
@@ -455,8 +511,9 @@ impl World {
         self.saved = Some((text.clone(), self.judge.clone()));
         self.judge.restart();
         self.heard.clear();
-        self.desk =
-            Some(Desk::open(text.parse().unwrap(), clocks, &self.settings, self.most_held_bytes, self.dice.random()));
+        self.reports.restart();
+        let (seed, rights) = (self.dice.random(), self.rights());
+        self.desk = Some(Desk::open(text.parse().unwrap(), clocks, &self.settings, self.limits, rights, seed));
     }
 
     fn run_desk(&mut self) -> Result<(), Breach> {
@@ -467,6 +524,10 @@ impl World {
         if self.desk.is_none() {
             self.open_desk();
         }
+        (self.judge.apart, self.judge.is_calm) = (self.judge_apart.clone(), self.weather == Weather::Calm);
+        self.judge.denied.clone_from(&self.denied);
+        let has_switched = |it: &&Host| it.has_switched_history || !it.keeps_history;
+        self.judge.has_switched = self.hosts.iter().filter(has_switched).map(|it| it.author.clone()).collect();
         let (mut desk, mut buffer) = (self.desk.take().unwrap(), [0; 1500]);
         desk.live.note_drained(now);
         while let Some(it) = desk.live.poll_transmit(now, &mut buffer) {
@@ -480,10 +541,11 @@ impl World {
             }
         }
         let mut is_drained = false;
-        for _ in 0..self.desk_pace {
+        let pace = if now < self.desk_slow_until { self.dice.random_ratio(1, 4).into() } else { self.desk_pace };
+        for _ in 0..pace {
             let earlier =
                 self.spoil.filter(|&it| it == Spoil::StaleBookmark).map(|_| desk.follower.bookmark(self.clocks()));
-            is_drained = !desk.advance(now, &mut self.network);
+            is_drained = !desk.advance(now, &self.network);
             if !is_drained {
                 self.hand_over(desk.follower.event(now))?;
             }
@@ -508,6 +570,7 @@ impl World {
             // A feed is current while it has all that a live member has read, though a dead one may have read more.
             self.judge.check_screen(now, &self.truth, |author| author != FEED || self.weather == Weather::Calm)?;
         }
+        self.check_reports(&mut desk, is_drained)?;
         self.desk = Some(desk);
         Ok(())
     }
@@ -519,7 +582,16 @@ impl World {
             }
             notice => format!("{notice:?}"),
         });
+        self.reports.count(event);
+        let is_settling = self.now > BEGINNING + FAULTS_FOR;
         match (self.spoil, event) {
+            // Any subscriber is told that a stray has gone, since it might have had a topic that is open to anyone.
+            (_, Event::Loss(it)) if self.reports.strays.contains(&it.source.epoch.0) => Ok(()),
+            (Some(Spoil::HideLateBehind), Event::Behind(_)) if is_settling => Ok(()),
+            (Some(Spoil::FallSilent), Event::Message(it)) if is_settling => {
+                let loss = Loss::new(it.source, it.stream, Seq(1), None, Cause::Expired);
+                self.judge.hear(self.now, Event::Loss(loss), &self.truth)
+            }
             (Some(Spoil::HideLosses), Event::Loss(_))
             | (Some(Spoil::HideBehind), Event::Behind(_))
             | (Some(Spoil::HideCurrent), Event::Current(_)) => Ok(()),
@@ -552,28 +624,36 @@ impl World {
         let must_come = |index: usize| {
             // A hole in a feed waits only briefly for a member that the desk has never heard, and one with no history may lead
             // the desk on to another run.
-            let members = || self.hosts.iter().filter(|it| it.is_member);
+            let members = || self.hosts.iter().filter(|it| it.is_member && !it.is_stray());
             let all_keep = members().all(|it| it.keeps_history && !it.has_switched_history);
             let is_known = |host: &Host| {
                 self.weather == Weather::Calm
                     || (all_keep && self.members_known.get(&host.index).is_some_and(|&it| it <= index))
             };
             let is_owed_by = |host: &Host| !host.is_excused && (!host.is_member || is_known(host));
-            self.hosts.iter().any(|host| is_owed_by(host) && self.confirmed.contains(&(index, host.index)))
+            // In a crash loop, a member may first save a number long after the others have jumped over it.
+            let is_replayed = self.has(Oddity::CrashLoop) && self.truth[index].last_published_at > self.truth[index].at;
+            !is_replayed
+                && self.hosts.iter().any(|host| is_owed_by(host) && self.confirmed.contains(&(index, host.index)))
         };
         // The live subscriber's own promises say when a life that nobody has on disk is named.
         let has_left_no_trace = |it: &Published| {
-            let mut hosts = self.hosts.iter().filter(|host| host.author == it.author);
+            let mut hosts = self.hosts.iter().filter(|host| host.author == it.author && !host.is_stray());
             hosts.any(|host| !host.keeps_history || host.is_excused)
                 && !self.judge.knew_before(it, &self.truth)
                 && self.heard.get(&it.epoch).is_none_or(|&at| at < it.at)
         };
+        self.check_it_goes_on()?;
         self.judge.conclude(&self.truth, must_come, has_left_no_trace)?;
         if self.weather == Weather::Calm {
             self.judge.check_calm()?;
         }
-        let topics =
-            Vec::from_iter(self.hosts.iter().filter(|it| !it.is_gone).map(|it| format!("w.{}.busy", it.author)));
+        let topics = Vec::from_iter(
+            self.hosts
+                .iter()
+                .filter(|it| !it.is_gone && it.role == Role::Usual)
+                .map(|it| format!("w.{}.busy", it.author)),
+        );
         self.judge.check_current(topics.iter().map(String::as_str).chain([">"]))?;
         let (delivered, notices) = self.judge.counts();
         Ok(Tally { owed: self.truth.iter().filter(|it| it.is_owed).count(), delivered, notices, resumes: self.resumes })

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use lineside_history_sim::{Rule, Spoil, Tally, run, run_with_stopping_clock};
+use lineside_history_sim::{Oddity, Rule, Spoil, Tally, run, run_wider, run_with_stopping_clock};
 use lineside_seeds::for_each_seed;
 
 /// `SIM_SEEDS=0..10000` runs others.
@@ -33,6 +33,16 @@ fn they_hold_too_if_the_desks_wall_clock_stops_while_it_reboots() {
     for_each_seed(seeds(), |seed| _ = run_with_stopping_clock(seed).unwrap_or_else(|it| panic!("{it:?}")));
 }
 
+/// Each world has one oddity, or two, or all. Four seeds in a row have the four kinds of weather.
+#[test]
+fn the_rules_hold_in_wider_worlds() {
+    for_each_seed(seeds(), |seed| {
+        let pick = |digit: u64| Oddity::ALL[(seed / digit) as usize % Oddity::ALL.len()];
+        let oddities = if seed / 4 % 11 == 10 { Oddity::ALL.to_vec() } else { vec![pick(4), pick(44)] };
+        run_wider(seed, &oddities).unwrap_or_else(|it| panic!("{it:?} with {oddities:?}"));
+    });
+}
+
 #[test]
 fn each_rule_fires_in_a_spoilt_world() {
     let cases = [
@@ -45,6 +55,10 @@ fn each_rule_fires_in_a_spoilt_world() {
         (Spoil::HideCurrent, Rule::JoinsLive),
         (Spoil::Hoard, Rule::Bounded),
         (Spoil::CryWolf, Rule::NoFalseAlarm),
+        (Spoil::FallSilent, Rule::GoesOn),
+        (Spoil::HideLateBehind, Rule::DeadIsNotCurrent),
+        (Spoil::CountLive, Rule::Counted),
+        (Spoil::ConfirmEarly, Rule::Confirmed),
     ];
     for_each_seed(cases, |(spoil, rule)| {
         assert!((0..200).any(|seed| run(seed, Some(spoil)).is_err_and(|it| it.0 == rule)), "it never fires");

@@ -1,6 +1,8 @@
 //! `lineside sub --bookmark` and `--since`
 
+use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
@@ -55,6 +57,16 @@ impl Reader for Resuming<'_> {
     }
 }
 
+/// The output must have been flushed. If it is a file it reaches the disk first, so that a loss of power cannot leave the
+/// bookmark ahead of it.
+fn save(subscriber: &DurableSubscriber) -> Result<()> {
+    let out = File::from(io::stdout().as_fd().try_clone_to_owned().context("cannot sync the output")?);
+    if out.metadata().is_ok_and(|it| it.is_file()) {
+        out.sync_data().context("cannot sync the output")?;
+    }
+    Ok(subscriber.save()?)
+}
+
 impl ResumeOptions {
     pub fn are_given(&self) -> bool {
         self.bookmark.is_some() || self.since.is_some()
@@ -97,13 +109,13 @@ impl ResumeOptions {
                 out.flush().context("cannot write the output")?;
                 if self.bookmark.is_some() && saved_at.elapsed() >= if has_news { SAVE_EVERY } else { SAVE_IDLE_EVERY }
                 {
-                    subscriber.save()?;
+                    save(&subscriber)?;
                     (saved_at, has_news) = (Instant::now(), false);
                 }
                 vigil.look(subscriber.live());
                 has_heard |= subscriber.live().counters().publishers > 0;
             }
-            self.bookmark.iter().try_for_each(|_| Ok(subscriber.save()?))
+            self.bookmark.iter().try_for_each(|_| save(&subscriber))
         };
         match print() {
             // The reader has had enough, as `head` does.

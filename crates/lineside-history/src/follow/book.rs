@@ -9,9 +9,12 @@ use lineside_proto::{Instant, topic};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::refusals::Refusals;
 use crate::format::Time;
 
 const VERSION: u32 = 1;
+/// Rises when fields are added that an earlier release can do without.
+const REVISION: u32 = 1;
 
 /// The live subscription of one who resumes reaches this much further back than it must, since clocks err.
 const MARGIN: Duration = Duration::from_secs(1);
@@ -36,6 +39,8 @@ pub struct Clocks {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Bookmark {
     pub(super) lineside_bookmark: u32,
+    #[serde(default)]
+    pub(super) revision: u32,
     pub(super) bus: String,
     pub(super) patterns: Vec<String>,
     /// The other times here are on this monotonic clock.
@@ -93,6 +98,22 @@ pub(super) struct Author {
     pub absences: BTreeMap<String, Duration>,
     /// In the order in which they were met.
     pub lives: Vec<Life>,
+    /// The message that was handed over last.
+    #[serde(default)]
+    pub latest: Option<Latest>,
+    /// Epochs that have been dropped from those, and were not seen to close. The latest is last.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forgotten: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Refusals::is_empty")]
+    pub refusals: Refusals,
+}
+
+/// The life of a message, and when it was published.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Latest {
+    pub epoch: u64,
+    #[serde(with = "nanos")]
+    pub at: Instant,
 }
 
 /// An epoch, or a feed's run.
@@ -106,8 +127,25 @@ pub(super) struct Life {
     pub hole_after: Option<u64>,
     /// It has had its `NewEpoch`.
     pub is_announced: bool,
-    /// Nothing more will come of it.
+    /// It has been read to its end. Unless it has closed, that is only the word of a folder, which may be a copy.
     pub is_over: bool,
+    #[serde(default)]
+    pub has_closed: bool,
+    /// When it was last heard, or else was taken to be over.
+    #[serde(default, with = "nanos")]
+    pub heard_at: Instant,
+    /// For the publisher's receipt: whether any of its messages has been given up.
+    #[serde(default)]
+    pub has_lost: bool,
+    /// A later life of its name has closed, so its topics wait for nobody.
+    #[serde(default)]
+    pub is_succeeded: bool,
+    /// Its scope has no wanted topic. It is in the book only as a link in its folder's chain.
+    #[serde(default)]
+    pub is_out_of_scope: bool,
+    /// A hole has had no open notice, since the topics' own numbers were to show whether it held anything.
+    #[serde(default)]
+    pub has_quiet_hole: bool,
     /// Open notices stand for all that is after its cursors.
     pub is_in_doubt: bool,
     /// Its history could not be read, so live messages have been handed over without what came before them.
@@ -125,6 +163,15 @@ pub(super) struct Life {
     /// Whether any cursor's stream has another name than its topic.
     #[serde(skip)]
     pub has_shared_streams: bool,
+    /// Whether the quiet hole has had its open notice after all.
+    #[serde(skip)]
+    pub has_told_of_hole: bool,
+    /// Whether refusals that found no room have had their notice.
+    #[serde(skip)]
+    pub has_told_of_refusals: bool,
+    /// For the publisher's receipt: whether this run of the desk has had any of its messages.
+    #[serde(skip)]
+    pub has_taken: bool,
 }
 
 /// The last event of a topic that has been handed over or named.
@@ -140,6 +187,9 @@ pub(super) struct Cursor {
     /// Whether the live subscriber knows the topic, and so names it in its notices.
     #[serde(skip)]
     pub is_live: bool,
+    /// The last number that has come from the bookmark or a history, of which the live subscriber knows nothing.
+    #[serde(skip)]
+    pub read_through: u64,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -152,7 +202,46 @@ pub(super) struct Retirement {
 impl Life {
     /// Whether something of it may be missing, with no notice for that.
     pub fn is_unaccounted(&self) -> bool {
-        !self.is_over && !self.is_joined && !self.is_in_doubt
+        self.is_unread() && !self.is_in_doubt
+    }
+
+    /// Whether its history may have something that is owed, or may lead to an earlier life that has.
+    pub fn is_unread(&self) -> bool {
+        !(self.is_over || self.is_joined || (self.is_out_of_scope && self.floor.is_some()))
+    }
+
+    /// Live events go on without what came before them, which has had its notice.
+    pub fn skip_history(&mut self) {
+        (self.is_joined, self.has_skipped, self.has_lost) = (true, true, true);
+    }
+
+    /// Whether it has a place in the order in which lives are handed over. One that has had only a notice has none.
+    pub fn is_begun(&self) -> bool {
+        self.floor.is_some() || self.is_announced
+    }
+}
+
+impl Author {
+    /// In a feed: the latest run of which the application has been told. No earlier one may follow that.
+    pub fn last_run(&self) -> Option<u64> {
+        self.lives.iter().filter(|it| self.is_feed && it.is_announced).map(|it| it.epoch).max()
+    }
+
+    /// Fills in what revision 0 did not keep. That also let a refused member end its feed's run, and dropped the cursors of
+    /// an epoch that a copy of its folder had called over.
+    fn upgrade(&mut self) {
+        let (first_run, last_run) = (self.lives.iter().map(|it| it.epoch).min(), self.last_run());
+        let (is_feed, count) = (self.is_feed, self.lives.len());
+        // Nothing has come of these runs, and their floors may be a refused member's.
+        self.lives.retain(|it| !is_feed || Some(it.epoch) <= last_run.or(first_run));
+        let may_be_spoilt = !is_feed || self.lives.len() < count;
+        for life in &mut self.lives {
+            life.heard_at = self.heard_at;
+            life.has_closed = life.is_over && !(may_be_spoilt && life.keeps_history);
+            life.has_forgotten |= life.is_over && !is_feed;
+        }
+        let latest = self.lives.iter().rfind(|it| it.is_announced);
+        self.latest = latest.map(|it| Latest { epoch: it.epoch, at: self.heard_at });
     }
 }
 
@@ -162,6 +251,7 @@ impl Bookmark {
         let (bus, origin) = (bus.to_owned(), now.monotonic - ago);
         Self {
             lineside_bookmark: VERSION,
+            revision: REVISION,
             bus,
             patterns,
             taken: now,
@@ -198,6 +288,9 @@ impl Bookmark {
 
     /// Moves its times to the present clock, and gives the time from which the live subscription must begin.
     pub(super) fn bring_to(&mut self, now: Clocks) -> Instant {
+        if std::mem::replace(&mut self.revision, REVISION) == 0 {
+            self.authors.iter_mut().for_each(Author::upgrade);
+        }
         let then = std::mem::replace(&mut self.taken, now);
         if then.boot.is_none() || then.boot != now.boot || then.monotonic > now.monotonic {
             self.carry_across_reboot(then, now);
@@ -220,6 +313,8 @@ impl Bookmark {
         self.births.iter_mut().for_each(|it| shift(&mut it.by));
         for author in &mut self.authors {
             shift(&mut author.heard_at);
+            author.latest.iter_mut().for_each(|it| shift(&mut it.at));
+            author.lives.iter_mut().for_each(|it| shift(&mut it.heard_at));
             let cursors = author.lives.iter_mut().flat_map(|it| it.cursors.values_mut());
             cursors.filter_map(|it| it.retired.as_mut()).for_each(|it| shift(&mut it.at));
         }
@@ -235,7 +330,10 @@ impl Bookmark {
             cursor.stream.iter().chain([name]).all(|it| topic::check_topic(it).is_ok())
         };
         let has_sound_lives = |author: &Author| author.lives.iter().all(|it| it.cursors.iter().all(is_sound));
+        let refusals = self.authors.iter().flat_map(|it| &it.refusals.0);
+        let mut refused = refusals.flat_map(|(topic, ranges)| ranges.iter().map(|it| &it.stream).chain([topic]));
         self.patterns.iter().all(|it| topic::check_pattern(it).is_ok())
+            && refused.all(|it| topic::check_topic(it).is_ok())
             && self.authors.iter().all(|it| topic::check_name(&it.name).is_ok() && has_sound_lives(it))
     }
 }

@@ -5,26 +5,31 @@
 //! joins the live events to it. The `book` has what has been handed over, and the `teller` lets nothing through twice.
 
 mod book;
+mod forgetting;
 mod itinerary;
 mod outbox;
 mod parcel;
+mod peers;
 mod reading;
+mod refusals;
 mod teller;
 mod tending;
 mod track;
 mod visit;
 
 use std::collections::VecDeque;
-use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use lineside_proto::{Acquaintance, Cause, Epoch, Event, Instant, Loss, Seq, Source, member, topic};
+use lineside_proto::{Cause, Epoch, Event, Handover, Instant, Loss, Reading, Seq, Source, topic};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::book::{Author, Birth, OVERLAP};
 pub use self::book::{BadBookmark, Bookmark, Clocks};
+use self::forgetting::SILENT_KEPT_FOR;
 use self::outbox::{Outbox, Stale};
 use self::parcel::Parcel;
+pub use self::peers::Peer;
+use self::teller::loss_of_unnamed;
 use self::tending::GRACE;
 use self::track::{Track, source_of};
 pub use self::visit::{Dialler, Plan, Step, Visit};
@@ -36,34 +41,37 @@ pub const TEND_EVERY: Duration = Duration::from_millis(25);
 /// A subscriber that hears nobody may be cut off, and after that it hears one publisher before the others.
 const ALL_HEARD_WITHIN: Duration = Duration::from_millis(500);
 const FORGET_EVERY: Duration = Duration::from_secs(1);
-/// A publisher with no history may only be cut off, and come back with messages that have been handed over.
-const SILENT_KEPT_FOR: Duration = Duration::from_secs(3600);
-const MAX_AUTHORS: usize = 4096;
 const MAX_STRAYS: usize = 4096;
 const LONGEST_STRAY: Duration = Duration::from_secs(30);
 
-/// An epoch that the live subscriber knows of. See [`Acquaintance`].
-#[derive(Debug, Clone, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub struct Peer {
-    pub name: String,
-    pub epoch: u64,
-    pub run: Option<u64>,
-    pub keeps_history: bool,
-    pub addresses: Option<[SocketAddrV4; 2]>,
-    pub hosts: Option<[Ipv4Addr; 2]>,
-    pub born_by: Instant,
-    pub is_heard: bool,
-    pub is_of_concern: bool,
-    pub feed_told_through: Option<(u64, u64)>,
+/// A track that has work gives way to the next after so many steps.
+const STEPS_IN_A_TURN: u32 = 64;
+
+/// The bounds of a follower's tables. Beyond each there is a notice or another visit, and never a repeat.
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    /// For the live events of all names that wait for their histories.
+    pub held_bytes: usize,
+    /// Names in the bookmark.
+    pub authors: usize,
+    /// Epochs of one name that have been read to their end, and as many that have only been heard.
+    pub lives: usize,
+    /// Topics of one epoch. Only retired ones are dropped.
+    pub cursors: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { held_bytes: 64 << 20, authors: 4096, lives: 16, cursors: 1 << 18 }
+    }
 }
 
 /// What a follower asks of the process that it is in.
 pub trait Surroundings {
     /// Begins a [`Visit`] with this plan. It is given up when the errand is dropped.
     fn start(&mut self, plan: Plan) -> Box<dyn Errand>;
-    /// Whether the list of publishers lets this one publish a topic.
-    fn permits(&self, peer: &Peer, topic: &str) -> bool;
+    /// The answer of the live subscriber's [`histories_with`](lineside_proto::Subscriber::histories_with).
+    fn histories_with(&self, pattern: &str) -> Vec<(String, bool)>;
 }
 
 /// A visit that is under way.
@@ -79,13 +87,13 @@ struct Context<'a> {
     peers: &'a [Peer],
     patterns: &'a [String],
     opened_at: Instant,
+    taken_until: Instant,
     has_settled: bool,
     has_heard_all: bool,
     is_live_behind: bool,
     is_rewind_in_doubt: bool,
     origin: Instant,
     origin_by_wall: Option<Time>,
-    most_held_bytes: usize,
 }
 
 /// Gives one sequence of events from a bookmark on, and the bookmark after any of them.
@@ -97,9 +105,13 @@ pub struct Follower {
     by_name: FxHashMap<String, Vec<usize>>,
     /// The track whose turn it is.
     turn: usize,
+    steps_in_turn: u32,
     peers: Vec<Peer>,
-    /// Whether it has been given every live event that came before those were listed.
-    has_events_of_peers: bool,
+    /// Whether the live subscriber has been asked for its events since those were listed.
+    has_polled_since_peers: bool,
+    polled_at: Instant,
+    /// It has been given every live event that waited at this time.
+    taken_until: Instant,
     inbox: VecDeque<Parcel>,
     /// Live notices for epochs that were only heard of. Some history may turn out to have those.
     strays: VecDeque<Parcel>,
@@ -120,56 +132,12 @@ pub struct Follower {
     is_rewind_in_doubt: bool,
     is_clock_short: bool,
     forgot_at: Instant,
-    most_held_bytes: usize,
-}
-
-impl From<Acquaintance<'_>> for Peer {
-    fn from(it: Acquaintance<'_>) -> Self {
-        let Acquaintance { source, run, keeps_history, addresses, hosts, born_by, is_heard, is_of_concern, .. } = it;
-        let (name, epoch) = (source.publisher.to_owned(), source.epoch.0);
-        Self {
-            name,
-            epoch,
-            run,
-            keeps_history,
-            addresses,
-            hosts,
-            born_by,
-            is_heard,
-            is_of_concern,
-            feed_told_through: it.feed_told_through,
-        }
-    }
-}
-
-impl Peer {
-    /// The name that its events bear.
-    fn author(&self) -> &str {
-        self.run.and(member::feed_of(&self.name)).unwrap_or(&self.name)
-    }
-
-    /// The epoch that its events bear.
-    fn life(&self) -> u64 {
-        self.run.unwrap_or(self.epoch)
-    }
-
-    fn is_of(&self, author: &Author) -> bool {
-        self.run.is_some() == author.is_feed && self.author() == author.name
-    }
-
-    fn may_owe_live(&self) -> bool {
-        !self.keeps_history && self.is_heard && self.is_of_concern
-    }
-
-    fn can_be_visited(&self) -> bool {
-        self.keeps_history && self.is_heard && self.is_of_concern
-    }
+    limits: Limits,
 }
 
 impl Follower {
-    /// Also gives the time to which the live subscriber must rewind. Each name holds back at most `most_held_bytes` of
-    /// live events.
-    pub fn new(mut book: Bookmark, now: Clocks, behind_after: Duration, most_held_bytes: usize) -> (Self, Instant) {
+    /// Also gives the time to which the live subscriber must rewind.
+    pub fn new(mut book: Bookmark, now: Clocks, behind_after: Duration, limits: Limits) -> (Self, Instant) {
         let (rewind_to, now) = (book.bring_to(now), now.monotonic);
         let tracks = book.authors.drain(..).map(|author| Track::new(now, author, true)).collect();
         let mut out = Outbox::default();
@@ -190,7 +158,9 @@ impl Follower {
             out,
             current,
             opened_at,
-            has_events_of_peers: false,
+            has_polled_since_peers: false,
+            polled_at: now,
+            taken_until: Instant::default(),
             has_asked_of_strays: false,
             has_settled: false,
             is_live_behind: false,
@@ -198,15 +168,16 @@ impl Follower {
             hearing_since: None,
             rewound_to: rewind_to,
             forgot_at,
-            most_held_bytes,
+            limits,
+            steps_in_turn: 0,
         };
         follower.index();
         follower.tracks.iter_mut().for_each(|it| it.begin_stale(follower.book.live_until, &mut follower.out));
         (follower, rewind_to)
     }
 
-    /// Whether every event that it has been given has been handed over, or is being held back. Only then may it be given more,
-    /// or be tended.
+    /// Whether every event that it has been given has been handed over, or is being held back. Only then may it be tended, or be
+    /// given the next live event. The notices that overtake others may be given to it at any time.
     pub fn is_hungry(&self) -> bool {
         self.inbox.is_empty() && self.out.events.is_empty()
     }
@@ -214,18 +185,68 @@ impl Follower {
     /// Takes an event of the live subscriber. Says whether it must be [told its peers](Self::set_peers) before it goes on.
     #[inline]
     pub fn take_live(&mut self, now: Instant, event: Event<'_>) -> bool {
+        if let Event::Behind(it) = event {
+            // No event that waits has changed the book, so this may go first.
+            self.out.now = now;
+            if self.live_stale.add(it.topic, it.lag, &mut self.out) {
+                self.out.events.rotate_right(1);
+            }
+            // It undoes a `Current` that has yet to be looked at.
+            let is_undone = |parcel: &Parcel| matches!(parcel.event(now), Event::Current(old) if old.topic == it.topic);
+            self.inbox.retain(|it| !is_undone(it));
+            return false;
+        }
         self.inbox.push_back(self.out.spares.pack(now, event));
         source_of(&event).is_some_and(|it| self.track_of(it).is_none())
     }
 
-    /// Says that it has been given every live event that waited when it was last told its peers.
+    /// Deals with the live events that it has been given, until one is to be handed over. Says whether it is hungry again.
     #[inline]
-    pub fn note_none_waits(&mut self) {
-        if !std::mem::replace(&mut self.has_events_of_peers, true) {
+    pub fn digest(&mut self, now: Instant, around: &mut dyn Surroundings) -> bool {
+        self.out.now = now;
+        while self.out.events.is_empty()
+            && let Some(parcel) = self.inbox.pop_front()
+        {
+            self.route(parcel, around);
+        }
+        self.is_hungry()
+    }
+
+    /// Lowers or raises the bound on the live events that it holds back.
+    pub fn set_held_bytes(&mut self, bytes: usize) {
+        self.limits.held_bytes = bytes;
+    }
+
+    /// For [`note_handover`](lineside_proto::Subscriber::note_handover): what the application has been handed.
+    pub fn handover(&self, now: Instant) -> (Handover, impl Iterator<Item = (Epoch, Reading)>) {
+        let mut handover = self.out.handover.clone();
+        let lag = self.tracks.iter().filter_map(|it| it.lag(now)).max().filter(|_| handover.topics_behind > 0);
+        handover.lag = lag.map(|it| it.max(self.out.behind_after));
+        let readings = self.peers.iter().filter(|it| it.keeps_history).filter_map(|peer| {
+            let mut tracks = self.by_name.get(peer.author())?.iter().map(|&it| &self.tracks[it]);
+            Some((Epoch(peer.epoch), tracks.find(|it| peer.is_of(&it.author))?.reading(peer.life())))
+        });
+        (handover, readings)
+    }
+
+    /// Says that the live subscriber is about to be asked for its events.
+    #[inline]
+    pub fn note_poll(&mut self) {
+        self.polled_at = self.out.now;
+        if !std::mem::replace(&mut self.has_polled_since_peers, true) {
             for track in self.tracks.iter_mut().filter(|it| it.author.is_feed) {
                 let members = self.peers.iter().filter(|it| it.is_of(&track.author));
-                track.live_through = members.filter_map(|it| it.feed_told_through).max();
+                track.polled_through = members.filter_map(|it| it.feed_told_through).max();
             }
+        }
+    }
+
+    /// Says that it has been given every live event that waited then.
+    #[inline]
+    pub fn note_none_waits(&mut self) {
+        self.taken_until = self.polled_at;
+        for track in self.tracks.iter_mut().filter(|it| it.polled_through.is_some()) {
+            track.live_through = track.polled_through.take();
         }
     }
 
@@ -251,7 +272,7 @@ impl Follower {
                 }
             }
         }
-        (self.peers, self.has_events_of_peers) = (peers, false);
+        (self.peers, self.has_polled_since_peers) = (peers, false);
     }
 
     /// `lag` is the age of the oldest message that the live subscriber may still owe.
@@ -263,7 +284,8 @@ impl Follower {
         }
         let is_past_grace = now - self.opened_at >= GRACE;
         // A feed's history may trail the member from which live events come.
-        let is_level = self.strays.is_empty() && !self.tracks.iter().any(|it| it.author.is_feed && it.is_catching_up());
+        let holds_back = |it: &Track| (it.author.is_feed && it.is_catching_up()) || !it.unplaced.is_empty();
+        let is_level = self.strays.is_empty() && !self.tracks.iter().any(holds_back);
         self.hearing_since = self.peers.iter().any(|it| it.is_heard).then(|| self.hearing_since.unwrap_or(now));
         let level_at = self.hearing_since.filter(|_| self.is_hungry()).map(|_| now - lag);
         self.has_settled |= is_past_grace || level_at >= Some(self.opened_at);
@@ -300,7 +322,11 @@ impl Follower {
     pub fn advance(&mut self, now: Instant, around: &mut dyn Surroundings) -> bool {
         self.out.now = now;
         let mut idle = 0;
-        while self.out.events.is_empty() {
+        loop {
+            if let Some(next) = self.out.pop() {
+                self.out.spares.give_back(std::mem::replace(&mut self.current, next));
+                return true;
+            }
             if let Some(parcel) = self.inbox.pop_front() {
                 self.route(parcel, around);
                 continue;
@@ -312,11 +338,9 @@ impl Follower {
             let (tracks, mut context) = self.lend(around);
             let has_worked = tracks[turn].step(&mut context);
             idle = if has_worked { 0 } else { idle + 1 };
-            self.turn = if has_worked { turn } else { (turn + 1) % self.tracks.len() };
+            self.steps_in_turn = if has_worked { (self.steps_in_turn + 1) % STEPS_IN_A_TURN } else { 0 };
+            self.turn = if self.steps_in_turn > 0 { turn } else { (turn + 1) % self.tracks.len() };
         }
-        let next = self.out.events.pop_front().expect("there is one");
-        self.out.spares.give_back(std::mem::replace(&mut self.current, next));
-        true
     }
 
     /// The event that it has moved on to.
@@ -347,12 +371,17 @@ impl Follower {
         let event = parcel.event(self.out.now);
         let Some(source) = source_of(&event) else {
             match event {
-                Event::Behind(it) => _ = self.live_stale.add(it.topic, it.lag, &mut self.out),
-                Event::Current(it) => self.live_stale.remove(it.topic, &mut self.out),
+                Event::Current(it) => self.take_current(it.topic, around),
+                Event::Refused(it) => self.out.push_offence(it, true),
                 _ => return self.out.events.push_back(parcel),
             }
             return self.out.spares.give_back(parcel);
         };
+        // A refused publisher has no place in its name's order. A plain subscriber would have its notices too.
+        let is_refused = |it: &Peer| it.is_refused() && it.epoch == source.epoch.0;
+        if self.track_of(source).is_none() && self.peers.iter().any(is_refused) {
+            return self.out.events.extend(matches!(event, Event::Loss(_)).then_some(parcel));
+        }
         let track = self.track_of(source).or_else(|| {
             let peer = self.peers.iter().find(|it| it.author() == source.publisher && it.life() == source.epoch.0);
             let is_feed = peer.map(|it| it.run.is_some());
@@ -369,6 +398,23 @@ impl Follower {
         if let Some(parcel) = tracks[track].take(parcel, &mut context) {
             self.inbox.push_front(parcel);
         }
+        if self.out.held_bytes > self.limits.held_bytes
+            && let Some(largest) = self.tracks.iter_mut().max_by_key(|it| it.held_bytes)
+        {
+            largest.drop_held(&mut self.out);
+        }
+    }
+
+    /// The live subscriber leaves a topic's past to its publisher's history, so the topic stays behind until that has been read.
+    fn take_current(&mut self, topic: &str, around: &dyn Surroundings) {
+        for (name, is_feed) in around.histories_with(topic) {
+            let track = self.track_named(&name, is_feed);
+            let track = &mut self.tracks[track];
+            if track.is_busy() || !track.author.lives.iter().any(|it| it.is_joined) {
+                track.stale.add(topic, self.out.behind_after, &mut self.out);
+            }
+        }
+        self.live_stale.remove(topic, &mut self.out);
     }
 
     #[inline]
@@ -395,7 +441,7 @@ impl Follower {
     fn lend<'a>(&'a mut self, around: &'a mut dyn Surroundings) -> (&'a mut [Track], Context<'a>) {
         let has_heard_all = self.has_heard_all();
         let Bookmark { patterns, origin, origin_by_wall, .. } = &self.book;
-        let Self { opened_at, has_settled, is_live_behind, is_rewind_in_doubt, most_held_bytes, .. } = *self;
+        let Self { opened_at, taken_until, has_settled, is_live_behind, is_rewind_in_doubt, .. } = *self;
         let (out, peers, origin, origin_by_wall) = (&mut self.out, &self.peers[..], *origin, *origin_by_wall);
         (
             &mut self.tracks,
@@ -405,13 +451,13 @@ impl Follower {
                 peers,
                 patterns,
                 opened_at,
+                taken_until,
                 has_settled,
                 has_heard_all,
                 is_live_behind,
                 is_rewind_in_doubt,
                 origin,
                 origin_by_wall,
-                most_held_bytes,
             },
         )
     }
@@ -420,7 +466,7 @@ impl Follower {
     fn forget(&mut self, now: Instant, level_at: Instant, is_past_grace: bool) {
         let (rewound_to, count) = (self.rewound_to, self.tracks.len());
         self.forgot_at = now;
-        self.tracks.iter_mut().for_each(|it| it.forget(&self.peers, level_at, rewound_to));
+        self.tracks.iter_mut().for_each(|it| it.forget(&self.peers, level_at, rewound_to, self.limits, &mut self.out));
         let has_history = |it: &Track| it.author.is_feed || it.author.lives.iter().any(|it| it.keeps_history);
         let has_gone = |it: &Track| {
             let kept_for = if it.author.lives.iter().all(|it| it.is_over) { OVERLAP } else { SILENT_KEPT_FOR };
@@ -433,15 +479,17 @@ impl Follower {
                 && it.author.heard_at + kept_for < live_until
         };
         let mut gone = Vec::from_iter(self.tracks.extract_if(.., |it| has_gone(it)));
-        if self.tracks.len() > MAX_AUTHORS {
+        if self.tracks.len() > self.limits.authors {
             self.tracks.sort_by_key(|it| (!has_history(it), std::cmp::Reverse(it.author.heard_at)));
-            gone.extend(self.tracks.drain(MAX_AUTHORS..));
+            gone.extend(self.tracks.drain(self.limits.authors..));
         }
         for mut track in gone {
             track.stale.clear(&mut self.out);
+            track.refusals.clear(&mut self.out);
+            track.drop_held(&mut self.out);
             if let Some(epoch) = track.author.lives.last().map(|it| it.epoch).filter(|_| has_history(&track)) {
                 // If it comes back, only what is new is owed. So it is for any other name that has yet to be met.
-                track.teller(epoch, &mut self.out).doubt_unnamed();
+                self.out.push(Event::Loss(loss_of_unnamed(&track.author.name, epoch)));
                 self.book.origin = self.book.origin.max(track.author.heard_at);
                 self.book.origin_by_wall = None;
             }

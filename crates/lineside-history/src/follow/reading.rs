@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Cause, Epoch, Event, Offence, Source, TopicKind};
-use rustc_hash::{FxHashMap, FxHashSet};
+use lineside_proto::{Cause, Epoch, Offence, Source, TopicKind};
+use rustc_hash::FxHashMap;
 
+use super::Peer;
 use super::book::{Cursor, Retirement};
 use super::teller::{Item, Teller};
 use super::visit::Witness;
-use super::{Peer, Surroundings};
 use crate::format::{Block, Topic, Walk};
 use crate::wire::TopicSummary;
 
@@ -16,23 +16,31 @@ use crate::wire::TopicSummary;
 #[derive(Default)]
 pub(super) struct Reading {
     walk: Option<Walk>,
-    /// For each of the block's topics so far, whether it is taken.
-    is_taken: Vec<bool>,
+    /// For each of the block's topics so far.
+    verdicts: Vec<Verdict>,
     /// The notices that come before the step's effect have been queued.
     has_warned: bool,
     /// If live messages have gone ahead of the history: the last number of each stream that has several topics.
     overtaken: FxHashMap<String, u64>,
-    /// The publishers that have been told as offenders.
-    offenders: FxHashSet<u64>,
+}
+
+/// What becomes of a topic in a history.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Taken,
+    Unwanted,
+    Refused,
 }
 
 /// What every step needs. Each call says whether its step is dealt with.
 pub(super) struct Reader<'a> {
     pub teller: Teller<'a>,
     pub reading: &'a mut Reading,
+    /// As they were when the visit began.
     pub peers: &'a [Peer],
+    /// All that are known now, with the present list of publishers.
+    pub present_peers: &'a [Peer],
     pub patterns: &'a [String],
-    pub around: &'a dyn Surroundings,
 }
 
 impl Reading {
@@ -44,28 +52,37 @@ impl Reading {
 }
 
 impl Reader<'_> {
-    pub fn begin_life(&mut self, floor: u64) {
+    pub fn begin_life(&mut self, floor: u64) -> bool {
+        // The visit that met the hole has not lasted to show what that held.
+        let life = &*self.teller.life;
+        if life.has_quiet_hole && !life.has_told_of_hole && self.reading.must_warn() {
+            self.teller.doubt(None, Cause::Expired);
+            return false;
+        }
         let life = &mut *self.teller.life;
+        life.has_quiet_hole = false;
         (life.floor, life.keeps_history) = (Some(floor), true);
         self.reading.overtaken.clear();
         for (topic, cursor) in life.cursors.iter().filter(|_| life.has_skipped && life.has_shared_streams) {
             let last = self.reading.overtaken.entry(cursor.stream.as_ref().unwrap_or(topic).clone()).or_default();
             *last = cursor.seq.max(*last);
         }
+        true
     }
 
     #[inline]
     pub fn block(&mut self, block: &Block, witness: Witness) -> bool {
         let mut walk = self.reading.walk.take().unwrap_or_else(|| Walk::new(block));
         while let Some(entry) = walk.peek(block) {
-            while let Some(topic) = walk.topics.get(self.reading.is_taken.len()) {
-                let is_taken = self.takes(topic, witness);
-                self.reading.is_taken.push(is_taken);
+            while let Some(topic) = walk.topics.get(self.reading.verdicts.len()) {
+                let verdict = self.judge(topic, witness);
+                self.reading.verdicts.push(verdict);
             }
             let (topic, position) = (&walk.topics[entry.slot], entry.place.position);
             let is_overtaken = |(seq, _)| self.reading.overtaken.get(&topic.stream).is_some_and(|&it| seq <= it);
-            let is_owed = Some(position) > self.teller.life.floor
-                && self.reading.is_taken[entry.slot]
+            let (is_new, verdict) = (Some(position) > self.teller.life.floor, self.reading.verdicts[entry.slot]);
+            let is_owed = is_new
+                && verdict == Verdict::Taken
                 && (self.reading.overtaken.is_empty() || !entry.message.is_some_and(is_overtaken));
             let kind = if topic.is_state { TopicKind::State } else { TopicKind::Plain };
             let (now, age) = (self.teller.out.now, witness.age(self.teller.out.now, entry.place.time));
@@ -81,6 +98,10 @@ impl Reader<'_> {
                 follows: Some(topic.last_seq),
                 is_of_the_past: !witness.is_present || is_before_restart,
             };
+            if is_new && verdict == Verdict::Refused {
+                let first = if item.seq > 0 { item.seq } else { topic.last_seq + 1 };
+                self.teller.refuse(topic, first, entry.message.map(|_| item.seq));
+            }
             // A refusal may have been queued just now.
             if self.teller.out.events.is_empty() && (!is_owed || self.teller.offer(&item)) {
                 self.teller.life.floor = self.teller.life.floor.max(Some(position));
@@ -91,34 +112,52 @@ impl Reader<'_> {
                 return false;
             }
         }
-        if walk.is_broken && !self.hole(block.through.position) {
+        if walk.is_broken && !self.hole(block.through.position, false) {
             self.reading.walk = Some(walk);
             return false;
         }
         self.teller.life.floor = self.teller.life.floor.max(Some(block.through.position));
-        self.reading.is_taken.clear();
+        self.reading.verdicts.clear();
         true
     }
 
-    pub fn hole(&mut self, through: u64) -> bool {
-        if self.reading.must_warn() {
+    /// A hole that `is_shown_by_topics` may hold only what has been handed over, since the floor trails the cursors.
+    pub fn hole(&mut self, through: u64, is_shown_by_topics: bool) -> bool {
+        if !is_shown_by_topics && self.reading.must_warn() {
             let (last, cause) =
                 if self.teller.is_feed { (Some(through), Cause::NoMember) } else { (None, Cause::Expired) };
             self.teller.doubt(last, cause);
             return false;
         }
         let life = &mut *self.teller.life;
+        life.has_quiet_hole |= is_shown_by_topics;
+        life.has_lost |= !is_shown_by_topics;
         (life.hole_after, life.floor) = (life.hole_after.or(life.floor), life.floor.max(Some(through)));
         true
     }
 
     pub fn end(&mut self, has_closed: bool) -> bool {
-        if !has_closed && self.reading.must_warn() {
+        if !has_closed && !self.teller.life.is_out_of_scope && self.reading.must_warn() {
             self.teller.doubt(None, Cause::PublisherGone);
             return false;
         }
         self.teller.end(has_closed);
         true
+    }
+
+    /// A publisher lists a retired topic only for a time. So one that it does not list was retired in a hole.
+    pub fn add_unlisted_retirements(&self, topics: &mut Vec<TopicSummary>) {
+        let life = &*self.teller.life;
+        if self.teller.is_feed || life.hole_after.is_none() {
+            return;
+        }
+        let listed = rustc_hash::FxHashSet::from_iter(topics.iter().map(|it| it.topic.id));
+        for (name, cursor) in life.cursors.iter().filter(|it| it.1.retired.is_none() && !listed.contains(&it.1.id)) {
+            let (name, stream) = (name.clone(), cursor.stream.as_ref().unwrap_or(name).clone());
+            let topic = Topic { id: cursor.id, name, stream, is_state: false, last_seq: cursor.seq };
+            topics.push(TopicSummary { topic, position: u64::MAX, is_retired: true });
+        }
+        topics.sort_unstable_by_key(|it| std::cmp::Reverse(it.topic.id));
     }
 
     /// Moves each cursor up to the position that has been reached, since live events up to there may yet come. What that
@@ -127,8 +166,14 @@ impl Reader<'_> {
         while let Some(TopicSummary { topic, position, is_retired }) = topics.last() {
             let (id, seq, life) = (topic.id, topic.last_seq, &*self.teller.life);
             let is_new = life.cursors.get(&topic.name).is_none_or(|it| it.is_before(false, id, seq, *is_retired));
-            let was_in_a_hole = life.hole_after.is_some_and(|it| it < *position);
-            if is_new && self.takes(topic, witness) {
+            // If its cursor may have been dropped, the open notice must stand for it.
+            let may_be_forgotten = life.has_forgotten && *is_retired && !life.cursors.contains_key(&topic.name);
+            let was_in_a_hole = life.hole_after.is_some_and(|it| it < *position) && !may_be_forgotten;
+            let verdict = if is_new { self.judge(topic, witness) } else { Verdict::Unwanted };
+            if verdict == Verdict::Refused && was_in_a_hole {
+                self.teller.refuse(topic, 1, Some(seq).filter(|_| !is_retired));
+            }
+            if verdict == Verdict::Taken {
                 if was_in_a_hole {
                     let (name, stream, age) = (&topic.name, &topic.stream, Duration::ZERO);
                     let follows = Some(seq);
@@ -141,10 +186,10 @@ impl Reader<'_> {
                     let stream = (topic.stream != topic.name).then(|| topic.stream.clone());
                     let retired = is_retired.then_some(Retirement { at: self.teller.out.now, is_below_floor: true });
                     self.teller.life.has_shared_streams |= stream.is_some();
-                    self.teller
-                        .life
-                        .cursors
-                        .insert(topic.name.clone(), Cursor { id, seq, stream, retired, is_live: false });
+                    self.teller.life.cursors.insert(
+                        topic.name.clone(),
+                        Cursor { id, seq, stream, retired, is_live: false, read_through: seq },
+                    );
                 }
             }
             topics.pop();
@@ -154,21 +199,25 @@ impl Reader<'_> {
         }
         let life = &mut *self.teller.life;
         (life.hole_after, life.has_skipped, life.has_forgotten, life.is_in_doubt) = (None, false, false, false);
+        (life.has_quiet_hole, life.has_told_of_hole) = (false, false);
+        // The floor has passed all that has been handed over. In a feed the numbers show that.
+        let retirements = life.cursors.values_mut().filter_map(|it| it.retired.as_mut());
+        retirements.for_each(|it| it.is_below_floor |= !self.teller.is_feed);
         true
     }
 
-    /// Whether a topic is subscribed to, and its publisher may publish it.
-    fn takes(&mut self, topic: &Topic, witness: Witness) -> bool {
-        let peer = &self.peers[witness.peer];
+    fn judge(&mut self, topic: &Topic, witness: Witness) -> Verdict {
         if !topic.is_sound() || !self.patterns.iter().any(|it| lineside_proto::topic::matches(it, &topic.name)) {
-            return false;
+            return Verdict::Unwanted;
         }
-        let is_permitted = self.around.permits(peer, &topic.name);
-        if !is_permitted && self.reading.offenders.insert(peer.epoch) {
-            let source = Source { publisher: &peer.name, epoch: Epoch(peer.epoch) };
-            let host = peer.hosts.map_or_else(String::new, |it| it[0].to_string());
-            self.teller.out.push(Event::Refused(Offence::new(source, &host, &topic.name)));
+        let peer = &self.peers[witness.peer];
+        let peer = self.present_peers.iter().find(|it| it.epoch == peer.epoch).unwrap_or(peer);
+        if peer.permits(&topic.name) {
+            return Verdict::Taken;
         }
-        is_permitted
+        let source = Source { publisher: &peer.name, epoch: Epoch(peer.epoch) };
+        let host = peer.hosts.map_or_else(String::new, |it| it[0].to_string());
+        self.teller.out.push_offence(Offence::new(source, &host, &topic.name), false);
+        Verdict::Refused
     }
 }

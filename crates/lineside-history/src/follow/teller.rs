@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use lineside_proto::{Cause, Epoch, Event, Instant, Loss, Message, Retired, Seq, Source, TopicId, TopicKind};
 
-use super::book::{Cursor, Life, Retirement};
+use super::book::{Author, Cursor, Latest, Life, Retirement};
 use super::outbox::{Outbox, Stale};
+use super::refusals::Refusals;
+use crate::format::Topic;
 
 /// A message, or a retirement.
 #[derive(Debug, Clone, Copy)]
@@ -30,6 +32,10 @@ pub(super) struct Teller<'a> {
     pub name: &'a str,
     pub is_feed: bool,
     pub life: &'a mut Life,
+    /// The name's other lives.
+    others: [&'a [Life]; 2],
+    latest: &'a mut Option<Latest>,
+    refusals: &'a mut Refusals,
     pub stale: &'a mut Stale,
     pub out: &'a mut Outbox,
 }
@@ -68,6 +74,19 @@ impl Cursor {
 }
 
 impl<'a> Teller<'a> {
+    /// It adds the life to the book, if that lacks it.
+    #[inline]
+    pub fn new(author: &'a mut Author, stale: &'a mut Stale, epoch: u64, out: &'a mut Outbox) -> Self {
+        let Author { name, is_feed, lives, latest, refusals, .. } = author;
+        let index = lives.iter().rposition(|it| it.epoch == epoch).unwrap_or_else(|| {
+            lives.push(Life { epoch, heard_at: out.now, ..Life::default() });
+            lives.len() - 1
+        });
+        let (earlier, rest) = lives.split_at_mut(index);
+        let (life, later) = rest.split_first_mut().expect("it is in the book");
+        Self { name, is_feed: *is_feed, life, others: [earlier, later], latest, refusals, stale, out }
+    }
+
     fn source(&self) -> Source<'a> {
         Source { publisher: self.name, epoch: Epoch(self.life.epoch) }
     }
@@ -112,15 +131,23 @@ impl<'a> Teller<'a> {
             let mut retired = Retired::new(source, item.topic);
             (retired.topic_id, retired.seq) = (topic_id, Seq(item.seq));
             self.out.push(Event::Retired(retired));
-            self.stale.remove(item.topic, self.out);
+            // A second publisher of the name may still owe messages on it.
+            let has_it = |it: &Life| !it.is_over && it.cursors.get(item.topic).is_some_and(|it| it.retired.is_none());
+            if !self.others.iter().any(|lives| lives.iter().any(has_it)) {
+                self.stale.remove(item.topic, self.out);
+            }
             return true;
         };
         let is_stale = item.age >= self.out.behind_after || item.is_of_the_past || self.stale.is_for_all;
         if is_stale && self.stale.add(item.topic, item.age, self.out) {
             return false;
         }
-        (cursor.seq, life.is_in_doubt) = (item.seq, false);
-        cursor.is_live |= item.follows.is_none();
+        (cursor.seq, life.is_in_doubt, life.has_taken) = (item.seq, false, true);
+        match item.follows {
+            Some(_) => cursor.read_through = item.seq,
+            None => cursor.is_live = true,
+        }
+        *self.latest = Some(Latest { epoch: life.epoch, at: self.out.now - item.age });
         let mut message = Message::new(source, item.topic, item.stream, Seq(item.seq), payload);
         (message.topic_id, message.kind, message.age) = (topic_id, kind, item.age);
         self.out.push(Event::Message(message));
@@ -142,7 +169,12 @@ impl<'a> Teller<'a> {
         else {
             return true;
         };
+        if self.life.has_quiet_hole && !std::mem::replace(&mut self.life.has_told_of_hole, true) {
+            self.doubt(None, Cause::Expired);
+            return false;
+        }
         let first = std::mem::replace(&mut cursor.seq, last) + 1;
+        (cursor.read_through, self.life.has_lost) = (last, true);
         let mut loss = Loss::new(source, item.stream, Seq(first), Some(Seq(last)), Cause::Expired);
         loss.topic = cursor.stream.as_ref().map(|_| item.topic);
         self.out.push(Event::Loss(loss));
@@ -159,7 +191,36 @@ impl<'a> Teller<'a> {
         self.out.next_id = self.out.next_id.wrapping_add(self.is_feed.into());
         let stream = (item.stream != item.topic).then(|| item.stream.to_owned());
         self.life.has_shared_streams |= stream.is_some();
-        self.life.cursors.insert(item.topic.to_owned(), Cursor { id, seq, stream, retired: None, is_live: false });
+        self.life.cursors.insert(item.topic.to_owned(), Cursor { id, seq, stream, ..Cursor::default() });
+    }
+
+    /// Notes a topic's messages up to `last` as refused by the list, as far as they have not been handed over.
+    pub fn refuse(&mut self, topic: &Topic, first: u64, last: Option<u64>) {
+        let cursor = self.life.cursors.get(&topic.name).filter(|it| self.is_feed || it.id >= topic.id);
+        if cursor.is_some_and(|it| !it.is_before(self.is_feed, topic.id, last.unwrap_or(first), last.is_none())) {
+            return;
+        }
+        let first = first.max(cursor.map_or(0, |it| it.seq) + 1);
+        // A feed's floor also passes what is refused live, of which nothing is seen here.
+        let has_room = self.refusals.note(self.life.epoch, topic, first, last.filter(|_| !self.is_feed));
+        if !has_room && !std::mem::replace(&mut self.life.has_told_of_refusals, true) {
+            self.life.has_lost = true;
+            self.doubt(None, Cause::Refused);
+        }
+    }
+
+    /// Passes on a live notice that may come after later messages. It names nothing that came live.
+    pub fn pass_on_late(&mut self, mut loss: Loss<'_>) {
+        if let Some(cursor) =
+            self.life.cursors.get_mut(loss.topic.unwrap_or(loss.stream)).filter(|it| it.retired.is_none())
+        {
+            loss.first = loss.first.max(Seq(cursor.read_through.saturating_add(1)));
+            cursor.seq = cursor.seq.max(loss.last.map_or(0, |it| it.0));
+        }
+        if loss.last.is_none_or(|last| last >= loss.first) {
+            self.life.has_lost = true;
+            self.out.push(Event::Loss(loss));
+        }
     }
 
     /// Passes on the part of a live notice that names nothing which has been handed over.
@@ -179,6 +240,7 @@ impl<'a> Teller<'a> {
         }
         loss.first = loss.first.max(Seq(had.saturating_add(1)));
         if loss.last.is_none_or(|last| last >= loss.first) {
+            self.life.has_lost |= loss.last.is_some();
             self.out.push(Event::Loss(loss));
         }
     }
@@ -202,14 +264,12 @@ impl<'a> Teller<'a> {
         }
     }
 
-    /// Names what came before this life, or from it, on topics that cannot be known.
-    pub fn doubt_unnamed(&mut self) {
-        self.out.push(Event::Loss(Loss::new(self.source(), Loss::UNNAMED, Seq(1), None, Cause::PublisherGone)));
-    }
-
-    /// Nothing more will come.
+    /// It has no more. Unless it has closed it keeps its cursors, since it may yet be heard to run.
     pub fn end(&mut self, has_closed: bool) {
-        (self.life.is_over, self.life.cursors) = (true, Default::default());
+        (self.life.is_over, self.life.has_closed, self.life.heard_at) = (true, has_closed, self.out.now);
+        if has_closed {
+            self.life.cursors = Default::default();
+        }
         if has_closed && self.life.is_announced {
             self.out.push(Event::Closed(self.source()));
         }
@@ -221,4 +281,9 @@ impl<'a> Teller<'a> {
         topics.sort_unstable();
         topics.into_iter().for_each(|topic| _ = self.stale.add(topic, self.out.now - since, self.out));
     }
+}
+
+/// Names what came before a life, or from it, on topics that cannot be known.
+pub(super) fn loss_of_unnamed(name: &str, epoch: u64) -> Loss<'_> {
+    Loss::new(Source { publisher: name, epoch: Epoch(epoch) }, Loss::UNNAMED, Seq(1), None, Cause::PublisherGone)
 }

@@ -1,15 +1,16 @@
-//! What a track does as time passes: it begins visits, gives up waiting for them, moves its floor, and forgets.
+//! What a track does as time passes: it begins visits, gives up waiting for them, moves its floor, and says what is behind.
 
 use std::time::Duration;
 
-use lineside_proto::{Event, Instant, Loss};
+use lineside_proto::{Authority, Event, Instant, Loss};
 
-use super::book::{Author, Life, OVERLAP};
+use super::book::{Author, Life};
 use super::parcel::Parcel;
 use super::reading::Reading;
+use super::teller::{Teller, loss_of_unnamed};
 use super::track::{Track, Visiting};
 use super::visit::{Failure, Found, Known, Plan};
-use super::{Context, Errand, Peer};
+use super::{Context, Errand, Peer, peers};
 use crate::wire::TopicSummary;
 
 /// Every publisher that is running has been heard by then.
@@ -28,9 +29,10 @@ const SURVEY_EVERY: Duration = Duration::from_secs(5);
 /// An answer that the live events have not reached by then is given up.
 const SURVEY_LASTS: Duration = Duration::from_secs(60);
 
-const MAX_LIVES: usize = 16;
+/// A notice for a retired topic's name is handed over after this, if no event of that name has placed it.
+const PLACED_WITHIN: Duration = Duration::from_secs(2);
+
 const MAX_MEMBERS: usize = 16;
-const MAX_CURSORS: usize = 1 << 18;
 
 /// A visit is due, and none succeeds.
 pub(super) struct Stuck {
@@ -39,13 +41,15 @@ pub(super) struct Stuck {
     heard: Option<(Instant, u32)>,
     retry_at: Instant,
     has_told: bool,
+    /// The one of several plain publishers at which the last visit failed.
+    culprit: Option<u64>,
 }
 
 /// A plain publisher's live messages bear no position. So it is asked now and then for its position and its topics' numbers, and the
 /// floor moves there once the cursors have reached those.
 pub(super) struct Survey {
     due_at: Instant,
-    errand: Option<(Box<dyn Errand>, u64, Vec<Peer>)>,
+    errand: Option<(Box<dyn Errand>, u64)>,
     answer: Option<(u64, u64, Vec<TopicSummary>)>,
 }
 
@@ -62,7 +66,7 @@ impl Stuck {
     }
 
     fn new(now: Instant) -> Self {
-        Self { since: now, heard: None, retry_at: now, has_told: false }
+        Self { since: now, heard: None, retry_at: now, has_told: false, culprit: None }
     }
 }
 
@@ -73,11 +77,13 @@ impl Track {
         let now = context.out.now;
         let own = Vec::from_iter(context.peers.iter().filter(|it| it.is_of(&self.author)));
         let is_heard = own.iter().any(|it| it.is_heard);
-        let keepers = Vec::from_iter(own.iter().copied().filter(|it| it.can_be_visited()));
         if is_heard {
             (self.author.heard_at, self.is_awaited) = (now, false);
         }
         self.tend_members(&own, now);
+        self.refusals.tend(&mut self.author, &own, context.out);
+        context.out.events.extend(self.unplaced.extract_if(.., |it| now - it.at >= PLACED_WITHIN));
+        let keepers = peers::keepers(&self.author, &own, context.has_heard_all);
         // The live subscriber answers for one with no history, once it has heard it.
         for life in self.author.lives.iter_mut().filter(|it| !it.keeps_history) {
             life.is_joined |= own.iter().any(|it| it.life() == life.epoch && it.is_heard);
@@ -87,10 +93,26 @@ impl Track {
             }
         }
         // A member may have gone back to a run that the feed has left.
-        let last_run = self.author.lives.iter().map(|it| it.epoch).max().filter(|_| self.author.is_feed);
-        keepers.iter().filter(|it| Some(it.life()) >= last_run).for_each(|it| self.expect(it.life()));
-        let is_unread = |it: &&Peer| self.life(it.life()).is_some_and(|life| !life.is_over && !life.is_joined);
-        self.is_due |= self.visit.is_none() && keepers.iter().filter(|it| Some(it.life()) >= last_run).any(is_unread);
+        let is_awaited_run = |it: &&Life| self.author.is_feed && keepers.iter().any(|peer| peer.life() == it.epoch);
+        let heard_runs = self.author.lives.iter().filter(is_awaited_run).map(|it| it.epoch);
+        let last_run = heard_runs.max().max(self.author.last_run());
+        let present = Vec::from_iter(keepers.iter().copied().filter(|it| Some(it.life()) >= last_run));
+        present.iter().for_each(|it| self.meet(it, &own, context));
+        self.note_heard(&own);
+        if self.visit.is_none() {
+            let has_joined = self.author.lives.iter().any(|it| it.is_joined && !it.is_over);
+            for peer in present {
+                if !self.life(peer.life()).is_some_and(Life::is_unread) {
+                    continue;
+                }
+                if !self.is_due && self.given_up.contains(&peer.epoch) {
+                    self.skip(peer.epoch, context.out);
+                } else {
+                    // A visit would take the place of live events that have come already, and its history may lack them.
+                    self.is_due |= !has_joined || *self.new_life_at.get_or_insert(now) <= context.taken_until;
+                }
+            }
+        }
         if self.is_due && self.visit.is_none() {
             self.try_to_visit(&keepers, is_heard, context);
         } else if !self.is_busy() {
@@ -100,19 +122,95 @@ impl Track {
         if now - context.opened_at >= GRACE {
             self.doubt_the_absent(context);
         }
-        self.show_staleness(is_heard, context);
+        self.show_staleness(&own, context);
+    }
+
+    /// Enters the life of a publisher whose history can be read, or takes it up again.
+    fn meet(&mut self, peer: &Peer, own: &[&Peer], context: &mut Context<'_>) {
+        let epoch = peer.life();
+        let is_in_scope = own.iter().any(|it| it.life() == epoch && it.is_of_concern);
+        let (is_new, forgotten) = (self.life(epoch).is_none(), &mut self.author.forgotten);
+        if peer.is_running() && forgotten.extract_if(.., |it| *it == epoch).count() > 0 {
+            let life = self.teller(epoch, context.out).life;
+            (life.keeps_history, life.is_announced, life.has_forgotten, life.floor) = (true, true, true, Some(0));
+        }
+        if peer.is_running() {
+            self.seen.remove(&epoch);
+        }
+        self.expect(epoch);
+        let is_alone = self.author.lives.len() == 1;
+        let Some(life) = self.author.lives.iter_mut().rfind(|it| it.epoch == epoch) else { return };
+        // A folder that called it over was a copy, or its members were all away. With no cursors, a close is not worth a notice.
+        let may_go_on = peer.is_running() || !life.has_forgotten;
+        if life.is_over && !life.has_closed && life.keeps_history && peer.heard_at > life.heard_at && may_go_on {
+            (life.is_over, life.is_joined, life.is_in_doubt) = (false, false, true);
+        }
+        // A run may have had members with other scopes, so it counts as out of scope only once it has been read.
+        let is_unwanted = !is_in_scope && (!self.author.is_feed || life.is_joined || life.is_out_of_scope);
+        if life.is_out_of_scope && !is_unwanted {
+            life.is_joined = false;
+        }
+        life.is_out_of_scope = is_unwanted;
+        // Neither it nor any life before it can have what is owed.
+        let is_older = |it: &&Peer| !it.is_of_concern && it.is_running() && it.born_by + GRACE < context.origin;
+        if is_new && is_alone && !context.is_rewind_in_doubt && own.iter().all(is_older) {
+            (life.is_out_of_scope, life.floor) = (true, Some(0));
+        }
+    }
+
+    fn note_heard(&mut self, own: &[&Peer]) {
+        for life in self.author.lives.iter_mut().filter(|it| !it.is_over) {
+            let heard = || own.iter().filter(|it| it.is_heard);
+            match heard().filter(|it| it.life() == life.epoch).map(|it| it.heard_at).max() {
+                Some(at) => (life.heard_at, life.is_succeeded) = (at, false),
+                None if self.author.is_feed => {}
+                None => life.is_succeeded |= heard().any(|it| it.has_closed && it.born_by > life.heard_at),
+            }
+        }
+        if let Some(closed) = self.author.lives.iter().filter(|it| it.has_closed).map(|it| it.epoch).max() {
+            let earlier = self.author.lives.iter_mut().filter(|it| self.author.is_feed && it.epoch < closed);
+            earlier.for_each(|it| it.is_succeeded = true);
+        }
+        self.given_up.retain(|&epoch| {
+            own.iter().any(|it| it.epoch == epoch && it.is_heard)
+                && !self.author.lives.iter().any(|it| it.epoch == epoch && it.is_joined && !it.has_skipped)
+        });
+    }
+
+    /// How far the application has got with a life.
+    pub fn reading(&self, epoch: u64) -> lineside_proto::Reading {
+        use lineside_proto::Reading::{Finished, Joined, Lost, Owing};
+        match self.life(epoch) {
+            None if self.seen.contains(&epoch) => Finished { has_taken: false },
+            Some(life) if life.has_lost => Lost,
+            Some(&Life { has_closed: true, has_taken, .. }) => Finished { has_taken },
+            Some(life) if life.is_joined && !life.is_over && !self.is_busy() => Joined { has_taken: life.has_taken },
+            _ => Owing,
+        }
+    }
+
+    /// By how much its topics are behind, if it says that any is.
+    pub fn lag(&self, now: Instant) -> Option<Duration> {
+        let reached = self.author.latest.map(|it| it.at).filter(|_| self.is_busy());
+        (!self.stale.is_empty())
+            .then(|| now - reached.filter(|_| self.has_taken_any()).or(self.held_up_since).unwrap_or(now))
+    }
+
+    fn has_taken_any(&self) -> bool {
+        self.visit.is_some() && self.author.lives.iter().any(|it| it.has_taken)
     }
 
     /// Whether it has yet to hand over what it is owed, and has not said that it cannot.
     pub fn is_catching_up(&self) -> bool {
         (self.is_busy() && !self.stuck.as_ref().is_some_and(|it| it.has_told && it.heard.is_none()))
             || self.author.lives.iter().any(Life::is_unaccounted)
+            || !self.unplaced.is_empty()
     }
 
     /// The topics in a bookmark are behind until they are shown not to be.
     pub fn begin_stale(&mut self, since: Instant, out: &mut super::Outbox) {
         (self.held_up_since, self.stale.is_for_all) = (Some(since), true);
-        for epoch in Vec::from_iter(self.author.lives.iter().map(|it| it.epoch)) {
+        for epoch in Vec::from_iter(self.author.lives.iter().filter(|it| !it.is_over).map(|it| it.epoch)) {
             self.teller(epoch, out).mark_stale(since);
         }
     }
@@ -120,12 +218,13 @@ impl Track {
     pub fn note_failure(&mut self, now: Instant, why: Failure) {
         (self.visit, self.is_due) = (None, true);
         // A publisher that is only busy will have room in time, and the wait for a member has an end of its own.
-        self.stuck.take_if(|_| why != Failure::Broken);
+        self.stuck.take_if(|_| matches!(why, Failure::Busy | Failure::LacksMember));
         if why == Failure::LacksMember {
             self.lacks_member_since.get_or_insert(now);
         }
         let stuck = self.stuck.get_or_insert_with(|| Stuck::new(now));
         stuck.retry_at = now + RETRY_AFTER;
+        stuck.culprit = if let Failure::Unreachable(epoch) = why { Some(epoch) } else { None };
         stuck.heard.iter_mut().for_each(|it| it.1 += 1);
     }
 
@@ -143,6 +242,10 @@ impl Track {
                 [] => heard_for >= GRACE,
                 _ => heard_for >= PATIENCE && (failures >= LEAST_FAILURES || !is_reachable),
             };
+            if let Some(epoch) = stuck.culprit.filter(|_| gives_up) {
+                self.stuck = None;
+                return self.given_up.push(epoch);
+            }
             // The live subscriber has waited for the publisher already, if it has given a notice.
             let has_notice = || self.held.iter().any(|it| matches!(it.shell, Event::Loss(_)));
             let wait = if self.is_awaited { GRACE } else { PATIENCE };
@@ -164,7 +267,7 @@ impl Track {
         let (peers, covers, reading) = (plan.peers.clone(), self.held.len(), Reading::default());
         let errand = context.around.start(plan);
         self.visit = Some(Visiting { errand, peers, covers, met: Default::default(), step: None, epoch: 0, reading });
-        (self.is_due, self.survey) = (false, Survey::new(now));
+        (self.is_due, self.new_life_at, self.survey) = (false, None, Survey::new(now));
     }
 
     /// Live events of a life with a history no longer follow on.
@@ -175,23 +278,22 @@ impl Track {
     /// A publisher that is down may have run again since it was last heard, even if it had closed.
     fn doubt_all(&mut self, context: &mut Context<'_>) {
         let lives = || self.author.lives.iter().filter(|it| it.keeps_history);
-        let open = Vec::from_iter(lives().filter(|it| !it.is_over).map(|it| it.epoch));
+        let open = Vec::from_iter(lives().filter(|it| !it.is_over && !it.is_out_of_scope).map(|it| it.epoch));
         if let Some(last) = lives().next_back().map(|it| it.epoch).filter(|_| open.is_empty()) {
-            self.teller(last, context.out).doubt_unnamed();
+            context.out.push(Event::Loss(loss_of_unnamed(&self.author.name, last)));
         }
         open.into_iter().for_each(|epoch| self.doubt(epoch, context.out));
     }
 
     /// Live events go on without the history. Each life that is heard gets its notice before the first of them.
     fn give_up(&mut self, context: &mut Context<'_>) {
-        let is_kept = |it: &&Peer| it.is_of(&self.author) && it.is_heard && it.is_of_concern;
+        let is_kept = |it: &&Peer| it.is_of(&self.author) && it.is_heard;
         for epoch in Vec::from_iter(context.peers.iter().filter(is_kept).map(Peer::life)) {
             match self.life(epoch) {
                 None => {}
                 Some(life) if life.is_over || !life.keeps_history => {}
-                Some(life) if life.is_in_doubt => {
-                    let life = self.teller(epoch, context.out).life;
-                    (life.is_joined, life.has_skipped) = (true, true);
+                Some(life) if life.is_in_doubt || life.is_out_of_scope => {
+                    self.teller(epoch, context.out).life.skip_history();
                 }
                 _ => return self.doubt(epoch, context.out),
             }
@@ -200,11 +302,20 @@ impl Track {
         self.survey = Survey::new(context.out.now);
     }
 
+    /// The same for one life, which takes two calls.
+    fn skip(&mut self, epoch: u64, out: &mut super::Outbox) {
+        match self.teller(epoch, out).life {
+            life if life.is_in_doubt => life.skip_history(),
+            _ => self.doubt(epoch, out),
+        }
+    }
+
     fn plan(&self, keepers: &[&Peer], context: &Context<'_>) -> Plan {
         let known = |it: &Life| Known {
             epoch: it.epoch,
             floor: it.floor,
             is_over: it.is_over,
+            heard_at: it.heard_at,
             has_forgotten: it.has_forgotten,
         };
         let end_of_loss = |it: &Parcel| match it.shell {
@@ -225,12 +336,16 @@ impl Track {
             origin_by_wall: context.origin_by_wall.unwrap_or(u64::MAX),
             was_away: context.origin + Duration::from_secs(1) < context.opened_at,
             latest_birth: self.author.latest_birth,
-            // One that has had only a notice, and no message, is still to be read from its start.
-            known: self.author.lives.iter().filter(|it| it.floor.is_some() || it.is_announced).map(known).collect(),
+            latest: self.author.latest,
+            last_run: self.author.last_run(),
+            known: self.author.lives.iter().filter(|it| it.is_begun()).map(known).collect(),
+            forgotten: self.author.forgotten.clone(),
+            out_of_scope: self.author.lives.iter().filter(|it| it.is_out_of_scope).map(|it| it.epoch).collect(),
+            given_up: self.given_up.clone(),
             highest_epoch: self.author.lives.iter().map(|it| it.epoch).max().unwrap_or(0),
             awaits_member: !self.author.absences.is_empty(),
             is_patient: self.lacks_member_since.is_none_or(|at| context.out.now - at < PATIENCE),
-            may_lack_peers: !context.has_heard_all || !knows_a_second,
+            may_lack_peers: !context.has_heard_all || (self.author.is_feed && !knows_a_second),
             lacked_live: self
                 .held
                 .iter()
@@ -248,7 +363,8 @@ impl Track {
         let passed = (now - std::mem::replace(&mut self.tended_at, now)).min(Duration::from_secs(1));
         let passed = if own.iter().any(|it| it.is_heard) { passed } else { Duration::ZERO };
         let Author { members, absences, .. } = &mut self.author;
-        for member in own.iter().filter(|it| it.run.is_some() && it.can_be_visited()) {
+        let is_whole = |it: &Peer| it.can_be_visited() && it.is_of_concern && it.authority == Authority::Whole;
+        for member in own.iter().filter(|it| it.run.is_some() && is_whole(it)) {
             if !members.contains(&member.name) {
                 members.drain(..members.len().saturating_sub(MAX_MEMBERS - 1));
                 members.push(member.name.clone());
@@ -277,12 +393,11 @@ impl Track {
 
     fn tend_survey(&mut self, keepers: &[&Peer], context: &mut Context<'_>) {
         let now = context.out.now;
-        if let Some((errand, epoch, peers)) = &mut self.survey.errand {
+        if let Some((errand, epoch)) = &mut self.survey.errand {
             let (epoch, Some(step)) = (*epoch, errand.poll()) else { return };
             let has_skipped = self.author.lives.iter().any(|it| it.epoch == epoch && it.has_skipped);
             match step.0 {
-                Found::Survey(Some((position, mut topics, witness))) if !has_skipped => {
-                    topics.retain(|it| context.around.permits(&peers[witness.peer], &it.topic.name));
+                Found::Survey(Some((position, topics, _))) if !has_skipped => {
                     (self.survey.answer, self.survey.due_at) = (Some((epoch, position, topics)), now + SURVEY_LASTS);
                 }
                 Found::Survey(_) => self.is_due = true,
@@ -291,14 +406,20 @@ impl Track {
             self.survey.errand = None;
         }
         if let Some((epoch, position, topics)) = &mut self.survey.answer
-            && let Some(life) = self.author.lives.iter_mut().find(|it| it.epoch == *epoch)
+            && let Some(peer) = keepers.iter().find(|it| it.life() == *epoch)
+            && context.out.events.is_empty()
         {
+            let mut teller = Teller::new(&mut self.author, &mut self.stale, *epoch, context.out);
+            for it in topics.extract_if(.., |it| !peer.permits(&it.topic.name)) {
+                teller.refuse(&it.topic, 1, Some(it.topic.last_seq).filter(|_| !it.is_retired));
+            }
+            let life = teller.life;
             let is_reached = |life: &Life, it: &TopicSummary| {
                 life.cursors
                     .get(&it.topic.name)
                     .is_some_and(|cursor| !cursor.is_before(false, it.topic.id, it.topic.last_seq, it.is_retired))
             };
-            if topics.iter().all(|it| is_reached(life, it)) {
+            if teller.out.events.is_empty() && topics.iter().all(|it| is_reached(life, it)) {
                 life.floor = life.floor.max(Some(*position));
                 for it in topics.iter().filter(|it| it.is_retired) {
                     let cursor = life.cursors.get_mut(&it.topic.name).filter(|cursor| cursor.id == it.topic.id);
@@ -309,6 +430,7 @@ impl Track {
         }
         let is_served =
             |life: &&Life| life.is_joined && !life.is_over && keepers.iter().any(|it| it.life() == life.epoch);
+        let is_served = |life: &&Life| is_served(life) && !life.is_out_of_scope && !self.given_up.contains(&life.epoch);
         if now >= self.survey.due_at
             && let Some(life) = self.author.lives.iter().rfind(is_served)
             // A feed is asked only whether its history can be read again.
@@ -316,8 +438,7 @@ impl Track {
         {
             let keepers = Vec::from_iter(keepers.iter().copied().filter(|it| it.life() == life.epoch));
             let plan = Plan { survey: Some((life.epoch, life.floor.unwrap_or(0))), ..self.plan(&keepers, context) };
-            let peers = plan.peers.clone();
-            self.survey = Survey { errand: Some((context.around.start(plan), life.epoch, peers)), ..Survey::new(now) };
+            self.survey = Survey { errand: Some((context.around.start(plan), life.epoch)), ..Survey::new(now) };
         }
     }
 
@@ -336,12 +457,25 @@ impl Track {
         }
     }
 
-    fn show_staleness(&mut self, is_heard: bool, context: &mut Context<'_>) {
-        let (now, out) = (context.out.now, &mut *context.out);
-        // The live subscriber may not know the topics that have come from a bookmark or a history.
-        let has_own_topics = |it: &Life| it.cursors.values().any(|it| !it.is_live && it.retired.is_none());
-        let is_missed = |it: &Life| !it.is_over && (self.is_awaited || (!is_heard && has_own_topics(it)));
-        let is_missed = self.author.lives.iter().any(is_missed);
+    /// Whether a life has a topic that nobody publishes now, and that the live subscriber may not know, since it has come from
+    /// a bookmark or a history.
+    fn is_missed(&self, life: &Life, own: &[&Peer]) -> bool {
+        let heard = || own.iter().filter(|it| it.is_heard);
+        if life.is_over || life.is_succeeded || life.is_out_of_scope || heard().any(|it| it.life() == life.epoch) {
+            return false;
+        }
+        let is_later = |it: &&&Peer| it.is_running() && (!self.author.is_feed || it.life() > life.epoch);
+        let successors = Vec::from_iter(heard().filter(is_later));
+        if successors.iter().any(|it| it.rights.is_none()) {
+            return false;
+        }
+        let mut topics = life.cursors.iter().filter(|it| !it.1.is_live && it.1.retired.is_none());
+        self.is_awaited || topics.any(|(topic, _)| !successors.iter().any(|it| it.permits(topic)))
+    }
+
+    fn show_staleness(&mut self, own: &[&Peer], context: &mut Context<'_>) {
+        let (now, out, is_heard) = (context.out.now, &mut *context.out, own.iter().any(|it| it.is_heard));
+        let is_missed = self.author.lives.iter().any(|it| self.is_missed(it, own));
         // The live subscriber needs a moment to learn the topics of one that it has only just heard.
         self.unheard_at = if is_heard { self.unheard_at } else { now };
         let is_just_heard = is_heard && context.is_live_behind && now - self.unheard_at < GRACE;
@@ -363,45 +497,6 @@ impl Track {
             self.stale.remove(Loss::UNNAMED, out);
         } else {
             self.stale.add(Loss::UNNAMED, now - since, out);
-        }
-    }
-
-    /// Drops what can no longer come again, and whatever is beyond its bounds.
-    ///
-    /// The live subscriber has had everything up to `level_at` of those that it hears. Any other may yet be heard, and then gives
-    /// what it has from `rewound_to` on.
-    pub fn forget(&mut self, peers: &[Peer], level_at: Instant, rewound_to: Instant) {
-        let is_running = |it: &Life| peers.iter().any(|peer| peer.life() == it.epoch && peer.is_heard);
-        for life in &mut self.author.lives {
-            let live_until = if is_running(life) { level_at } else { rewound_to };
-            let (is_full, keeps_history) = (life.cursors.len() > MAX_CURSORS, life.keeps_history);
-            // Without a cursor, a retirement that has been handed over would seem to have been in the hole.
-            life.hole_after.take_if(|_| is_full);
-            if life.hole_after.is_some() {
-                continue;
-            }
-            let (mut has_forgotten, newest) = (false, if is_full { Instant::NEVER } else { live_until - OVERLAP });
-            let (mut highest, feeds_floor) = (life.forgotten_through, life.floor.filter(|_| self.author.is_feed));
-            life.cursors.retain(|_, cursor| {
-                let Some(retired) = cursor.retired.filter(|it| it.at < newest) else { return true };
-                let is_below_floor = retired.is_below_floor || Some(cursor.seq) <= feeds_floor;
-                let is_needed = keeps_history && !is_below_floor;
-                // A member that keeps a history may yet join a feed that has none.
-                if !is_needed || is_full {
-                    highest = highest.max(cursor.seq);
-                }
-                has_forgotten |= !is_below_floor && (is_full || !is_needed);
-                is_needed && !is_full
-            });
-            life.has_forgotten |= has_forgotten;
-            life.forgotten_through = if self.author.is_feed { highest } else { 0 };
-        }
-        let reading = self.visit.as_ref().map(|it| it.epoch);
-        while self.author.lives.len() > MAX_LIVES {
-            let earlier = &self.author.lives[..self.author.lives.len() - MAX_LIVES];
-            let may_go = |it: &Life| !is_running(it) && Some(it.epoch) != reading && (it.is_over || it.is_in_doubt);
-            let Some(index) = earlier.iter().position(may_go) else { break };
-            self.seen.insert(self.author.lives.remove(index).epoch);
         }
     }
 }

@@ -9,11 +9,12 @@ use std::time::Duration;
 use lineside_proto::{Cause, Event, Instant, Loss, Source};
 use rustc_hash::FxHashSet;
 
-use super::book::{Author, Life};
+use super::book::{Author, Cursor, Life};
 use super::outbox::{Outbox, Stale};
 use super::parcel::Parcel;
 use super::reading::{Reader, Reading};
-use super::teller::{Item, Teller};
+use super::refusals;
+use super::teller::{Item, Teller, loss_of_unnamed};
 use super::tending::{Stuck, Survey};
 use super::visit::Found;
 use super::{Context, Errand, Peer};
@@ -22,7 +23,12 @@ pub(super) struct Track {
     pub author: Author,
     pub stale: Stale,
     pub held: VecDeque<Parcel>,
-    held_bytes: usize,
+    pub held_bytes: usize,
+    /// It has dealt with every live event that was published before this.
+    pub level_at: Instant,
+    /// Live notices for names that have been retired. Only the next event of the name shows whether it is in use again.
+    pub unplaced: Vec<Parcel>,
+    pub refusals: refusals::Review,
     /// So many of the first that are held came before a visit that has succeeded, or been given up.
     pub vetted: usize,
     /// In a feed: the run and the highest number that have been dropped from those, and when.
@@ -30,6 +36,8 @@ pub(super) struct Track {
     /// Another visit must begin before any more live events are let through.
     pub is_due: bool,
     pub visit: Option<Visiting>,
+    /// When a new life was heard, if the live events of earlier ones may still wait to be taken.
+    pub new_life_at: Option<Instant>,
     /// Since when live events have been held back.
     pub held_up_since: Option<Instant>,
     pub stuck: Option<Stuck>,
@@ -38,6 +46,8 @@ pub(super) struct Track {
     pub survey: Survey,
     /// In a feed: the run and the number up to which the live subscriber has given it all events.
     pub live_through: Option<(u64, u64)>,
+    /// The same, once it has been given the live events that have been asked for.
+    pub polled_through: Option<(u64, u64)>,
     /// See [`Self::bridge_rewind`].
     pub has_bridged_rewind: bool,
     pub tended_at: Instant,
@@ -49,6 +59,8 @@ pub(super) struct Track {
     pub is_awaited: bool,
     /// Notices that have been queued, and are to be noted in the book once they have been handed over.
     pub doubts_told: Vec<u64>,
+    /// Plain publishers that could not be reached, though others of the name could.
+    pub given_up: Vec<u64>,
 }
 
 pub(super) struct Visiting {
@@ -67,27 +79,36 @@ impl Track {
     pub fn new(now: Instant, mut author: Author, is_awaited: bool) -> Self {
         for life in &mut author.lives {
             life.has_shared_streams = life.cursors.values().any(|it| it.stream.is_some());
+            // A run outlasts its members, and their receipts.
+            life.has_lost = life.has_skipped || (life.has_lost && !author.is_feed);
+            life.cursors.values_mut().for_each(|it| it.read_through = it.seq);
         }
         Self {
-            is_due: is_awaited && author.lives.iter().any(|it| it.keeps_history),
+            is_due: is_awaited && author.lives.iter().any(|it| it.keeps_history && !it.is_out_of_scope),
             author,
             stale: Stale::default(),
             held: VecDeque::new(),
             held_bytes: 0,
+            level_at: Instant::default(),
+            unplaced: Vec::new(),
+            refusals: refusals::Review::default(),
             vetted: 0,
             dropped: None,
             visit: None,
+            new_life_at: None,
             held_up_since: None,
             stuck: None,
             lacks_member_since: None,
             survey: Survey::new(now),
             live_through: None,
+            polled_through: None,
             has_bridged_rewind: false,
             tended_at: now,
             unheard_at: now,
             seen: FxHashSet::default(),
             is_awaited,
             doubts_told: Vec::new(),
+            given_up: Vec::new(),
         }
     }
 
@@ -102,7 +123,7 @@ impl Track {
     /// It adds the life to the book, if that lacks it.
     #[inline]
     pub fn teller<'a>(&'a mut self, epoch: u64, out: &'a mut Outbox) -> Teller<'a> {
-        teller(&mut self.author, &mut self.stale, epoch, out)
+        Teller::new(&mut self.author, &mut self.stale, epoch, out)
     }
 
     /// Takes a live event of one of its lives. If it gives that back, a notice must be handed over first.
@@ -116,6 +137,13 @@ impl Track {
         };
         if !has_history {
             if self.life(epoch).is_none() && self.doubt_predecessors(context) {
+                return Some(parcel);
+            }
+            if self.may_be_of_retired_topic(epoch, event) {
+                self.unplaced.push(parcel);
+                return None;
+            }
+            if !self.unplaced.is_empty() && self.place_notices(epoch, event, context.out) {
                 return Some(parcel);
             }
             let mut teller = self.teller(epoch, context.out);
@@ -148,11 +176,35 @@ impl Track {
             self.stale.add(topic, age, context.out);
         }
         self.held_bytes += parcel.bytes();
+        context.out.held_bytes += parcel.bytes();
         self.held.push_back(parcel);
-        if self.held_bytes > context.most_held_bytes {
-            self.drop_held(context.out);
-        }
         None
+    }
+
+    /// A rewind names what has left the window, though that may all have been handed over, with the topic's retirement.
+    #[inline]
+    fn may_be_of_retired_topic(&self, epoch: u64, event: Event<'_>) -> bool {
+        let Event::Loss(loss) = event else { return false };
+        let cursor = self.life(epoch).and_then(|it| it.cursors.get(loss.topic.unwrap_or(loss.stream)));
+        let has_had_it = |it: &Cursor| it.retired.is_some() && loss.last.is_some_and(|last| last.0 <= it.seq);
+        !self.author.is_feed && cursor.is_some_and(has_had_it)
+    }
+
+    /// Drops the notices that this event shows to be of a retired topic, and queues those that it shows not to be.
+    /// Says whether it has queued any.
+    #[cold]
+    fn place_notices(&mut self, epoch: u64, event: Event<'_>, out: &mut Outbox) -> bool {
+        let item = Item::of(event);
+        let cursor = item.and_then(|item| self.life(epoch)?.cursors.get(item.topic));
+        let is_copy = item.zip(cursor).is_some_and(|(item, cursor)| item.id <= cursor.id);
+        let is_placed = |it: &mut Parcel| {
+            let Event::Loss(loss) = it.event(out.now) else { return false };
+            let is_of_topic = item.is_some_and(|it| it.topic == loss.topic.unwrap_or(loss.stream));
+            loss.source.epoch.0 == epoch && (is_of_topic || matches!(event, Event::Closed(_)))
+        };
+        let placed = Vec::from_iter(self.unplaced.extract_if(.., is_placed).filter(|_| !is_copy));
+        out.events.extend(placed);
+        !out.events.is_empty()
     }
 
     /// A life with no history can have none of theirs. Says whether that has queued any notice.
@@ -165,7 +217,8 @@ impl Track {
         let is_overtaken = |life: &Life| !is_heard(life) || (self.author.is_feed && self.is_busy());
         let is_owed =
             |it: &&Life| !it.is_over && !it.is_in_doubt && (it.keeps_history || !it.is_joined) && is_overtaken(it);
-        let owed = Vec::from_iter(self.author.lives.iter().filter(is_owed).map(|it| it.epoch));
+        let wanted = self.author.lives.iter().filter(|it| !it.is_out_of_scope);
+        let owed = Vec::from_iter(wanted.filter(is_owed).map(|it| it.epoch));
         owed.iter().for_each(|&epoch| self.doubt(epoch, context.out));
         !owed.is_empty()
     }
@@ -173,8 +226,8 @@ impl Track {
     /// Enters a life that keeps a history in the book, so that it gets a notice if that is never read.
     #[inline]
     pub fn expect(&mut self, epoch: u64) {
-        if self.life(epoch).is_none() && !self.seen.contains(&epoch) {
-            self.author.lives.push(Life { epoch, keeps_history: true, ..Life::default() });
+        if self.life(epoch).is_none() && !self.seen.contains(&epoch) && !self.author.forgotten.contains(&epoch) {
+            self.author.lives.push(Life { epoch, keeps_history: true, heard_at: self.tended_at, ..Life::default() });
             self.stuck.iter_mut().for_each(Stuck::renew);
         }
     }
@@ -186,7 +239,9 @@ impl Track {
         self.seen.contains(&epoch) || (own.peek().is_none() && has_had) || own.any(|it| it.keeps_history)
     }
 
-    fn drop_held(&mut self, out: &mut Outbox) {
+    /// Another visit will read what they were.
+    pub fn drop_held(&mut self, out: &mut Outbox) {
+        out.held_bytes -= self.held_bytes;
         for parcel in self.held.drain(..) {
             let number = match parcel.shell {
                 Event::Message(it) => it.seq.0,
@@ -206,6 +261,7 @@ impl Track {
     #[inline]
     pub fn step(&mut self, context: &mut Context<'_>) -> bool {
         self.note_doubts(context.out);
+        self.refusals.settle(&mut self.author);
         if self.visit.is_some() {
             return self.step_in_visit(context);
         }
@@ -213,6 +269,7 @@ impl Track {
         let outcome = self.let_through(parcel.event(context.out.now), self.vetted > 0, context);
         if outcome == Some(true) {
             (self.held_bytes, self.vetted) = (self.held_bytes - parcel.bytes(), self.vetted.saturating_sub(1));
+            context.out.held_bytes -= parcel.bytes();
             context.out.spares.give_back(parcel);
         } else {
             self.held.push_front(parcel);
@@ -240,13 +297,17 @@ impl Track {
             self.bridge_rewind(epoch, item.seq.saturating_sub(1), context.out.now);
             return None;
         }
+        let is_offender = |it: &Peer| it.offends && it.epoch == epoch && it.can_be_visited() && !has_skipped;
         match event {
             _ if is_over => {}
             Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => {}
             Event::Loss(_) if is_joined && has_skipped => {}
             Event::Loss(_) if !is_vetted => return None,
+            // Only its history shows what the list has made the live subscriber pass over.
+            Event::Closed(_) if !is_vetted && context.peers.iter().any(is_offender) => return None,
             // The visit has given what it names, or has named that itself.
-            Event::Loss(it) if is_joined && it.last.map_or(it.cause == Cause::Expired, |_| !is_feed) => {
+            Event::Loss(it) if is_joined && it.last.is_some() && !is_feed => return Some(true),
+            Event::Loss(Loss { last: None, cause: Cause::Expired | Cause::Overdue, .. }) if is_joined => {
                 return Some(true);
             }
             _ if is_joined => {}
@@ -257,8 +318,7 @@ impl Track {
                 return Some(false);
             }
             _ if context.peers.iter().any(|it| it.is_heard && it.is_of(&self.author) && it.life() == epoch) => {
-                let life = self.teller(epoch, context.out).life;
-                (life.is_joined, life.has_skipped) = (true, true);
+                self.teller(epoch, context.out).life.skip_history();
             }
             _ => return Some(true),
         }
@@ -286,7 +346,8 @@ impl Track {
     #[inline]
     fn step_in_visit(&mut self, context: &mut Context<'_>) -> bool {
         let Self { visit: Some(visit), author, stale, .. } = self else { return false };
-        if visit.step.is_none() {
+        let is_new_step = visit.step.is_none();
+        if is_new_step {
             visit.step = visit.errand.poll().map(|it| it.0);
         }
         let Some(step) = &mut visit.step else { return false };
@@ -301,9 +362,7 @@ impl Track {
             Found::Done => {
                 (self.vetted, self.seen) = (visit.covers, std::mem::take(&mut visit.met));
                 // It has passed over those that ended before the subscription began.
-                author.lives.retain(|it| {
-                    it.floor.is_some() || it.is_announced || !it.keeps_history || !self.seen.contains(&it.epoch)
-                });
+                author.lives.retain(|it| it.is_begun() || !it.keeps_history || !self.seen.contains(&it.epoch));
                 (self.visit, self.stuck, self.lacks_member_since) = (None, None, None);
                 self.survey = Survey::new(context.out.now);
                 return true;
@@ -312,10 +371,10 @@ impl Track {
                 self.note_failure(context.out.now, why);
                 return true;
             }
-            Found::Life { epoch, follows_unknown: true, .. } if visit.reading.must_warn() => {
+            Found::Life { epoch, ref mut follows_unknown, .. } if *follows_unknown => {
+                *follows_unknown = false;
                 // It has no floor until that has been handed over.
-                let (name, is_feed, life) = (&author.name, author.is_feed, &mut Life { epoch, ..Life::default() });
-                Teller { name, is_feed, life, stale, out: context.out }.doubt_unnamed();
+                context.out.push(Event::Loss(loss_of_unnamed(&author.name, epoch)));
                 return true;
             }
             Found::Life { epoch, born_at, .. } => {
@@ -323,9 +382,9 @@ impl Track {
             }
             _ => {}
         }
-        let teller = teller(author, stale, visit.epoch, context.out);
-        let (peers, patterns, around) = (&visit.peers[..], context.patterns, &*context.around);
-        let mut reader = Reader { teller, reading: &mut visit.reading, peers, patterns, around };
+        let teller = Teller::new(author, stale, visit.epoch, context.out);
+        let (peers, present_peers, patterns) = (&visit.peers[..], context.peers, context.patterns);
+        let mut reader = Reader { teller, reading: &mut visit.reading, peers, present_peers, patterns };
         let is_dealt_with = match step {
             // If it seemed to have no history, its live events have not waited.
             _ if reader.teller.life.is_over => true,
@@ -333,13 +392,13 @@ impl Track {
                 (self.stuck, self.lacks_member_since) = (None, None);
                 reader.block(block, *witness)
             }
-            &mut Found::Life { floor, .. } => {
-                reader.begin_life(floor);
-                true
-            }
-            Found::Hole(through) => reader.hole(*through),
+            Found::Life { floor, .. } => reader.begin_life(*floor),
+            Found::Hole { through, is_shown_by_topics } => reader.hole(*through, *is_shown_by_topics),
             Found::End { has_closed } => reader.end(*has_closed),
             Found::Head(topics, witness) => {
+                if is_new_step {
+                    reader.add_unlisted_retirements(topics);
+                }
                 let life = &*reader.teller.life;
                 match self.dropped.filter(|it| it.0 == life.epoch && Some(it.1) > life.floor) {
                     // The members that keep a history trail the one whose messages were dropped.
@@ -348,7 +407,7 @@ impl Track {
                         true
                     }
                     Some((_, number, _)) => {
-                        reader.hole(number);
+                        reader.hole(number, false);
                         false
                     }
                     None => {
@@ -367,21 +426,11 @@ impl Track {
     }
 }
 
-#[inline]
-fn teller<'a>(author: &'a mut Author, stale: &'a mut Stale, epoch: u64, out: &'a mut Outbox) -> Teller<'a> {
-    let index = author.lives.iter().rposition(|it| it.epoch == epoch).unwrap_or_else(|| {
-        author.lives.push(Life { epoch, ..Life::default() });
-        author.lives.len() - 1
-    });
-    Teller { name: &author.name, is_feed: author.is_feed, life: &mut author.lives[index], stale, out }
-}
-
 /// Hands over a live event, unless that repeats something. Says whether it is dealt with.
 #[inline]
 fn pass(teller: &mut Teller<'_>, event: Event<'_>) -> bool {
     match event {
-        // These come out of their place, and name nothing that was delivered live.
-        Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => teller.out.push(event),
+        Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => teller.pass_on_late(loss),
         _ if teller.life.is_over => {}
         Event::Loss(loss) => teller.pass_on(loss),
         Event::NewEpoch(_) => _ = teller.announce(),

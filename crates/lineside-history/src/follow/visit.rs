@@ -9,7 +9,8 @@ use std::time::Duration;
 use lineside_proto::Instant;
 
 use super::Peer;
-use super::itinerary::{Leg, Start, legs_of_feed, legs_of_plain};
+use super::book::Latest;
+use super::itinerary::{Leg, Overtaken, Start, legs_of_feed, legs_of_plain};
 use crate::format::{Block, Time};
 use crate::wire::{Connection, Greeting, LifeSummary, Reply, Request, TopicSummary};
 
@@ -35,14 +36,22 @@ pub struct Plan {
     /// Whether that was before the live subscriber opened.
     pub(super) was_away: bool,
     pub(super) latest_birth: Option<Time>,
+    pub(super) latest: Option<Latest>,
+    pub(super) last_run: Option<u64>,
     pub(super) known: Vec<Known>,
+    /// Lives that were known once.
+    pub(super) forgotten: Vec<u64>,
+    /// Lives that have nothing that is wanted.
+    pub(super) out_of_scope: Vec<u64>,
+    /// The plain publishers that the visit does without, if they cannot be reached.
+    pub(super) given_up: Vec<u64>,
     /// Of all the lives in the book, read or not.
     pub(super) highest_epoch: u64,
     /// Whether a member that is known is unheard. A hole in the feed waits for it.
     pub(super) awaits_member: bool,
     /// Whether a hole also waits for a member that cannot be read, trails, or is unknown.
     pub(super) is_patient: bool,
-    /// Whether a member may have yet to be heard.
+    /// Whether a publisher of the name may have yet to be heard.
     pub(super) may_lack_peers: bool,
     /// In a feed: the highest run and number that live events have shown to exist, and that cannot be had from them.
     pub(super) lacked_live: Option<(u64, u64)>,
@@ -56,6 +65,7 @@ pub(super) struct Known {
     pub epoch: u64,
     pub floor: Option<u64>,
     pub is_over: bool,
+    pub heard_at: Instant,
     pub has_forgotten: bool,
 }
 
@@ -80,8 +90,12 @@ pub(super) enum Found {
         follows_unknown: bool,
     },
     Block(Block, Witness),
-    /// Nobody has the positions up to this one.
-    Hole(u64),
+    /// Nobody has the positions up to this one, or they would come out of order.
+    Hole {
+        through: u64,
+        /// Whether the [`Head`](Self::Head) will have every wanted topic that had an event there.
+        is_shown_by_topics: bool,
+    },
     /// The life has no more. If it did not close, its last events may not have reached the disk.
     End {
         has_closed: bool,
@@ -110,6 +124,11 @@ pub(super) struct Witness {
 }
 
 impl Plan {
+    /// Whether the process that answers has been in this life since before the origin. Its monotonic clock then shows where that is.
+    pub(super) fn was_in_at_origin(&self, host: &Host, epoch: u64) -> bool {
+        host.lives_in(epoch) && self.peers[host.witness.peer].born_by < self.origin
+    }
+
     /// The origin by a publisher's clock. If there are two ways to tell, the earlier leaves nothing out.
     fn earliest_origin_at(&self, witness: &Witness) -> Time {
         witness.time_at(self.origin).min(self.origin_by_wall)
@@ -133,6 +152,11 @@ impl Witness {
     #[inline]
     pub fn age(&self, now: Instant, time: Time) -> Duration {
         Duration::from_nanos(self.time.saturating_sub(time)) + (now - self.asked_at)
+    }
+
+    /// When its clock showed a time.
+    pub fn instant_of(&self, time: Time) -> Instant {
+        self.asked_at - self.age(self.asked_at, time)
     }
 
     /// What its clock showed at a time of ours. It errs early, unless the clocks have drifted apart by over a second.
@@ -174,6 +198,8 @@ struct Reading {
 pub(super) enum Failure {
     /// A publisher could not be reached, or made no sense.
     Broken,
+    /// The same, for this one of several plain publishers of the name.
+    Unreachable(u64),
     /// It has no room for another reader.
     Busy,
     /// There is a hole, which a member that is missing may have.
@@ -222,6 +248,11 @@ impl Visit {
             if self.plan.is_feed && legs.front().zip(unfinished).is_some_and(|(leg, run)| leg.epoch > run.epoch) {
                 self.check_nobody_is_missed()?;
             }
+            // A publisher that lingers with another folder may be heard in a moment, and its life must come first.
+            let is_missing = |it: &Known| !it.is_over && !self.hosts.iter().any(|host| host.has(it.epoch));
+            if !self.plan.is_feed && self.plan.may_lack_peers && self.plan.known.iter().any(is_missing) {
+                return Err(Failure::LacksMember);
+            }
             let greetings = self.hosts.iter().map(|it| &it.greeting);
             let epochs = greetings.clone().flat_map(|it| it.lives.iter().map(|it| &it.epoch).chain(&it.processes));
             let is_latest = |life: &LifeSummary| match self.plan.is_feed {
@@ -237,15 +268,19 @@ impl Visit {
         let Some(leg) = self.legs.as_mut().and_then(VecDeque::pop_front) else {
             return Ok(Found::Done);
         };
-        if self.plan.awaits_member && leg.follows_unknown {
-            return Err(Failure::LacksMember);
+        if self.plan.is_feed && leg.follows_unknown {
+            self.check_nobody_is_missed()?;
         }
         let floor = match leg.start {
             Start::After(floor) | Start::SkippingFrom(floor) => floor,
-            Start::AtOrigin => self.locate(&leg)?,
+            Start::AtOrigin => self.locate(&leg, |plan, witness| plan.earliest_origin_at(witness))?,
         };
         let found = Found::Life { epoch: leg.epoch, floor, born_at: leg.born_at, follows_unknown: leg.follows_unknown };
-        let resumes_after = if matches!(leg.start, Start::SkippingFrom(_)) { u64::MAX } else { 0 };
+        let resumes_after = match (leg.start, leg.overtaken) {
+            (Start::SkippingFrom(_), _) | (_, Overtaken::Wholly) => u64::MAX,
+            (_, Overtaken::Until(at)) => self.locate(&leg, |_, witness| witness.time_at(at))?,
+            (_, Overtaken::No) => 0,
+        };
         let resumes_after = vec![resumes_after; leg.hosts.len()];
         self.reading = Some(Reading { leg, position: floor, current: None, resumes_after });
         Ok(found)
@@ -274,6 +309,10 @@ impl Visit {
                 Err(error) if self.plan.is_feed && error != Failure::Busy => {
                     (self.has_missed_a_peer, failure) = (true, error)
                 }
+                Err(Failure::Broken) if self.plan.given_up.contains(&self.plan.peers[peer].epoch) => {}
+                Err(Failure::Broken) if self.plan.peers.len() > self.plan.given_up.len() + 1 => {
+                    return Err(Failure::Unreachable(self.plan.peers[peer].epoch));
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -295,10 +334,10 @@ impl Visit {
     }
 
     /// Each answer errs early, so the latest is the best.
-    fn locate(&mut self, leg: &Leg) -> Result<u64, Failure> {
+    fn locate(&mut self, leg: &Leg, time: impl Fn(&Plan, &Witness) -> Time) -> Result<u64, Failure> {
         leg.hosts.iter().try_fold(0, |best, &(host, _)| {
             let Host { connection, witness, .. } = &mut self.hosts[host];
-            connection.ask(&Request::Locate { epoch: leg.epoch, time: self.plan.earliest_origin_at(witness) })?;
+            connection.ask(&Request::Locate { epoch: leg.epoch, time: time(&self.plan, witness) })?;
             let Reply::Position(position) = connection.reply()? else { return Err(Failure::Broken) };
             Ok(position.max(best))
         })
@@ -311,6 +350,16 @@ impl Visit {
                 let may_have = |&turn: &usize| resumes_after[turn] <= *position && *position < leg.hosts[turn].1;
                 let Some(turn) = (0..leg.hosts.len()).find(may_have) else {
                     let through = leg.hosts.iter().map(|it| it.1).max().unwrap_or(0);
+                    let is_publishing = |it: &&(usize, u64)| {
+                        let host = &self.hosts[it.0];
+                        self.plan.is_feed && host.lives_in(leg.epoch) && !self.plan.peers[host.witness.peer].has_closed
+                    };
+                    let heads = || leg.hosts.iter().filter(is_publishing).map(|it| it.1);
+                    // A member that trails may be about to publish what is missing, or the rest of a run that others have left.
+                    let is_awaited = *position < through || leg.has_closed == Some(false);
+                    if self.plan.is_patient && is_awaited && heads().any(|it| it <= *position) {
+                        return Err(Failure::LacksMember);
+                    }
                     if *position >= through {
                         if self.plan.lacked_live.is_some_and(|it| it.0 == leg.epoch && it.1 > *position)
                             && leg.has_closed.is_none()
@@ -319,14 +368,14 @@ impl Visit {
                         }
                         return self.last_step(leg);
                     }
-                    // A member that trails may be about to publish it.
-                    let trails = |it: &(usize, u64)| it.1 <= *position && self.hosts[it.0].lives_in(leg.epoch);
-                    if self.plan.is_patient && leg.has_closed.is_none() && leg.hosts.iter().any(trails) {
-                        return Err(Failure::LacksMember);
-                    }
                     self.check_nobody_is_missed()?;
-                    *position = resumes_after.iter().copied().filter(|&it| it > *position).fold(through, u64::min);
-                    break Found::Hole(*position);
+                    let is_shown_by_topics = !self.plan.is_feed
+                        && leg.has_closed.is_none()
+                        && !matches!(leg.start, Start::SkippingFrom(_))
+                        && self.hosts[leg.hosts[0].0].lists_all_topics_after(*position);
+                    let ends = resumes_after.iter().copied().chain(heads());
+                    *position = ends.filter(|&it| it > *position).fold(through, u64::min);
+                    break Found::Hole { through: *position, is_shown_by_topics };
                 };
                 let (host, through) = leg.hosts[turn];
                 self.hosts[host].connection.ask(&Request::Read { epoch: leg.epoch, after: *position, through })?;
@@ -368,6 +417,16 @@ impl Visit {
 }
 
 impl Host {
+    pub fn has(&self, epoch: u64) -> bool {
+        self.greeting.lives.iter().any(|it| it.epoch == epoch)
+    }
+
+    /// Whether each topic of its present life with an event after this position is in the greeting, and goes on.
+    fn lists_all_topics_after(&self, position: u64) -> bool {
+        let Greeting { topics, topics_after, .. } = &self.greeting;
+        *topics_after <= position && topics.iter().all(|it| !it.is_retired || it.position <= position)
+    }
+
     pub fn lives_in(&self, epoch: u64) -> bool {
         self.greeting.lives.last().is_some_and(|it| it.epoch == epoch)
     }

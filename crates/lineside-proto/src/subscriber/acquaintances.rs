@@ -1,12 +1,15 @@
 //! Who is on the bus and where, for a layer that reads publishers' histories.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
+use std::time::Duration;
 
 use lineside_merge::Position;
 
 use super::parts::Subscriber;
+use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
-use crate::Source;
+use crate::{Instant, Rights, Source, member};
 
 /// An epoch that a subscriber knows of.
 #[derive(Debug, Clone, Copy)]
@@ -21,14 +24,37 @@ pub struct Acquaintance<'a> {
     pub addresses: Option<[SocketAddrV4; 2]>,
     /// The addresses by which the list of publishers judges it.
     pub hosts: Option<[Ipv4Addr; 2]>,
+    /// That list.
+    pub rights: Option<&'a Arc<Rights>>,
+    /// How far the list lets it speak for its name.
+    pub authority: Authority,
+    /// Whether it has a subscribed topic that the list refuses it.
+    pub offends: bool,
+    /// For how long it keeps its messages for repair.
+    pub window: Duration,
     /// A time by which it had certainly begun.
-    pub born_by: crate::Instant,
+    pub born_by: Instant,
+    /// When its latest heartbeat came.
+    pub heard_at: Instant,
     /// Whether it ought to answer now: it has neither fallen silent nor left.
     pub is_heard: bool,
+    /// Whether it has said that it publishes no more.
+    pub has_closed: bool,
     /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
     pub is_of_concern: bool,
     /// For a member: the run and the number up to which all that is wanted of its feed is among the events so far.
     pub feed_told_through: Option<(u64, u64)>,
+}
+
+/// How far the list of publishers lets an epoch speak for its name, or a member for its feed, on the subscribed topics.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Authority {
+    /// No other publisher of the name may publish more.
+    Whole,
+    /// It lacks a right that its name has elsewhere, but it has others.
+    Partial,
+    /// It is refused. It may publish only topics that are open to anyone, if any, and it has none of those.
+    Refused,
 }
 
 impl Subscriber {
@@ -39,7 +65,7 @@ impl Subscriber {
     }
 
     /// Every epoch in its table, living or not.
-    pub fn acquaintances(&self, now: crate::Instant) -> impl Iterator<Item = Acquaintance<'_>> {
+    pub fn acquaintances(&self, now: Instant) -> impl Iterator<Item = Acquaintance<'_>> {
         let epochs = self.feeds.iter().enumerate().filter_map(|(slot, it)| Some((slot, it.as_ref()?)));
         epochs.map(move |(slot, it)| Acquaintance {
             source: it.source(),
@@ -47,14 +73,51 @@ impl Subscriber {
             keeps_history: it.discovery.keeps_history,
             addresses: it.contact.answered_from.map(|address| it.contact.heard_from(address)),
             hosts: StateSource(it, &self.desk.inbox).hosts(),
+            rights: self.desk.guard.rights.as_ref(),
+            authority: self.authority_of(it),
+            offends: it.admission.offends,
+            window: it.liveness.window(),
             born_by: it.contact.born_by(),
+            heard_at: it.liveness.beat_came_at,
             is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
+            has_closed: it.liveness.has_closed(),
             is_of_concern: !it.is_of_no_concern(),
             feed_told_through: (self.desk.merger.member(slot))
-                .and_then(|_| self.desk.merger.feed_named(crate::member::feed_of(it.source().publisher)?))
+                .and_then(|_| self.desk.merger.feed_named(member::feed_of(it.source().publisher)?))
                 .and_then(|feed| feed.merge.lowest_position())
                 .filter(|it| it.number < Position::END)
                 .map(|it| (it.run, it.number)),
         })
     }
+
+    /// The name that the events bear, and whether that is a feed's, of each epoch with a history that is known to have a
+    /// topic which matches. With `>`, it need have none.
+    pub fn histories_with(&self, pattern: &str) -> impl Iterator<Item = (&str, bool)> {
+        let has_it = move |it: &&RemoteEpoch| {
+            pattern == crate::Loss::UNNAMED || it.directory().names_matching(pattern).next().is_some()
+        };
+        let keepers = self.active_feeds().filter(|it| it.discovery.keeps_history && !it.liveness.is_silent());
+        let is_owed = |it: &&RemoteEpoch| !it.is_of_no_concern() && self.authority_of(it) != Authority::Refused;
+        keepers.filter(has_it).filter(is_owed).map(author_of)
+    }
+
+    fn authority_of(&self, epoch: &RemoteEpoch) -> Authority {
+        let Some(own) = epoch.entitlement() else { return Authority::Whole };
+        let namesakes = self.feeds.iter().flatten().filter(|it| it.contact.has_token());
+        let mut theirs = namesakes.filter(|it| author_of(it) == author_of(epoch)).filter_map(|it| it.entitlement());
+        let falls_short = own.lacks_a_right_of_its_name || theirs.any(|it| !own.includes(it));
+        let has_none = || epoch.directory().wanted_count() == 0 && !epoch.has_taken_any(&self.desk);
+        if !own.has_any || ((falls_short || epoch.admission.offends) && !own.is_listed && has_none()) {
+            Authority::Refused
+        } else if falls_short {
+            Authority::Partial
+        } else {
+            Authority::Whole
+        }
+    }
+}
+
+fn author_of(epoch: &RemoteEpoch) -> (&str, bool) {
+    let name = epoch.source().publisher;
+    (epoch.discovery.run.and(member::feed_of(name)).unwrap_or(name), epoch.discovery.run.is_some())
 }

@@ -139,6 +139,7 @@ impl Subscriber {
         self.desk.behind_by = Some(self.monitor.worst_lag())
             .filter(|&lag| self.monitor.is_too_much(lag))
             .max(unheard)
+            .max(self.desk.handover.as_ref().and_then(|it| it.lag))
             .max(self.review_lack_of_state(now));
         self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
     }

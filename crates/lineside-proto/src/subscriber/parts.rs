@@ -139,6 +139,7 @@ impl Subscriber {
                 guard: Guard::default(),
                 has_watcher: false,
                 reads_histories: false,
+                handover: None,
                 behind_by: None,
                 incomplete_since: None,
                 unnamed_state: UnnamedState::default(),

@@ -1,26 +1,26 @@
 //! A subscriber that resumes from a bookmark.
 
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lineside_history::Bookmark;
-use lineside_history::follow::{Clocks, Errand, Follower, Peer, Plan, Surroundings, TEND_EVERY};
+use lineside_history::follow::{Clocks, Errand, Follower, Limits, Peer, Plan, Surroundings, TEND_EVERY};
 use lineside_proto::{Event, Instant};
 
+use super::bookmark_file::BookmarkFile;
 use super::errands::Errands;
 use crate::audit::Audit;
 use crate::error::Doing;
-use crate::sys::Birthplace;
+use crate::sys::{Birthplace, HeldSignals};
 use crate::{Config, Error, Result, Subscriber, clock, transport};
 
 /// While a history is being read, live events are taken in this often, and so many at a time.
 const PULL_EVERY: Duration = Duration::from_micros(500);
 const PULL_AT_MOST: usize = 1024;
 
-/// For each publisher, while its history is read. What does not fit is read from the history too.
-const MOST_HELD_BYTES: usize = 32 << 20;
+/// Live events that wait for histories may take one part in so many of the subscriber's `held_bytes`.
+const HELD_ONE_IN: usize = 2;
 
 /// A call ends this long after its timeout, even if events that are dropped as copies keep coming.
 const OVERRUN: Duration = Duration::from_millis(10);
@@ -70,12 +70,21 @@ impl Start {
 pub struct DurableSubscriber {
     follower: Follower,
     around: Around,
-    file: Option<PathBuf>,
+    file: Option<BookmarkFile>,
     birthplace: Birthplace,
     boot: Option<u64>,
     tended_at: Instant,
     pulled_at: Instant,
+    /// When it last took only the notices that overtake.
+    looked_at: Instant,
+    /// Present while the live subscriber's last batch has more.
+    batch: Option<Lent>,
     audit: Option<Audit>,
+}
+
+struct Lent {
+    /// Whether it has every event that waited.
+    has_all: bool,
 }
 
 struct Around {
@@ -103,37 +112,37 @@ impl DurableSubscriber {
             ),
             Start::After(bookmark) => bookmark.check(&config.bus, &patterns).map(|()| bookmark)?,
         };
-        let (follower, rewind_to) =
-            Follower::new(bookmark, now, config.behind_after, MOST_HELD_BYTES.min(config.held_bytes));
+        let limits = Limits { held_bytes: held_bytes(&live), ..Limits::default() };
+        let (follower, rewind_to) = Follower::new(bookmark, now, config.behind_after, limits);
         live.change(|_, protocol| protocol.leave_past_to_histories())?;
         for pattern in &patterns {
             live.change(|now, protocol| protocol.subscribe(now, pattern, now - rewind_to))??;
         }
         let around = Around { live, errands: Errands::new(config)?, token: Arc::default() };
         let audit = Audit::open(config, "durable", &around.live)?;
-        let (tended_at, pulled_at) = Default::default();
-        Ok(Self { follower, around, file: None, birthplace: Birthplace::here(), boot, tended_at, pulled_at, audit })
+        let (file, batch, tended_at, pulled_at, looked_at) = Default::default();
+        let birthplace = Birthplace::here();
+        Ok(Self { follower, around, file, birthplace, boot, tended_at, pulled_at, looked_at, batch, audit })
     }
 
     /// Resumes from the bookmark in a file. If there is no such file, it begins at `first_start` and [saves](Self::save)
-    /// that place at once. A file that is not a whole bookmark is an error, and is left as it is.
+    /// that place at once. A file that is not a whole bookmark is an error, and is left as it is. So is one that
+    /// another subscriber is using.
     pub fn open_with_file(
         config: &Config,
         patterns: &[&str],
         file: impl AsRef<Path>,
         first_start: Start,
     ) -> Result<Self> {
-        let file = std::path::absolute(file).doing("find the bookmark's file")?;
-        let in_file = |problem: String| Error::BadBookmark { problem: format!("{}: {problem}", file.display()) };
-        let start = match file.symlink_metadata() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => first_start,
-            _ => Start::After(read(&file).map_err(in_file)?),
-        };
+        let path = std::path::absolute(file).doing("find the bookmark's file")?;
+        let in_file = |problem: String| Error::BadBookmark { problem: format!("{}: {problem}", path.display()) };
+        let (file, bookmark) = BookmarkFile::open(&path).map_err(|error| in_file(error.to_string()))?;
+        let start = bookmark.map_or(first_start, Start::After);
         let mut subscriber = Self::open(config, patterns, start).map_err(|error| match error {
             Error::BadBookmark { problem } => in_file(problem),
             other => other,
         })?;
-        write(&file, &subscriber.bookmark()).map_err(|error| in_file(format!("cannot write it: {error}")))?;
+        file.write(&subscriber.bookmark()).map_err(|error| in_file(format!("cannot write it: {error}")))?;
         subscriber.file = Some(file);
         Ok(subscriber)
     }
@@ -143,14 +152,17 @@ impl DurableSubscriber {
     pub fn next(&mut self, timeout: Duration) -> Result<Option<Event<'_>>> {
         self.birthplace.check()?;
         let began_at = clock::now();
-        let (mut now, mut is_last_look) = (began_at, false);
+        let (mut now, mut is_last_look, mut signals) = (began_at, false, None);
+        if !self.follower.is_hungry() && now - self.looked_at.max(self.tended_at) >= TEND_EVERY {
+            self.take_overtaking_notices(now)?;
+        }
         loop {
             if self.follower.is_hungry() && now - self.tended_at >= TEND_EVERY {
                 self.tend(now);
             }
-            if self.follower.is_hungry() && now - self.pulled_at >= PULL_EVERY {
-                self.pull(Duration::ZERO)?;
-                now = self.pulled_at;
+            if self.follower.is_hungry() && (self.batch.is_some() || now - self.pulled_at >= PULL_EVERY) {
+                self.pull(now, Duration::ZERO)?;
+                now = clock::now();
             }
             if self.follower.advance(now, &mut self.around) {
                 let event = self.follower.event(now);
@@ -161,12 +173,14 @@ impl DurableSubscriber {
                 return Ok(None);
             }
             let look_every = if Arc::strong_count(&self.around.token) > 1 { PULL_EVERY } else { TEND_EVERY };
-            let (left, asked_at) = (timeout.saturating_sub(now - began_at), now);
-            let wait = left.min(look_every);
-            let is_empty = self.pull(wait)? == 0;
-            now = self.pulled_at;
-            let has_ended = wait == left || now - asked_at < wait;
-            is_last_look = (is_empty && has_ended) || now - began_at >= timeout.saturating_add(OVERRUN);
+            let (left, is_poll) = (timeout.saturating_sub(now - began_at), self.batch.is_none());
+            // From the first wait on, a signal is seen even if it comes between two waits.
+            let signals = signals.get_or_insert_with(|| HeldSignals::for_wait(timeout));
+            let has_taken = self.pull(now, left.min(look_every))?;
+            now = clock::now();
+            is_last_look = (is_poll && !has_taken && left <= look_every)
+                || now - began_at >= timeout.saturating_add(OVERRUN)
+                || (self.follower.is_hungry() && signals.come_within(Duration::ZERO));
         }
     }
 
@@ -188,7 +202,7 @@ impl DurableSubscriber {
         self.birthplace.check()?;
         let unnamed =
             || Error::BadBookmark { problem: "it was opened with no file to save its bookmark in".to_owned() };
-        write(self.file.as_ref().ok_or_else(unnamed)?, &self.bookmark()).doing("save the bookmark")
+        self.file.as_ref().ok_or_else(unnamed)?.write(&self.bookmark()).doing("save the bookmark")
     }
 
     /// For a command that is stopping: whether it has yet to hand over, or to name, something of a history.
@@ -207,7 +221,15 @@ impl DurableSubscriber {
         self.tended_at = now;
         self.list_peers();
         let lag = self.around.live.lag().unwrap_or(Duration::MAX);
+        self.follower.set_held_bytes(held_bytes(&self.around.live));
         self.follower.tend(now, lag, &mut self.around);
+        self.report(now);
+    }
+
+    /// Makes the counters, and what publishers are told, describe what the application has been handed.
+    fn report(&self, now: Instant) {
+        let (handover, readings) = self.follower.handover(now);
+        self.around.live.note_handover(now, handover, readings);
     }
 
     fn list_peers(&mut self) {
@@ -215,22 +237,51 @@ impl DurableSubscriber {
         self.follower.set_peers(peers.unwrap_or_default());
     }
 
-    /// Says how many live events it has taken.
-    fn pull(&mut self, timeout: Duration) -> Result<usize> {
-        let mut batch = self.around.live.poll_at_most(PULL_AT_MOST, timeout)?;
-        let (now, mut count, mut needs_peers) = (clock::now(), 0, false);
-        for event in &mut batch {
-            needs_peers |= self.follower.take_live(now, event);
-            count += 1;
-        }
-        if count < PULL_AT_MOST && batch.is_used_up() {
-            self.follower.note_none_waits();
-        }
-        if needs_peers {
+    /// While the application works through a run of notices, a `Behind` still goes ahead of them.
+    fn take_overtaking_notices(&mut self, now: Instant) -> Result<()> {
+        (self.looked_at, self.batch) = (now, None);
+        let notices = self.around.live.poll_at_most(PULL_AT_MOST, Duration::ZERO)?.overtaking();
+        if notices.fold(false, |needs_peers, (event, _)| needs_peers | self.follower.take_live(now, event)) {
             self.list_peers();
         }
-        self.pulled_at = now;
-        Ok(count)
+        self.report(now);
+        Ok(())
+    }
+
+    /// Takes live events one at a time, until one is to be handed over or their batch ends. The rest stay with the live
+    /// subscriber, which so judges their freshness as it does for any application. Says whether there were any.
+    #[inline]
+    fn pull(&mut self, mut now: Instant, timeout: Duration) -> Result<bool> {
+        if self.batch.is_none() {
+            self.follower.note_poll();
+            let has_all = self.around.live.poll_at_most(PULL_AT_MOST, timeout)?.left() < PULL_AT_MOST;
+            (self.batch, now) = (Some(Lent { has_all }), clock::now());
+        }
+        let mut has_taken = false;
+        loop {
+            let mut batch = self.around.live.rest();
+            let Some(event) = batch.next() else {
+                if self.batch.take().is_some_and(|it| it.has_all) && batch.is_used_up() {
+                    self.follower.note_none_waits();
+                }
+                self.pulled_at = clock::now();
+                return Ok(has_taken);
+            };
+            has_taken = true;
+            if self.follower.take_live(now, event) {
+                self.list_peers();
+            }
+            if !self.follower.digest(now, &mut self.around) {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+impl Drop for DurableSubscriber {
+    /// For the live subscriber's farewell.
+    fn drop(&mut self) {
+        self.report(clock::now());
     }
 }
 
@@ -239,31 +290,17 @@ impl Surroundings for Around {
         self.errands.start(plan, Arc::clone(&self.token))
     }
 
-    fn permits(&self, peer: &Peer, topic: &str) -> bool {
-        let permits = |hosts| self.live.look(|_, protocol| protocol.would_permit(&peer.name, hosts, topic));
-        peer.hosts.and_then(permits).unwrap_or(false)
+    fn histories_with(&self, pattern: &str) -> Vec<(String, bool)> {
+        let own = |(name, is_feed): (&str, bool)| (name.to_owned(), is_feed);
+        self.live.look(|_, protocol| protocol.histories_with(pattern).map(own).collect()).unwrap_or_default()
     }
+}
+
+/// What does not fit is read from the histories too.
+fn held_bytes(live: &Subscriber) -> usize {
+    Limits::default().held_bytes.min(live.most_held_bytes() / HELD_ONE_IN)
 }
 
 fn clocks(boot: Option<u64>) -> Clocks {
     Clocks { boot, monotonic: clock::now(), wall: super::wall_clock() }
-}
-
-fn read(file: &Path) -> Result<Bookmark, String> {
-    // A device or a pipe may never end.
-    if !file.metadata().map_err(|error| error.to_string())?.is_file() {
-        return Err("it is not a plain file".to_owned());
-    }
-    std::fs::read_to_string(file).map_err(|error| error.to_string())?.parse::<Bookmark>().map_err(|it| it.to_string())
-}
-
-/// A crash leaves the old bookmark or the new.
-fn write(file: &Path, bookmark: &Bookmark) -> io::Result<()> {
-    let file = file.canonicalize().unwrap_or_else(|_| file.to_owned());
-    let draft = file.with_added_extension("lineside-draft");
-    let mut out = std::fs::File::create(&draft)?;
-    out.write_all(format!("{bookmark}\n").as_bytes())?;
-    out.sync_all()?;
-    std::fs::rename(draft, &file)?;
-    file.parent().map_or(Ok(()), |folder| std::fs::File::open(folder)?.sync_all())
 }

@@ -2,6 +2,7 @@
 //!
 //! A publisher is `keeping` a history and `serving` it by TCP. A `durable` subscriber reads histories by `errands`.
 
+mod bookmark_file;
 mod durable;
 mod errands;
 mod keeping;

@@ -258,7 +258,7 @@ impl Engine {
         }
         if self.link.tend(now) {
             self.protocol.note_own_move(now);
-            let counters = self.protocol.counters().entries().chain(self.link.counters().entries());
+            let counters = self.protocol.reported_counters().entries().chain(self.link.counters().entries());
             self.page =
                 CounterPage::new(&self.bus, Owner::Desk(self.desk_name.as_deref()), self.link.identity(), counters);
         }
@@ -278,7 +278,7 @@ impl Engine {
 
     /// Only the application's own calls do this, so the page's age shows for how long it has been away.
     pub(super) fn update_page(&mut self, now: Instant) {
-        self.page.update(now, || self.protocol.counters().entries().chain(self.link.counters().entries()));
+        self.page.update(now, || self.protocol.reported_counters().entries().chain(self.link.counters().entries()));
     }
 
     /// Makes the changes that the protocol asks for, outside a turn.

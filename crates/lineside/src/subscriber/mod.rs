@@ -287,6 +287,23 @@ impl Subscriber {
         self.standby.shared.lock().ok().map(|engine| look(clock::now(), &engine.protocol))
     }
 
+    /// The setting `held_bytes`, or its present share of the process's memory.
+    pub(crate) fn most_held_bytes(&self) -> usize {
+        self.standby.shared.lock().map_or(0, |engine| engine.held_bytes)
+    }
+
+    /// For a layer that hands over events of its own.
+    pub(crate) fn note_handover(
+        &self,
+        now: Instant,
+        handover: proto::Handover,
+        epochs: impl Iterator<Item = (proto::Epoch, proto::Reading)>,
+    ) {
+        if let Ok(mut engine) = self.standby.shared.lock() {
+            engine.protocol.note_handover(now, handover, epochs);
+        }
+    }
+
     /// Changes its subscriptions.
     pub(crate) fn change<T>(&mut self, change: impl FnOnce(Instant, &mut proto::Subscriber) -> T) -> Result<T> {
         let mut engine = self.standby.shared.lock()?;

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use crate::Rights;
+use crate::rights::Entitlement;
 use crate::scope::Scope;
 
 #[derive(Debug, Default)]
@@ -25,6 +26,8 @@ pub(super) struct Concern {
     pub rights: Option<(Arc<Rights>, [Ipv4Addr; 2])>,
     /// Whether any subscription, past or present, could select a topic of the epoch. It is `None` until worked out.
     pub is_wanted: Option<bool>,
+    /// At a desk that has a list and reads histories.
+    pub entitlement: Option<Entitlement>,
 }
 
 impl Concern {

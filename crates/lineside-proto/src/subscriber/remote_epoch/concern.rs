@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::admission::Concern;
 use super::parts::RemoteEpoch;
 use crate::Instant;
+use crate::rights::Entitlement;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::streams::Subscriptions;
 
@@ -31,6 +32,11 @@ impl RemoteEpoch {
         self.admission.concern.is_wanted == Some(false)
     }
 
+    /// What the list lets it publish, whatever its scope, if the desk reads histories.
+    pub fn entitlement(&self) -> Option<&Entitlement> {
+        self.admission.concern.entitlement.as_ref()
+    }
+
     /// Whether a topic that it has yet to declare could be wanted, or could have been at any time after `since`.
     pub fn may_declare_wanted(&self, subscriptions: &Subscriptions, since: Instant) -> bool {
         let is_open = |pattern| !self.directory().has_all_matching(pattern) && self.may_publish(pattern);
@@ -45,7 +51,12 @@ impl RemoteEpoch {
         if let Some(rights) = &desk.guard.rights {
             let (hosts, concern) = (self.judged_hosts(), &mut self.admission.concern);
             if !concern.rights.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, rights) && it.1 == hosts) {
-                (concern.rights, concern.is_wanted) = (Some((Arc::clone(rights), hosts)), None);
+                (concern.rights, concern.is_wanted, concern.entitlement) =
+                    (Some((Arc::clone(rights), hosts)), None, None);
+            }
+            if desk.reads_histories && concern.entitlement.is_none() {
+                let wanted = Vec::from_iter(desk.subscriptions.patterns());
+                concern.entitlement = Some(rights.entitlement(&self.name, hosts, &wanted));
             }
         }
         let concern = &self.admission.concern;
@@ -68,6 +79,7 @@ impl RemoteEpoch {
 
     /// A subscription with this pattern has begun.
     pub(super) fn widen_concern(&mut self, now: Instant, pattern: &str, desk: &Desk) {
+        self.admission.concern.entitlement = None;
         self.review_concern(now, desk);
         if self.is_of_no_concern() && self.may_publish(pattern) {
             self.admission.concern.is_wanted = Some(true);

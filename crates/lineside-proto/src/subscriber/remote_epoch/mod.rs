@@ -16,6 +16,7 @@ mod membership;
 mod overdue;
 mod parts;
 mod pulses;
+mod reading;
 mod receipt;
 mod receipt_state;
 mod recovery;

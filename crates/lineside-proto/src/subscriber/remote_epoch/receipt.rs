@@ -27,7 +27,8 @@ const FAREWELLS: u8 = 3;
 const CURSOR_BYTES: usize = 320;
 
 impl RemoteEpoch {
-    pub(super) fn outcome(&self, desk: &Desk) -> Outcome {
+    /// How the live messages have fared.
+    pub(super) fn live_outcome(&self, desk: &Desk) -> Outcome {
         match self.receipt.at_close {
             _ if desk.inbox.has_lost(self.notices.slot) => Outcome::Lost,
             Some(outcome) => outcome,
@@ -38,7 +39,7 @@ impl RemoteEpoch {
 
     /// Call it as a closed epoch ends, before its streams are settled.
     pub(super) fn settle_receipt(&mut self, now: Instant, is_owed_nothing: bool, desk: &mut Desk) {
-        let outcome = match self.outcome(desk) {
+        let outcome = match self.live_outcome(desk) {
             Outcome::Following if is_owed_nothing => Outcome::NotFollowing,
             Outcome::Following if self.life.standing == Standing::Current && self.has_all() => {
                 if self.has_taken_any(desk) { Outcome::Complete } else { Outcome::NothingOwed }
@@ -59,7 +60,7 @@ impl RemoteEpoch {
     }
 
     /// Whether any of its messages was for the application. A watcher takes only state.
-    fn has_taken_any(&self, desk: &Desk) -> bool {
+    pub fn has_taken_any(&self, desk: &Desk) -> bool {
         let directory = self.directory();
         let is_plain = |id| directory.topics_of(id).iter().any(|&it| directory.kind(it) == TopicKind::Plain);
         self.streams.all().iter().any(|it| it.has_delivered() && !(desk.has_watcher && is_plain(it.id)))
@@ -97,6 +98,7 @@ impl RemoteEpoch {
         self.receipt.farewells_sent += 1;
         let mut room = [0; CURSOR_BYTES];
         let (outcome, cursors) = match self.outcome(desk) {
+            Outcome::Following if !self.has_read_history(desk) => (Outcome::NotFollowing, None),
             Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room).filter(|_| self.has_taken_any(desk))),
             outcome => (outcome, None),
         };

@@ -12,6 +12,8 @@ pub(super) struct ReceiptState {
     told_at: Instant,
     is_answered: bool,
     pub farewells_sent: u8,
+    /// At a desk that reads histories.
+    pub reading: Option<crate::Reading>,
 }
 
 impl ReceiptState {

@@ -1,0 +1,108 @@
+//! Lets a layer that hands over events of its own, as a durable subscriber does, answer for the desk.
+//!
+//! Counters, reports and receipts then describe what the application has been handed, and not what that layer has taken.
+
+use std::time::Duration;
+
+use super::parts::Subscriber;
+use crate::wire::Outcome;
+use crate::{Epoch, Event, Instant, SubscriberCounters};
+
+/// What such a layer has handed to the application.
+#[derive(Debug, Clone, Default)]
+pub struct Handover {
+    /// Only those that count events.
+    counters: SubscriberCounters,
+    /// How many topics the application has been told are behind.
+    pub topics_behind: usize,
+    /// The worst lag among those that wait for a history.
+    pub lag: Option<Duration>,
+}
+
+/// How far the application has got with an epoch that keeps a history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reading {
+    /// Something may still have to be read from the history.
+    Owing,
+    /// Live events follow on from what it has been handed.
+    Joined {
+        /// Whether it has been handed any message.
+        has_taken: bool,
+    },
+    /// It has been handed everything up to the close.
+    Finished {
+        /// Whether that was any message.
+        has_taken: bool,
+    },
+    /// It has been told of messages that will not come.
+    Lost,
+}
+
+impl Handover {
+    /// Counts an event as the application takes it.
+    #[inline]
+    pub fn count(&mut self, event: &Event<'_>) {
+        let counters = &mut self.counters;
+        match event {
+            Event::Message(it) => {
+                counters.messages_delivered += 1;
+                counters.bytes_delivered += it.payload.len() as u64;
+            }
+            Event::Loss(it) => {
+                counters.count_loss(it.cause, it.last.map_or(0, |last| last.0.saturating_sub(it.first.0) + 1));
+            }
+            Event::Behind(_) => counters.behind_notices += 1,
+            _ => {}
+        }
+    }
+}
+
+impl Reading {
+    /// What the publisher is told, given how the live messages have fared and whether the epoch has closed.
+    pub(super) fn outcome(self, live: Outcome, has_closed: bool, is_member: bool) -> Outcome {
+        match (self, live) {
+            (Self::Lost, _) => Outcome::Lost,
+            (Self::Finished { has_taken: true }, _) => Outcome::Complete,
+            (Self::Finished { has_taken: false }, Outcome::NotFollowing) => live,
+            (Self::Finished { has_taken: false }, _) => Outcome::NothingOwed,
+            // A member's close is no event of its feed, so nothing would show that the loss had been repaired.
+            (_, Outcome::Lost) if is_member && has_closed => live,
+            // The history may yet repair it.
+            (Self::Owing, _) | (_, Outcome::Lost) => Outcome::Following,
+            (Self::Joined { has_taken: true }, Outcome::NotFollowing | Outcome::NothingOwed) if !is_member => {
+                if has_closed {
+                    Outcome::Complete
+                } else {
+                    Outcome::Following
+                }
+            }
+            (Self::Joined { .. }, _) => live,
+        }
+    }
+}
+
+impl Subscriber {
+    /// Takes what has been handed over so far, and how far that is for each epoch with a history.
+    pub fn note_handover(&mut self, now: Instant, handover: Handover, epochs: impl Iterator<Item = (Epoch, Reading)>) {
+        self.desk.handover = Some(handover);
+        for (epoch, reading) in epochs {
+            if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot]))
+                && feed.note_reading(now, reading, &self.desk)
+            {
+                self.timers.set(slot, feed.deadline());
+            }
+        }
+    }
+
+    /// The counters as operators see them.
+    pub fn reported_counters(&self) -> SubscriberCounters {
+        let mut all = self.desk.counters.clone();
+        if let Some(Handover { counters, topics_behind, lag }) = &self.desk.handover {
+            (all.messages_delivered, all.bytes_delivered) = (counters.messages_delivered, counters.bytes_delivered);
+            (all.loss_notices, all.messages_lost) = (counters.loss_notices, counters.messages_lost);
+            (all.behind_notices, all.topics_behind) = (counters.behind_notices, *topics_behind as u64);
+            all.lag_ms = all.lag_ms.max(lag.unwrap_or_default().as_millis() as u64);
+        }
+        all
+    }
+}
