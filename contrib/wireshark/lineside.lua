@@ -81,8 +81,9 @@ local layouts = {
     Needs = { "lacks_multicast flag", "hears_lanes flag" },
     Hello = {
         "nonce tag", "stamp tag", "token tag", "needs Needs", "interests bytes", "group *number",
-        includes = "Report", sections = { [32] = "cursors Cursors" },
+        includes = "Report", sections = { [32] = "cursors Cursors", [33] = "awaited Awaited" },
     },
+    Awaited = { "topics number", "patterns text" },
     Cursors = { "topics number", "cursor *Start" },
     Welcome = { "nonce tag", "stamp tag", "token tag", "uptime time", "service number", sections = { [1] = "waited time", [4] = "has_crowd flag" } },
     Lookup = { "token tag", "first_topic number" },

@@ -10,7 +10,7 @@ const MOST_NAMED: usize = 5;
 
 /// Whether the desks got a publisher's messages, by their own reports.
 ///
-/// It counts every desk that asked for the publisher's topics and has not left. A desk that never reached the publisher
+/// It counts every desk whose subscriptions cover the publisher's topics, unless it has left. A desk that never reached the publisher
 /// cannot be counted, so compare `confirmed` with the number that you expect. Its text names a few desks that did not confirm.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Receipt {
@@ -23,6 +23,7 @@ pub struct Receipt {
     pub unheard: u32,
     some_lost: Vec<Desk>,
     some_unheard: Vec<Desk>,
+    has_other_key: bool,
 }
 
 /// A desk's address, and its `desk_name`.
@@ -32,6 +33,14 @@ impl Receipt {
     /// Whether no desk is lost or unheard. That is also so if there were no desks.
     pub fn is_clean(&self) -> bool {
         self.lost == 0 && self.unheard == 0
+    }
+
+    /// For a driver that has heard traffic under another key. If no desk has confirmed, the publisher's key is probably the
+    /// wrong one, so the desks that it cannot reach count as one that is unheard.
+    #[doc(hidden)]
+    pub fn note_other_key(&mut self) {
+        self.has_other_key = self.confirmed == 0;
+        self.unheard += u32::from(self.has_other_key);
     }
 
     pub(crate) fn add_lost(&mut self, desk: Desk) {
@@ -58,6 +67,9 @@ impl fmt::Display for Receipt {
                 let more = if count as usize > desks.len() { " and others" } else { "" };
                 write!(out, " ({}{more})", Vec::from_iter(desks.iter().map(label)).join(", "))?;
             }
+        }
+        if self.has_other_key {
+            write!(out, "; there is traffic under ANOTHER KEY, and every process needs the same key_file")?;
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The topics that a publisher has promised to keep to, so that its silence casts doubt on no others.
 
+use std::collections::BTreeSet;
+
 use compact_str::CompactString;
 
 use crate::Error;
@@ -21,6 +23,31 @@ impl Scope {
             });
         }
         Ok(Self((!patterns.is_empty()).then(|| text.into())))
+    }
+
+    /// A scope that allows all that these checked patterns select. If they do not fit, they are cut to fewer tokens.
+    pub fn covering<'a>(patterns: impl Iterator<Item = &'a str> + Clone) -> Self {
+        let cut_to = |tokens: usize| {
+            let (mut kept, mut bytes) = (BTreeSet::new(), 0);
+            for pattern in patterns.clone() {
+                let cut = match pattern.match_indices('.').nth(tokens - 1) {
+                    Some((dot, _)) => format!("{}.>", &pattern[..dot]),
+                    None => pattern.to_owned(),
+                };
+                let len = cut.len();
+                bytes += if kept.insert(cut) { len + 1 } else { 0 };
+                if bytes > MAX_TOPIC_BYTES + 1 {
+                    return None;
+                }
+            }
+            Some(Vec::from_iter(kept).join(" "))
+        };
+        let text = [usize::MAX, 3, 2, 1].into_iter().find_map(cut_to);
+        Self(Some(text.map_or(">".into(), Into::into)))
+    }
+
+    pub fn patterns(&self) -> impl Iterator<Item = &str> {
+        self.0.as_deref().unwrap_or(">").split(' ').filter(|it| !it.is_empty())
     }
 
     /// One that is absent or malformed allows any topic, which can only add to the doubt.
@@ -74,6 +101,18 @@ mod tests {
         assert!(!Scope::from_wire(Some("a.> b")).overlaps("c"));
         for text in ["", "a  b", "a.>.b", "a\n", &"a".repeat(201)] {
             assert!(Scope::from_wire(Some(text)).overlaps("c"), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_covering_scope_fits_and_allows_every_pattern() {
+        for (areas, signals, allows_others) in [(2, 2, false), (3, 500, false), (500, 1, true)] {
+            let each = |area| (0..signals).map(move |signal| format!("area{area}.signal.{signal}"));
+            let patterns = Vec::from_iter((0..areas).flat_map(each));
+            let scope = Scope::covering(patterns.iter().map(String::as_str));
+            assert_eq!(Scope::from_wire(scope.to_wire()), scope);
+            assert!(patterns.iter().all(|it| scope.overlaps(it)));
+            assert_eq!(scope.overlaps("area1.train"), allows_others);
         }
     }
 

@@ -83,6 +83,11 @@ pub(crate) fn stem(pattern: &str) -> &str {
     pattern.split(['*', '>']).next().unwrap_or(pattern)
 }
 
+/// The stem of every pattern with a wildcard that could select this topic.
+pub(crate) fn stems_of(topic: &str) -> impl Iterator<Item = &str> {
+    [""].into_iter().chain(topic.match_indices('.').map(|(dot, _)| &topic[..=dot]))
+}
+
 fn is_unprintable(c: char) -> bool {
     c.is_whitespace() || c.is_control()
 }

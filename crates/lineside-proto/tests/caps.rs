@@ -46,7 +46,7 @@ impl Bench {
 
     fn greet(&mut self, desk: usize, token: Tag, needs: Needs) -> Welcome {
         let (nonce, stamp, report, lanes) = Default::default();
-        let hello = Hello { nonce, stamp, token, report, needs, interests: &[], lanes, cursors: None };
+        let hello = Hello { nonce, stamp, token, report, needs, interests: &[], lanes, cursors: None, awaited: None };
         self.hand((desk, self.publisher.epoch()), Body::Hello(hello), &[]);
         let welcome = |(_, bytes): &(_, Vec<u8>)| if let Body::Welcome(it) = body(bytes) { Some(it) } else { None };
         self.sent_after(100).iter().find_map(welcome).unwrap()

@@ -182,6 +182,7 @@ fn subscribers_and_neighbours_of_a_publisher() -> usize {
             interests,
             lanes,
             cursors: None,
+            awaited: None,
         };
         encode(epoch, Body::Hello(hello), (0..).map(Group))
     };

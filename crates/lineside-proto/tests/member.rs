@@ -61,7 +61,17 @@ impl Rig {
     /// Sends a request, made with a token, and leaves only what was sent since.
     fn ask<'a>(&mut self, request: impl FnOnce(Tag) -> Body<'a>) {
         let (nonce, stamp, token, needs, lanes, cursors, report) = Default::default();
-        self.send(Body::Hello(Hello { nonce, stamp, token, needs, interests: &[], lanes, cursors, report }));
+        self.send(Body::Hello(Hello {
+            nonce,
+            stamp,
+            token,
+            needs,
+            interests: &[],
+            lanes,
+            cursors,
+            awaited: None,
+            report,
+        }));
         let token = self.bodies().find_map(|it| if let Body::Welcome(it) = it { Some(it.token) } else { None });
         self.send(request(token.unwrap()));
     }

@@ -75,6 +75,7 @@ impl Bus {
             interests: &[1],
             lanes: List::default(),
             cursors: None,
+            awaited: None,
         };
         match Packet::parse(&self.ask(from, Body::Hello(hello))[0]).unwrap().body {
             Body::Welcome(welcome) => welcome.token,

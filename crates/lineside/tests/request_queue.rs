@@ -37,7 +37,8 @@ impl Transport for Backlog {
     fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
         let Some(epoch) = self.epoch else { return Ok(0) };
         let ((stamp, token, report, needs, lanes), mut bytes) = (Default::default(), [0; 200]);
-        let hello = Hello { nonce: Tag(1), stamp, token, report, needs, interests: &[], lanes, cursors: None };
+        let hello =
+            Hello { nonce: Tag(1), stamp, token, report, needs, interests: &[], lanes, cursors: None, awaited: None };
         let len = Body::Hello(hello).start(epoch, &mut bytes).finish();
         let askers = self.hellos.by_ref().take(BATCH).map(|it| SocketAddrV4::new([127, 0, 0, 2].into(), it as u16));
         Ok(askers.inspect(|&from| deliver(from, &bytes[..len], Duration::from_secs(60))).count())

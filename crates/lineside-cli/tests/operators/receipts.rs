@@ -58,6 +58,17 @@ fn min_desks_finds_a_desk_whose_requests_never_arrive() {
 }
 
 #[test]
+fn pub_gives_3_if_it_hears_another_key_and_no_desk_confirms() {
+    let (network, folder) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
+    let key = folder.path().join("key").display().to_string();
+    assert_eq!(run(network.host(1), &format!("keygen {key}")).0, 0);
+    let _neighbour = start(network.host(1), &format!("pub signal x --rate 5 --count 1000 --set key_file={key}"));
+    let publisher = publishing(&network, "");
+    eventually("it hears the other key", || (counter(&publisher, "dropped_key_missing") > 0).then_some(()));
+    assert_receipt(publisher, 3, "0 confirmed, 0 lost, 1 unheard; there is traffic under ANOTHER KEY");
+}
+
+#[test]
 fn a_desk_that_leaves_at_the_last_message_confirms_it() {
     let network = Network::with_hosts(2).unwrap();
     let desk = start(network.host(1), "sub news --raw --count 1 --timeout 60s");

@@ -263,6 +263,7 @@ impl Watch {
                     interests: &[],
                     lanes: List::default(),
                     cursors: None,
+                    awaited: None,
                 }))
             }
             Question::Topics => {

@@ -203,7 +203,7 @@ impl Publisher {
 
     /// What its desks have reported so far. Until it has closed, those that follow it and have lost nothing are unheard.
     pub fn receipt(&self) -> crate::Receipt {
-        self.receipts.receipt(self.counters.messages_published)
+        self.receipts.receipt(self.counters.messages_published, self.catalog.used_topics(|it| self.window.newest(it)))
     }
 
     /// The memory that messages occupy.

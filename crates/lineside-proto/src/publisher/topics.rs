@@ -80,7 +80,8 @@ impl Publisher {
     /// Forgets the topics that were retired before this time.
     pub(super) fn forget_topics(&mut self, before: Instant) {
         let forget = |topic, name: Option<(&str, _)>| self.member.iter_mut().for_each(|it| it.forget(topic, name));
-        self.catalog.forget_before(before, |stream| self.window.newest(stream), forget);
+        let forget_used = |topic, name: &str| self.receipts.note_forgotten(topic, name);
+        self.catalog.forget_before(before, |stream| self.window.newest(stream), forget, forget_used);
         self.catalog.forgotten_number = self.member.as_ref().map_or(0, |it| it.ledger.forgotten());
     }
 

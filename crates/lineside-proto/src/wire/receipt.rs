@@ -8,7 +8,7 @@ use crate::StreamId;
 /// How a desk has fared with one epoch so far.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Outcome {
-    /// It wants some of the epoch's topics, or lacks names that it may want, and has lost nothing yet.
+    /// It wants some of the epoch's topics, retired or not, or lacks names that it may want. It has lost nothing yet.
     #[default]
     Following,
     /// The epoch has closed, and the desk has every message that it was owed, which was at least one.
@@ -45,5 +45,15 @@ layout! {
         pub stream: StreamId,
         /// The first message that it lacked.
         pub next: u64,
+    }
+}
+
+layout! {
+    /// The topics that a desk would follow if they were declared.
+    pub struct Awaited<'a> {
+        /// It wants nothing more of so many items of the catalog.
+        pub topics: u32,
+        /// Patterns in the form of a scope. They cover its subscriptions, and may be wider.
+        pub patterns: &'a str,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lineside_proto::Destination;
 use lineside_proto::wire::{Body, Hello, List, Outcome, Packet, Report, Tag};
 
 use crate::harness::{Bus, Datagram, Node, Told, ms};
@@ -10,12 +11,12 @@ use crate::harness::{Bus, Datagram, Node, Told, ms};
 const WINDOW_AND_MORE: Duration = ms(11_000);
 
 /// Confirmed, lost and unheard.
-fn counts(bus: &mut Bus, feed: Node) -> [u32; 3] {
+pub fn counts(bus: &mut Bus, feed: Node) -> [u32; 3] {
     let receipt = bus.publisher(feed).0.receipt();
     [receipt.confirmed, receipt.lost, receipt.unheard]
 }
 
-fn close_and_count(bus: &mut Bus, feed: Node) -> [u32; 3] {
+pub fn close_and_count(bus: &mut Bus, feed: Node) -> [u32; 3] {
     bus.close(feed);
     bus.run(WINDOW_AND_MORE);
     counts(bus, feed)
@@ -25,16 +26,17 @@ fn outcome(datagram: &Datagram) -> Option<Outcome> {
     if let Body::Hello(hello) = datagram.body() { Some(hello.report.outcome) } else { None }
 }
 
-/// The desk's process ends. Only its last farewell arrives.
-fn leave(bus: &mut Bus, desk: Node, feed: Node) {
+/// The desk's process ends. Only its last farewell to the publisher arrives, which this returns.
+pub fn leave(bus: &mut Bus, desk: Node, feed: Node) -> Vec<u8> {
     let (buffer, mut farewells) = (&mut [0; 1472], Vec::new());
     while let Some(sent) = bus.subscriber(desk).0.poll_farewell(buffer) {
-        farewells.push(buffer[..sent.len].to_vec());
+        farewells.extend((sent.to == Destination::Peer(feed.address())).then(|| buffer[..sent.len].to_vec()));
     }
     bus.crash(desk);
     assert!(farewells.len() > 1, "one lost datagram would make it unheard");
-    let (publisher, now) = bus.publisher(feed);
-    publisher.handle_datagram(now, desk.address(), &farewells.pop().unwrap());
+    let ((publisher, now), last) = (bus.publisher(feed), farewells.pop().unwrap());
+    publisher.handle_datagram(now, desk.address(), &last);
+    last
 }
 
 #[test]
@@ -222,12 +224,60 @@ fn a_desk_that_has_unsubscribed_or_came_after_the_close_is_not_counted() {
     assert_eq!(counts(&mut bus, feed), [1, 0, 0]);
 }
 
+#[test]
+fn a_desk_that_drops_one_topic_with_a_notice_is_lost() {
+    for is_queued in [false, true] {
+        let mut bus = Bus::new();
+        let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("kept"));
+        let dropped = bus.subscribe(desk, "dropped", Duration::ZERO);
+        ["kept", "dropped"].into_iter().for_each(|topic| bus.publish(feed, topic, 1));
+        bus.run(ms(500));
+        if is_queued {
+            bus.set_away(desk, true)
+        } else {
+            bus.net.cut(desk)
+        }
+        bus.publish(feed, "dropped", 10);
+        bus.run(ms(1000));
+        bus.unsubscribe(desk, dropped);
+        bus.set_away(desk, false);
+        bus.net.heal();
+        assert_eq!(close_and_count(&mut bus, feed), [0, 1, 0]);
+    }
+}
+
+#[test]
+fn a_loss_that_a_rewind_brings_while_the_publisher_lingers_is_counted() {
+    let mut bus = Bus::new();
+    let feed = bus.start_publisher("feed");
+    bus.publish(feed, "a", 5);
+    bus.run(ms(1000));
+    let desk = bus.start_subscriber("a");
+    bus.run(ms(500));
+    bus.publish(feed, "a", 5);
+    bus.close(feed);
+    bus.run(ms(200));
+    assert_eq!(counts(&mut bus, feed), [1, 0, 0]);
+    bus.subscribe(desk, "a", ms(1750));
+    bus.run(ms(400));
+    assert_eq!(counts(&mut bus, feed), [0, 1, 0]);
+}
+
 /// Sends the publisher a hello from a port of a made-up host, and returns the token that it is given.
 fn say(bus: &mut Bus, feed: Node, port: u16, (token, stamp): (Tag, u64), outcome: Outcome) -> Tag {
     let ((publisher, now), buffer) = (bus.publisher(feed), &mut [0; 1472]);
     let (nonce, report, needs) = (Tag(stamp), Report { outcome, ..Report::default() }, Default::default());
-    let hello =
-        Hello { nonce, stamp: nonce, token, report, needs, interests: &[], lanes: List::default(), cursors: None };
+    let hello = Hello {
+        nonce,
+        stamp: nonce,
+        token,
+        report,
+        needs,
+        interests: &[],
+        lanes: List::default(),
+        cursors: None,
+        awaited: None,
+    };
     let len = Body::Hello(hello).start(publisher.epoch(), buffer).finish();
     publisher.handle_datagram(now, std::net::SocketAddrV4::new([198, 51, 100, 1].into(), port), &buffer[..len]);
     loop {

@@ -265,7 +265,7 @@ fn forged_requests_draw_no_more_than_they_carry_and_no_copies() {
     let (victim, bus) = (siege.mad[0].0, Tag(siege.bus.settings.bus_tag()));
     let needs = Needs { lacks_multicast: true, ..Needs::default() };
     let (nonce, stamp, token, report, lanes) = (Tag(1), Tag(1), Tag(1), Report::default(), List::default());
-    let hello = Hello { nonce, stamp, token, report, needs, interests: &[1], lanes, cursors: None };
+    let hello = Hello { nonce, stamp, token, report, needs, interests: &[1], lanes, cursors: None, awaited: None };
     let requests = [
         siege.encode(Body::Hello(hello), (1..20).map(Group)),
         siege.encode(Body::Knock(Knock::new(bus)), 0..0u64),

@@ -177,12 +177,14 @@ impl Catalog {
     }
 
     /// Forgets the topics that were retired before this time. `newest` gives a stream's last message. `forget` is told
-    /// of each, with its name and kind if no later topic has that name.
+    /// of each, with its name and kind if no later topic has that name. `forget_used` is told of those that are
+    /// [used](Self::used_topics).
     pub fn forget_before(
         &mut self,
         time: Instant,
         newest: impl Fn(StreamId) -> u64,
         mut forget: impl FnMut(TopicId, Option<(&str, TopicKind)>),
+        mut forget_used: impl FnMut(TopicId, &str),
     ) {
         while let Some(topic) = self.retirements.oldest_before(time - self.born_at) {
             for id in self.with_snapshots(topic) {
@@ -194,6 +196,9 @@ impl Catalog {
                 if id == topic {
                     forget(id, was_last.then_some((&name, self.streams[stream.index()].kind)));
                 }
+                if newest(stream) > self.streams[stream.index()].generation.base {
+                    forget_used(id, &name);
+                }
                 self.leave_stream(stream, newest(stream));
             }
             let first = self.topics.range(..topic).next_back().map_or(0, |(before, _)| before.0 + 1);
@@ -204,6 +209,12 @@ impl Catalog {
             self.topic_ids.shrink_to_fit();
             self.stream_ids.shrink_to_fit();
         }
+    }
+
+    /// The topics whose streams have had a message. `newest` gives a stream's last.
+    pub fn used_topics(&self, newest: impl Fn(StreamId) -> u64) -> impl Iterator<Item = (TopicId, &str)> {
+        let is_used = move |it: &Topic| newest(it.stream) > self.streams[it.stream.index()].generation.base;
+        self.topics.iter().filter(move |(_, it)| is_used(it)).map(|(&id, it)| (id, it.name.as_str()))
     }
 
     /// Writes as many items as fit, moving `next` past them. Returns the packet's length.

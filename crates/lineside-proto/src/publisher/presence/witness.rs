@@ -327,6 +327,7 @@ impl Witness {
             interests: &[],
             lanes: List::default(),
             cursors: None,
+            awaited: None,
         };
         Some(Transmit::unicast(life.address, Body::Hello(hello).start(epoch, buffer).finish(), Purpose::Control))
     }

@@ -23,6 +23,9 @@ const SHARE_OF_LINGER: u32 = 4;
 /// Nothing answers a farewell, and a desk whose farewell is lost would count as unheard.
 const FAREWELLS: u8 = 3;
 
+/// A publisher of an earlier release takes three hellos without a token for a desk that no answer reaches.
+const FAREWELLS_WITHOUT_TOKEN: u8 = 2;
+
 /// The room for a farewell's cursors in the shortest datagram. A desk that has more leaves without confirming.
 const CURSOR_BYTES: usize = 320;
 
@@ -33,7 +36,41 @@ impl RemoteEpoch {
             _ if desk.inbox.has_lost(self.notices.slot) => Outcome::Lost,
             Some(outcome) => outcome,
             None if self.streams.wanted().next().is_some() || self.may_lack_wanted_names() => Outcome::Following,
+            None if !self.streams.had_retired_topics.is_empty() => Outcome::Following,
             None => Outcome::NotFollowing,
+        }
+    }
+
+    /// So many items of the catalog are known, if the desk lacks no name that it may want.
+    pub(super) fn known_topics(&self) -> u32 {
+        self.directory().topic_count().max(self.discovery.lookup.declared)
+    }
+
+    /// For a desk that follows none of its topics: the patterns that could select one which it has yet to declare.
+    /// If the desk then falls silent, only these can tell the publisher whether it was owed anything.
+    pub(super) fn awaited_patterns(&self, outcome: Outcome, desk: &Desk) -> Option<String> {
+        let may_come =
+            outcome == Outcome::NotFollowing && self.receipt.at_close.is_none() && self.directory().may_grow();
+        let patterns = may_come.then(|| desk.subscriptions.summary().patterns())?.filter(|it| self.may_publish(it));
+        Some(Vec::from_iter(patterns).join(" ")).filter(|it| !it.is_empty())
+    }
+
+    /// A loss is reported without waiting for the next regular report, which the desk or the publisher may not live to see.
+    pub(super) fn report_loss(&mut self, now: Instant, desk: &Desk) {
+        if desk.inbox.has_lost(self.notices.slot) && !std::mem::replace(&mut self.receipt.has_seen_loss, true) {
+            if self.receipt.at_close.is_some() {
+                self.send_receipt(now, now + self.contact.long_stagger(), desk);
+            } else if self.contact.is_pausing() {
+                self.contact.end_pause(now);
+            }
+        }
+    }
+
+    fn send_receipt(&mut self, now: Instant, at: Instant, desk: &Desk) {
+        if self.owes_receipt(now, desk) {
+            self.contact.report_by(now, at);
+            self.contact.hold_no_later_than(at);
+            self.wake_at = now;
         }
     }
 
@@ -53,9 +90,7 @@ impl RemoteEpoch {
             let stay = self.liveness.leaves_at().map_or(Duration::MAX, |at| at - now);
             let spread = (RECEIPT_INTERVAL * receipts).min(stay / SHARE_OF_LINGER);
             let at = now + spread.mul_f32(desk.rng.random());
-            self.contact.report_by(now, at);
-            self.contact.hold_no_later_than(at);
-            self.wake_at = now;
+            self.send_receipt(now, at, desk);
         }
     }
 
@@ -63,11 +98,12 @@ impl RemoteEpoch {
     pub fn has_taken_any(&self, desk: &Desk) -> bool {
         let directory = self.directory();
         let is_plain = |id| directory.topics_of(id).iter().any(|&it| directory.kind(it) == TopicKind::Plain);
-        self.streams.all().iter().any(|it| it.has_delivered() && !(desk.has_watcher && is_plain(it.id)))
+        self.streams.has_delivered_on_former_streams
+            || self.streams.all().iter().any(|it| it.has_delivered() && !(desk.has_watcher && is_plain(it.id)))
     }
 
     pub(super) fn owes_receipt(&self, now: Instant, desk: &Desk) -> bool {
-        let is_known = self.receipt.is_known(self.outcome(desk));
+        let is_known = self.receipt.is_known(self.outcome(desk), self.known_topics());
         self.receipt.at_close.is_some() && !is_known && self.contact.token().is_some() && !self.liveness.has_left(now)
     }
 
@@ -94,7 +130,8 @@ impl RemoteEpoch {
 
     /// For a desk that is ending. Call it until it has no more.
     pub fn write_farewell(&mut self, desk: &Desk, buffer: &mut [u8]) -> Option<Transmit> {
-        let farewell = self.contact.farewell().filter(|_| self.receipt.farewells_sent < FAREWELLS)?;
+        let most = if self.contact.has_token() { FAREWELLS } else { FAREWELLS_WITHOUT_TOKEN };
+        let farewell = self.contact.farewell().filter(|_| self.receipt.farewells_sent < most)?;
         self.receipt.farewells_sent += 1;
         let mut room = [0; CURSOR_BYTES];
         let (outcome, cursors) = match self.outcome(desk) {
@@ -102,6 +139,10 @@ impl RemoteEpoch {
             Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room).filter(|_| self.has_taken_any(desk))),
             outcome => (outcome, None),
         };
+        // A publisher that has had no report has nothing to forget.
+        if !self.contact.has_token() && outcome == Outcome::NotFollowing && cursors.is_none() {
+            return None;
+        }
         let hello = Hello { report: Report { outcome, name: desk.name, ..farewell.report }, cursors, ..farewell };
         let len = Body::Hello(hello).start(self.epoch, buffer).finish();
         Some(Transmit::unicast(self.contact.address, len, Purpose::Control))
@@ -113,7 +154,7 @@ impl RemoteEpoch {
         let are_all_written = (self.streams.wanted())
             .all(|(stream, it)| it.is_settled() && writer.try_put(&Cursor { stream, next: it.next().seq }));
         let len = writer.finish();
-        let is_whole = are_all_written && len > 0 && self.discovery.snapshots.is_empty();
+        let is_whole = are_all_written && self.discovery.snapshots.is_empty();
         is_whole.then(|| Cursors { topics: self.directory().topic_count(), streams: List::new(&room[..len]) })
     }
 }

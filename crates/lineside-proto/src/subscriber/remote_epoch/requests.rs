@@ -8,7 +8,7 @@ use crate::subscriber::live::Workbench;
 use crate::subscriber::presence::{Standing, Urgency};
 use crate::time::ms;
 use crate::tuning::STEP;
-use crate::wire::{Body, Heartbeat, Recall, Report, SizeProbe, Verdict};
+use crate::wire::{Awaited, Body, Heartbeat, Hello, Recall, Report, SizeProbe, Verdict};
 use crate::{Instant, Purpose, Transmit, peers};
 
 /// A life may be taken for sighted this long after it has gone, and is then looked for until its end is read.
@@ -250,12 +250,14 @@ impl RemoteEpoch {
             release: desk.release,
             outcome: self.outcome(desk),
         };
-        self.receipt.note_told(now, report.outcome);
+        let patterns = self.awaited_patterns(report.outcome, desk).filter(|_| self.contact.has_token());
+        let awaited = patterns.as_deref().map(|patterns| Awaited { topics: self.known_topics(), patterns });
+        self.receipt.note_told(now, report.outcome, awaited.as_ref().map(|it| it.topics));
         // A lost hello is only chance while NAKs get through.
         let loss = if self.live.lanes.are_answered(now) { 1.0 } else { desk.controller.loss.recent() };
-        let interests = self.streams.interests(buffer.len() / 4);
-        let mut writer =
-            Body::Hello(self.contact.hello(now, report, self.path.needs(), &interests, loss)).start(self.epoch, buffer);
+        let interests = self.streams.interests((buffer.len() - patterns.as_ref().map_or(0, String::len)) / 4);
+        let hello = Hello { awaited, ..self.contact.hello(now, report, self.path.needs(), &interests, loss) };
+        let mut writer = Body::Hello(hello).start(self.epoch, buffer);
         _ = self.live.lanes.iter().filter(|lane| lane.has_tree != Some(false)).all(|lane| writer.try_put(&lane.group));
         writer.finish()
     }

@@ -30,6 +30,7 @@ impl RemoteEpoch {
         if self.life.forgoes_at.is_some_and(|at| now >= at) {
             self.forgo_rewinds(desk);
         }
+        self.report_loss(now, desk);
         if self.is_over() {
             return;
         }

@@ -51,7 +51,10 @@ impl Streams {
                         break;
                     }
                 }
-                CatalogItem::Retired(retirement) => self.retire(count, retirement, sink),
+                CatalogItem::Retired(retirement) => {
+                    self.note_retired_topic(TopicId(retirement.topic), subscriptions);
+                    self.retire(count, retirement, sink);
+                }
                 CatalogItem::Forgotten(run) => {
                     let gone = Vec::from_iter(self.directory.topics_from(run.start).take_while(|it| it.0 < run.end));
                     gone.into_iter().for_each(|topic| self.forget(topic, clocks, sink));
@@ -134,6 +137,7 @@ impl Streams {
                 self.forget(earlier, clocks, sink);
             }
             let next = self.former_cursors.get(id.index()).map_or(0, |&it| it).max(generation.base + 1);
+            self.has_delivered_on_former_streams |= self.streams[id.index()].has_delivered();
             self.streams[id.index()] = Stream::new(id, self.had_all_names_at).resumed_at(next);
             self.streams[id.index()].learn_of(self.listings.of(id).1);
             self.routes.set_sent_live(id, entry.kind != TopicKind::Snapshots);
@@ -184,6 +188,13 @@ impl Streams {
             self.directory.add_stream();
             self.listings.add_stream(self.declared_after());
             self.routes.add_stream();
+        }
+    }
+
+    /// For a topic that is retired, or about to be.
+    pub(super) fn note_retired_topic(&mut self, topic: TopicId, subscriptions: &Subscriptions) {
+        if self.directory.stream_of(topic).is_some() && self.directory.is_wanted(topic) {
+            self.had_retired_topics.extend(subscriptions.selecting(self.directory.names(topic).0).map(|it| it.0));
         }
     }
 

@@ -152,7 +152,10 @@ impl Outlet<'_> {
     pub fn unsubscribed(&mut self, topic: TopicId, first: u64, ended: Ended) {
         match self.merger.as_deref_mut().and_then(|it| it.member_mut(self.slot)) {
             Some(member) => member.note_owed_to_ended(ended.count),
-            None => self.inbox.push(self.slot, self.notice_of_unsubscribe(topic, first)),
+            None => {
+                self.inbox.note_loss(self.slot);
+                self.inbox.push(self.slot, self.notice_of_unsubscribe(topic, first));
+            }
         }
     }
 

@@ -25,6 +25,7 @@ impl Streams {
         sink: &mut Sink<'_>,
     ) {
         self.name_scan.reconsider();
+        self.had_retired_topics.remove(&ended.id);
         let (mut withdrawn, mut spots, mut named) = (Vec::new(), Vec::new(), FxHashSet::default());
         for topic in self.directory.topics_matching(pattern) {
             self.limit_ages_from(topic, clocks.end_at(ended.at), subscriptions);
@@ -47,6 +48,7 @@ impl Streams {
             if let Some(oldest) = oldest {
                 let first = stream.first_of_rewind().map_or(base + oldest.seq, |it| it.min(base + oldest.seq));
                 outlet.inbox.replace(oldest.spot, outlet.notice_of_unsubscribe(topic, first));
+                outlet.inbox.note_loss(self.slot);
                 replaced = Some(oldest.spot);
                 named.insert((id, self.directory.names(topic).0.to_owned()));
             } else if is_behind && named.insert((id, self.directory.names(topic).0.to_owned())) {

@@ -137,9 +137,9 @@ impl Contact {
         is_ours
     }
 
-    /// A last hello that wants nothing, if there was ever a welcome.
+    /// A last hello that wants nothing, if the epoch has shown that it lives.
     pub fn farewell(&self) -> Option<Hello<'static>> {
-        let (token, stamp, report) = (self.token.filter(|_| self.has_token())?, Tag::default(), Report::default());
+        let (token, stamp, report) = (self.token?, Tag::default(), Report::default());
         Some(Hello {
             nonce: self.nonce,
             stamp,
@@ -149,6 +149,7 @@ impl Contact {
             interests: &[],
             lanes: List::default(),
             cursors: None,
+            awaited: None,
         })
     }
 
@@ -173,6 +174,16 @@ impl Contact {
         self.hello.put_off(now + self.pace.spacing_after(self.hello.attempts()));
         self.way_back.note_hello(now, loss);
         let (stamp, token) = (Tag(now.as_nanos()), self.token.unwrap_or_default());
-        Hello { nonce: self.nonce, stamp, token, report, needs, interests, lanes: List::default(), cursors: None }
+        Hello {
+            nonce: self.nonce,
+            stamp,
+            token,
+            report,
+            needs,
+            interests,
+            lanes: List::default(),
+            cursors: None,
+            awaited: None,
+        }
     }
 }

@@ -57,6 +57,9 @@ impl Streams {
             }
             self.limit_ages_from(topic, join.start(clocks.contact), subscriptions);
             let stream = self.take_up(topic, join, clocks);
+            if self.directory.is_retired(topic) {
+                self.note_retired_topic(topic, subscriptions);
+            }
             if !join.rewind.is_zero()
                 && !self.is_member
                 && subscriptions.is_furthest(self.directory.names(topic).0, join)

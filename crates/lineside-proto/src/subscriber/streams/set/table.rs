@@ -3,6 +3,7 @@
 //! A wanted stream *rests* once it has passed all that it is listed with. Regular work looks only at those that
 //! are *awake*. A record, a listing of a new message, a subscription and the epoch's end each wake a stream.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::subscriber::streams::sink::Outlet;
 use crate::subscriber::streams::turnover::Turnover;
 use crate::subscriber::streams::{Hold, Interest, Sink, Stream};
 use crate::wire::Record;
-use crate::{Group, Instant, StreamId};
+use crate::{Group, Instant, StreamId, SubscriptionId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -43,6 +44,10 @@ pub struct Streams {
     pub name_scan: NameScan,
     pub refusals: Refusals,
     pub lateness: Lateness,
+    /// The live subscriptions that have selected a topic which is now retired. They keep the desk in the epoch's receipt.
+    pub had_retired_topics: BTreeSet<SubscriptionId>,
+    /// A stream had delivered messages before its number was used again.
+    pub has_delivered_on_former_streams: bool,
     pub(in crate::subscriber::streams) nameless: Nameless,
     pub(in crate::subscriber::streams) turnover: Turnover,
     pub(in crate::subscriber::streams) routes: RouteTable,
@@ -84,6 +89,8 @@ impl Streams {
             name_scan: NameScan::default(),
             refusals: Refusals::default(),
             lateness: Lateness::default(),
+            had_retired_topics: BTreeSet::new(),
+            has_delivered_on_former_streams: false,
             nameless: Nameless::default(),
             turnover: Turnover::default(),
             routes: RouteTable::default(),
