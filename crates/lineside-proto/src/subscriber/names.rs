@@ -57,7 +57,8 @@ impl<'a> Epochs<'a> {
         self.authors(inbox).filter_map(|it| Some(self.names_of(it).age(now, inbox.oldest_of_all(it)?))).max()
     }
 
-    fn authors(self, inbox: &Inbox) -> impl Iterator<Item = Author> {
+    /// Those whose events may be waiting.
+    pub fn authors(self, inbox: &Inbox) -> impl Iterator<Item = Author> {
         inbox.mentioned().map(|slot| inbox.author(slot)).chain(self.departed.names.keys().copied())
     }
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use super::desk::Desk;
+use super::names::Epochs;
 use super::parts::Subscriber;
-use super::streams::JoinPoint;
+use super::streams::{JoinPoint, withdraw_forgotten};
 use crate::time::ms;
 use crate::{Error, Instant, Loss, Offence, Rights, Source, SubscriptionId, topic};
 
@@ -93,14 +94,21 @@ impl Subscriber {
     ///
     /// Delivery of its topics stops here, unless another subscription selects them. A topic gets one open notice, with the
     /// cause [`Unsubscribed`](crate::Cause::Unsubscribed), if the application may lack a message that is 250 ms old.
-    /// Messages that wait are withdrawn, but for those that are [lent](Self::lend), since the application may have had them,
-    /// and those that a notice or `Retired` follows.
+    /// Messages that wait are withdrawn, but for those that are [lent](Self::lend), since the application may have had them.
     pub fn unsubscribe(&mut self, now: Instant, id: SubscriptionId) -> bool {
         self.refresh_feeds(now);
         let Some((pattern, ended)) = self.desk.subscriptions.remove(now, id) else { return false };
         self.unpin();
         self.each_feed(|feed, desk| feed.unsubscribe(&pattern, ended, desk));
         self.unsubscribe_from_feeds(id, ended);
+        let Desk { inbox, merger, subscriptions, .. } = &mut self.desk;
+        let epochs = Epochs { feeds: &self.feeds, merger, departed: &self.departed };
+        for author in Vec::from_iter(epochs.authors(inbox)) {
+            let names = epochs.names_of(author);
+            if !names.is_merged_feed() {
+                withdraw_forgotten(&pattern, (author, names), subscriptions, inbox);
+            }
+        }
         let is_wanted = |topic: &str| topic == Loss::UNNAMED || self.desk.subscriptions.join_point(topic).is_some();
         self.orphans.forget_unwanted(is_wanted);
         self.desk.guard.unfed.retain(|topic, _| is_wanted(topic));

@@ -36,6 +36,11 @@ impl Endings {
         self.list.get(self.passed)
     }
 
+    /// The message after which the last one comes that has been told.
+    pub fn last_told(&self) -> Option<u64> {
+        Some(self.list.iter().rfind(|it| it.is_told)?.last)
+    }
+
     /// Of a topic that was retired then. A stream may have tens of thousands.
     pub fn of(&self, topic: TopicId, at: Stamp) -> Option<Ending> {
         let later = self.list.range(self.list.partition_point(|it| it.at < at)..);

@@ -36,6 +36,8 @@ struct Line {
     /// Tells its place in a heap from those that it has left.
     ticket: u64,
     pins: Vec<Pin>,
+    /// A message before this number may lie inside a run. From there on, each ends one.
+    hides_until: u64,
 }
 
 /// What waits of one epoch.
@@ -73,6 +75,9 @@ impl Heads {
             backlog.all.0.pop_back_if(|last| last.1 == date);
             backlog.all.add(position, number, date);
             let line = backlog.lines.entry(subject).or_default();
+            if line.runs.0.iter().rev().take_while(|run| run.1 > date).any(|run| run.1 != UNDATED) {
+                line.hides_until = number;
+            }
             line.runs.add(position, number, date);
             if line.runs.0.len() == 1 && line.pins.is_empty() && line.young_by.is_none_or(|by| date < by) {
                 self.tickets += 1;
@@ -101,16 +106,25 @@ impl Heads {
             _ => Vec::new(),
         };
         for subject in subjects(&entry.event).map(|it| it.0).chain(topics.into_iter().map(Subject::Topic)) {
-            self.line_mut(author, subject).into_iter().for_each(|line| line.runs.merge(position..=number));
+            if let Some(line) = self.line_mut(author, subject) {
+                line.runs.merge(position..=number);
+                line.hides_until = line.hides_until.max(number);
+            }
         }
         self.backlogs.get_mut(&author).into_iter().for_each(|backlog| backlog.all.merge(position..=number));
     }
 
-    /// The messages that end so many of a topic's last runs have been withdrawn. A run may still stand for an earlier notice.
-    pub fn undate_last(&mut self, author: Author, topic: TopicId, count: usize) {
+    /// A topic's messages from this number on have been withdrawn. A run may still stand for a notice.
+    pub fn undate_from(&mut self, author: Author, topic: TopicId, number: u64) {
         if let Some(line) = self.line_mut(author, Subject::Topic(topic)) {
-            line.runs.0.iter_mut().rev().take(count).for_each(|run| run.1 = UNDATED);
+            line.runs.0.iter_mut().rev().take_while(|run| run.0 >= number).for_each(|run| run.1 = UNDATED);
         }
+    }
+
+    /// Whether a message of a topic may wait that ends none of its [runs](Self::runs).
+    pub fn hides_messages(&self, position: u64, author: Author, topic: TopicId) -> bool {
+        let line = self.backlogs.get(&author).and_then(|it| it.lines.get(&Subject::Topic(topic)));
+        line.is_some_and(|it| it.hides_until > position)
     }
 
     /// A message has been moved from the last of these numbers to the first.
@@ -144,7 +158,7 @@ impl Heads {
         Some(self.backlogs.get(&author)?.all.0.back()?.0 + 1)
     }
 
-    /// A topic's runs. Each of the messages that come last ends one.
+    /// A topic's runs.
     pub fn runs(&self, author: Author, topic: TopicId) -> impl DoubleEndedIterator<Item = (u64, Stamp)> {
         let line = self.backlogs.get(&author).and_then(|it| it.lines.get(&Subject::Topic(topic)));
         line.into_iter().flat_map(|line| &line.runs.0).copied()

@@ -72,3 +72,4 @@ pub(super) use self::stream::{Interest, Stream};
 pub(super) use self::subscriptions::{Ended, GRACE, JoinPoint, OWED_UNTIL, Subscriptions};
 pub(super) use self::survey::Survey;
 pub(super) use self::too_old::TooOld;
+pub(super) use self::unsubscribing::withdraw_forgotten;

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::chunk::Spot;
+use super::chunk::{Scope, UNDATED};
+use super::inbox::Waiting;
 use super::set::is_owed_nothing_by;
-use super::{Clocks, Ended, GRACE, Sink, Streams, Subscriptions};
-use crate::{Instant, StreamId, TopicId};
+use super::{Author, Clocks, Ended, GRACE, Inbox, Names, QueuedEvent, Sink, Streams, Subscriptions};
+use crate::{Cause, Instant, StreamId, TopicId};
 
 impl Streams {
     /// A subscription with this pattern has ended. `sent_until` is the uptime by which the epoch had published its last
@@ -26,36 +27,37 @@ impl Streams {
     ) {
         self.name_scan.reconsider();
         self.had_retired_topics.remove(&ended.id);
-        let (mut withdrawn, mut spots, mut named) = (Vec::new(), Vec::new(), FxHashSet::default());
+        let mut dropped = Vec::new();
         for topic in self.directory.topics_matching(pattern) {
             self.limit_ages_from(topic, clocks.end_at(ended.at), subscriptions);
-            let is_kept = subscriptions.join_point(self.directory.names(topic).0).is_some();
-            let Some(id) = self.directory.stream_of(topic).filter(|_| !is_kept) else { continue };
-            // The merge takes back its own messages, and gives its own notices.
-            if self.is_member {
-                self.let_go(topic, sink.hold);
-                continue;
+            match subscriptions.join_point(self.directory.names(topic).0) {
+                Some(_) => {}
+                // The merge takes back its own messages, and gives its own notices.
+                None if self.is_member => self.let_go(topic, sink.hold),
+                None => dropped.push(topic),
             }
+        }
+        let mut chosen = sink.inbox.choose_all(sink.inbox.author(self.slot), &dropped);
+        let (mut withdrawn, mut spots, mut named) = (Vec::new(), Vec::new(), FxHashSet::default());
+        for topic in dropped {
+            let Some(id) = self.directory.stream_of(topic) else { continue };
             let is_behind = sent_until.is_some_and(|until| self.is_behind((topic, id), ended.at, until, clocks));
-            // A `Retired` that waits keeps the messages before it, and so does a notice of refusal.
-            let may_withdraw = !self.refusals.contain(topic) && (is_behind || !self.directory.is_retired(topic));
-            let waiting = if may_withdraw { sink.inbox.choose_last(self.slot, topic) } else { Vec::new() };
+            let (waiting, is_followed) =
+                chosen.remove(&topic).map(|it| (it.messages, it.is_followed)).unwrap_or_default();
             let (stream, base) = (&self.streams[id.index()], self.directory.base_of(topic));
-            let oldest =
-                waiting.last().filter(|it| is_behind || clocks.proven.age(ended.at, it.stamp.uptime()) > GRACE);
+            let is_old = |it: &Waiting| clocks.proven.age(ended.at, it.stamp.uptime()) > GRACE;
+            let oldest = waiting.first().filter(|it| is_behind || is_followed || is_old(it));
             let mut outlet = sink.outlet(&self.directory, self.slot);
-            let mut replaced: Option<Spot> = None;
             if let Some(oldest) = oldest {
                 let first = stream.first_of_rewind().map_or(base + oldest.seq, |it| it.min(base + oldest.seq));
                 outlet.inbox.replace(oldest.spot, outlet.notice_of_unsubscribe(topic, first));
                 outlet.inbox.note_loss(self.slot);
-                replaced = Some(oldest.spot);
                 named.insert((id, self.directory.names(topic).0.to_owned()));
             } else if is_behind && named.insert((id, self.directory.names(topic).0.to_owned())) {
                 outlet.unsubscribed(topic, stream.first_untold(), ended);
             }
             withdrawn.extend(waiting.iter().map(|it| (id, base + it.seq)));
-            spots.extend(waiting.iter().map(|it| it.spot).filter(|&it| Some(it) != replaced));
+            spots.extend(waiting.iter().skip(oldest.iter().len()).map(|it| it.spot));
             self.let_go(topic, sink.hold);
         }
         withdrawn.sort_unstable();
@@ -114,4 +116,32 @@ impl Streams {
             self.name_for_ended(topic, &history.dropped, self.directory.retired_at(topic).or(until), clocks, sink);
         }
     }
+}
+
+/// For the topics that no stream speaks for any more, because they or their epochs have been forgotten: puts one open
+/// notice in place of the waiting messages of each that matches, and that no subscription selects.
+pub fn withdraw_forgotten(
+    pattern: &str,
+    (author, names): (Author, &dyn Names),
+    live: &Subscriptions,
+    inbox: &mut Inbox,
+) {
+    let mut topics = names.topics_matching(pattern);
+    topics.retain(|&it| names.shown_as(it).is_some_and(|name| live.join_point(name).is_none()));
+    let mut spots = Vec::new();
+    for (topic, chosen) in inbox.choose_all(author, &topics) {
+        let Some((oldest, later)) = chosen.messages.split_first() else { continue };
+        let (name, stream_name, _) = names.topic(topic);
+        let (scope, cause) = (if name == stream_name { Scope::Stream } else { Scope::Topic }, Cause::Unsubscribed);
+        inbox.replace(
+            oldest.spot,
+            QueuedEvent::Loss { topic, scope, first: oldest.seq, last: None, cause, since: UNDATED },
+        );
+        if inbox.author(author.slot()) == author {
+            inbox.note_loss(author.slot());
+        }
+        spots.extend(later.iter().map(|it| it.spot));
+    }
+    spots.sort_unstable();
+    inbox.remove(&spots);
 }

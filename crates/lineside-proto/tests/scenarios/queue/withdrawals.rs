@@ -19,8 +19,8 @@ fn unsubscribing_leaves_no_gap_before_a_notice_that_waits() {
     bus.run(ms(185));
     bus.unsubscribe(desk, subscription);
     reader.poll_all(&mut bus);
-    assert_eq!((reader.lost[0].first, reader.lost[0].last), (4, None));
-    assert_eq!(Vec::from_iter(reader.got.iter().map(|it| it.seq)), [1, 2, 3]);
+    assert_eq!(Vec::from_iter(reader.lost.iter().take(2).map(|it| (it.first, it.last))), [(1, None), (4, None)]);
+    assert!(reader.got.is_empty());
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod members;
 mod namesakes;
 mod receipts;
 mod refused;
+mod unsubscribing;
 mod worlds;
 
 use lineside_proto::observer::Observer;

@@ -103,7 +103,9 @@ impl Stream {
     pub fn withdraw(&mut self, messages: &[u64]) {
         messages.iter().for_each(|&seq| self.skips.add(seq..seq + 1));
         if !messages.is_empty() {
-            self.told_until = self.skips.unbroken_before(self.told_until);
+            // No rewind may bring a message after its topic's `Retired`.
+            let after_endings = self.endings.as_ref().and_then(|it| it.last_told()).map_or(1, |last| last + 1);
+            self.told_until = self.skips.unbroken_before(self.told_until).max(after_endings);
         }
         self.last_shown.1 = self.last_shown.1.min(self.told_until - 1);
     }

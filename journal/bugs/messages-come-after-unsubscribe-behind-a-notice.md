@@ -1,0 +1,15 @@
+# Messages come after `unsubscribe` if a notice waits behind them
+
+Status: fixed
+
+**Found by:** random runs on full cores. An outside test of the core traced it on idle ones.
+
+**How it showed.** A slow desk had a backlog with an `Overdue` behind it. After `unsubscribe`, 31 messages came, for 2.1 s.
+
+**Cause.** Only the messages at the end of a topic's queue were withdrawn, so that no notice would follow a gap. Messages of retired topics were kept on purpose, and those of forgotten topics and epochs were never looked at. The promise had been widened to allow all that.
+
+**Fix.** Every message that is not lent is withdrawn. If a `Loss` or `Retired` follows, the first becomes the `Unsubscribed` notice however young it is, so there is no gap. A later rewind gets `Overtaken` for those that a `Loss` or `Retired` has passed. The promise has its one exception again.
+
+**Test.** All of `retiring/unsubscribing.rs`, and `unsubscribing_leaves_no_gap_before_a_notice_that_waits`, which used to expect the messages.
+
+**Cost.** `unsubscribe` goes through the whole queue once if a notice with an older date waits behind the topic's messages, as an `Overtaken` does.
