@@ -81,7 +81,7 @@ fn poll(desk: &mut Subscriber, now: Instant, loan: &mut Loan, application: Appli
     desk.check_freshness(now);
     desk.lend(now, 1, loan);
     let mut lent = loan.events();
-    let event = desk.take_notice(&mut lent).or_else(|| lent.next_at(now).inspect(|_| desk.consume_lent(1)));
+    let event = desk.take_notice(now, &mut lent).or_else(|| lent.next_at(now).inspect(|_| desk.consume_lent(1)));
     if let (Some(Event::Message(message)), Application::AsksFreshnessOfEach) = (event, application) {
         desk.refresh(now);
         assert!(desk.freshness(now, message.topic).is_some());

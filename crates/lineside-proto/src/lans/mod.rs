@@ -584,12 +584,11 @@ impl Lans {
         self.summary
     }
 
-    /// Every address of the host that the protocol knows by this one.
+    /// Every address of the host that the protocol knows by this one, or that has been heard from it.
     pub fn addresses_of(&self, host: Ipv4Addr) -> Vec<Ipv4Addr> {
-        let there = self
-            .peers
-            .iter()
-            .filter(|(name, peer)| [Some(**name), peer.identity].iter().flatten().any(|it| *it.ip() == host));
+        let there = self.peers.iter().filter(|(name, peer)| {
+            [Some(**name), peer.identity].iter().chain(&peer.heard_from).flatten().any(|it| *it.ip() == host)
+        });
         let claims = there.flat_map(|(_, peer)| [peer.claim(0), peer.claim(1)]).flatten();
         let mut all = Vec::from_iter(claims.map(|it| *it.ip()).chain([host]));
         all.sort_unstable();

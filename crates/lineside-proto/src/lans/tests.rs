@@ -37,6 +37,15 @@ fn the_first_copy_is_passed_on_as_from_one_identity_whichever_lan_brings_it() {
 }
 
 #[test]
+fn a_host_that_is_heard_on_either_lan_alone_has_both_addresses() {
+    for lan in [0, 1] {
+        let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
+        from_feed(&mut desk, lan, &labelled(&mut feed, LANE, b"beat"));
+        assert_eq!(desk.addresses_of(*address(lan, 1).ip()), [0, 1].map(|lan| *address(lan, 1).ip()));
+    }
+}
+
+#[test]
 fn a_datagram_that_is_not_admitted_or_differs_in_any_byte_suppresses_nothing() {
     let (mut feed, mut desk) = (on_both(Role::Publisher, 1), on_both(Role::Subscriber, 2));
     let real = labelled(&mut feed, LANE, b"clear");

@@ -117,8 +117,8 @@ impl Subscriber {
     }
 
     /// Takes the first of those, which then lasts as long as the loan.
-    pub fn take_notice<'a>(&mut self, lent: &mut Lent<'a>) -> Option<Event<'a>> {
-        self.desk.inbox.notices.pop_front().map(|notice| lent.keep(notice))
+    pub fn take_notice<'a>(&mut self, now: Instant, lent: &mut Lent<'a>) -> Option<Event<'a>> {
+        self.desk.inbox.notices.pop_front().map(|notice| lent.keep(now, notice))
     }
 
     /// Whether the next events have waited so long that they would be notices by now, if they were not lent.

@@ -33,7 +33,7 @@ impl<'a> Iterator for Events<'a> {
     #[inline]
     fn next(&mut self) -> Option<Event<'a>> {
         if let Some(notice) = self.notices.next() {
-            return Some(notice.as_event());
+            return Some(notice.as_event(self.now));
         }
         let (author, event, chunk) = self.entries.next()?;
         Some(read(self.now, event, chunk, self.epochs.names_of(author)))

@@ -70,6 +70,7 @@ impl Subscriber {
         let Desk { inbox, subscriptions, counters, merger, .. } = &mut self.desk;
         let (authors, monitor) = (&Epochs { feeds: &self.feeds, merger, departed: &self.departed }, &mut self.monitor);
         let behind_notices = &mut counters.behind_notices;
+        monitor.set_time(now);
         let oldest = inbox.judge(&mut Screen { now, authors, subscriptions, monitor, behind_notices });
         self.monitor.note_inbox(now, oldest);
     }
@@ -102,9 +103,10 @@ impl Subscriber {
         self.monitor.begin(now);
         self.judge_inbox(now);
         self.dormancy.worst_lag(now).into_iter().for_each(|lag| _ = self.monitor.weigh(lag));
+        let unnamed = self.names_with_unknown_topics(now);
         for (_, feed) in self.dormancy.active_mut(&mut self.feeds) {
             let was_spent = feed.survey.is_spent();
-            feed.survey(now, &mut self.monitor, &mut self.desk);
+            feed.survey(now, unnamed.contains(&feed.name_hash), &mut self.monitor, &mut self.desk);
             if let Some(lapse) = feed.lapse_at_close(now).filter(|_| feed.survey.is_spent() && !was_spent) {
                 self.orphans.adopt_stale(feed.name_hash, now - lapse..now, feed.directory().wanted_names());
             }
@@ -142,6 +144,15 @@ impl Subscriber {
             .max(self.desk.handover.as_ref().and_then(|it| it.lag))
             .max(self.review_lack_of_state(now));
         self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
+    }
+
+    /// The hashes of the publishers' names whose present epochs are behind on topics that they have declared, and not named.
+    fn names_with_unknown_topics(&self, now: Instant) -> Vec<u128> {
+        let is_behind = |it: &&RemoteEpoch| {
+            it.lag_of_unnamed(now, |lag| self.monitor.is_too_much(lag), &self.desk.subscriptions).is_some()
+        };
+        let lacking = self.active_feeds().filter(|it| it.may_lack_wanted_names() && !it.is_over() && !it.is_barred());
+        lacking.filter(is_behind).map(|it| it.name_hash).collect()
     }
 
     /// Makes [`freshness`](Self::freshness) count the events that have been taken since the last regular look.

@@ -144,11 +144,11 @@ impl<'a> Lent<'a> {
         self.entries.len()
     }
 
-    pub(super) fn keep(&mut self, notice: Notice) -> Event<'a> {
+    pub(super) fn keep(&mut self, now: Instant, notice: Notice) -> Event<'a> {
         while let Some(next) = self.last_notice.0.get() {
             self.last_notice = &next.1;
         }
-        self.last_notice.0.get_or_init(|| Box::new((notice, NoticeList::default()))).0.as_event()
+        self.last_notice.0.get_or_init(|| Box::new((notice, NoticeList::default()))).0.as_event(now)
     }
 }
 

@@ -106,8 +106,7 @@ impl Subscriber {
                 continue;
             }
             self.hearsay.note_end(epoch);
-            let is_merged = end.is_member && self.desk.merger.judges_feed_of(end.name);
-            if is_merged || !Scope::from_wire(end.scope).overlaps_any(self.desk.subscriptions.patterns()) {
+            if end.is_member && self.desk.merger.judges_feed_of(end.name) {
                 continue;
             }
             let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);

@@ -15,6 +15,7 @@ mod first_maps;
 mod floods;
 mod forged_sources;
 mod freshness;
+mod freshness_notices;
 mod harness;
 mod herds;
 mod invariants;

@@ -190,3 +190,35 @@ fn topics_that_were_retired_and_forgotten_bring_a_notice_only_within_the_scope()
         assert_eq!(subscriber.events(now).filter(is_notice).count(), usize::from(is_wanted), "{pattern}");
     }
 }
+
+#[test]
+fn a_subscription_that_ended_long_before_a_crash_casts_no_doubt() {
+    for (mut bus, [_, commands], desk) in [scoped(), listed()] {
+        let look = bus.subscribe(desk, "command.>", NOW);
+        bus.run(ms(1000));
+        bus.unsubscribe(desk, look);
+        bus.run(ms(1000));
+        bus.crash(commands);
+        bus.run(ms(15_000));
+        assert_eq!(bus.screen(desk).signs, []);
+        assert!(!bus.story_of(desk, commands).contains(&unnamed(commands)));
+    }
+}
+
+#[test]
+fn a_subscription_that_ended_before_a_missed_epoch_began_gets_no_notice_of_it() {
+    let (mut bus, _, desk) = scoped();
+    let look = bus.subscribe(desk, "command.>", NOW);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, look);
+    bus.run(ms(1000));
+    bus.net.cut(desk);
+    bus.settings = bus_whose_next_publisher_has_only_commands().settings;
+    let brief = bus.start_publisher("brief");
+    bus.run(ms(500));
+    bus.crash(brief);
+    bus.run(ms(3000));
+    bus.net.heal();
+    bus.run(ms(15_000));
+    assert_eq!(bus.story_of(desk, brief), []);
+}

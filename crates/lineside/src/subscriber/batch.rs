@@ -218,7 +218,7 @@ impl<'a> Batch<'a> {
         };
         engine.protocol.check_freshness(now);
         engine.update_page(now);
-        let notice = engine.protocol.take_notice(&mut self.lent);
+        let notice = engine.protocol.take_notice(now, &mut self.lent);
         (progress.notices, progress.holds_until) = (engine.protocol.notices(), engine.protocol.freshness_holds_until());
         if notice.is_some() {
             (progress.room, progress.own_notices) = (progress.room - 1, progress.own_notices.saturating_sub(1));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Behind, Current, Deafness, Epoch, Event, Loss, Offence, Path, PathFault, Source};
+use crate::{Behind, Current, Deafness, Epoch, Event, Instant, Loss, Offence, Path, PathFault, Source};
 
 pub type NoticeIter<'a> = Chain<btree_map::Values<'a, i64, Notice>, vec_deque::Iter<'a, Notice>>;
 
@@ -61,11 +61,11 @@ impl Notices {
             return;
         }
         // The `Current` that ends a warning from before a drop is out of date, but that warning may have been cleared.
-        if let Notice::Behind { topic, lag, .. } = &notice
+        if let Notice::Behind { topic, lag, at, .. } = &notice
             && let Some(place) = last.filter(|place| matches!(self.row[place], Notice::Current { .. }))
         {
             self.remove(place);
-            return self.push_back(Notice::Behind { topic: topic.clone(), lag: *lag, was_dropped: true });
+            return self.push_back(Notice::Behind { topic: topic.clone(), lag: *lag, at: *at, was_dropped: true });
         }
         match notice {
             Notice::Missed { epoch, .. } => {
@@ -139,6 +139,8 @@ pub enum Notice {
     Behind {
         topic: Arc<str>,
         lag: Duration,
+        /// When the lag was that. The application has taken no event since, or it would have taken this one.
+        at: Instant,
         /// The application may still show a warning from before it dropped the topic.
         was_dropped: bool,
     },
@@ -194,9 +196,9 @@ impl Notice {
         )
     }
 
-    pub fn as_event(&self) -> Event<'_> {
+    pub fn as_event(&self, now: Instant) -> Event<'_> {
         match self {
-            Self::Behind { topic, lag, .. } => Event::Behind(Behind::new(topic, *lag)),
+            Self::Behind { topic, lag, at, .. } => Event::Behind(Behind::new(topic, lag.saturating_add(now - *at))),
             Self::Current { topic, .. } => Event::Current(Current::new(topic)),
             Self::Deaf(why) => Event::Deaf(*why),
             Self::Hearing => Event::Hearing,

@@ -42,7 +42,7 @@ impl RemoteEpoch {
         let is_open = |pattern| !self.directory().has_all_matching(pattern) && self.may_publish(pattern);
         !self.is_of_no_concern()
             && subscriptions.select_more_than(self.directory(), since)
-            && (!self.admission.concern.is_narrowed() || subscriptions.patterns().any(is_open))
+            && (!self.admission.concern.is_narrowed() || subscriptions.patterns_after(since).any(is_open))
     }
 
     /// Follows the desk's list and the epoch's addresses. It goes through the subscriptions only if those have changed.

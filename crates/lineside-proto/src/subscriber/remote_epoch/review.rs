@@ -140,8 +140,9 @@ impl RemoteEpoch {
         self.survey.release(&mut self.streams, monitor);
     }
 
-    /// Shows the monitor how far each of its streams lags.
-    pub fn survey(&mut self, now: Instant, monitor: &mut Monitor, desk: &mut Desk) {
+    /// Shows the monitor how far each of its streams lags. If it is over, its topics stay behind while it `awaits_names`
+    /// of a successor, which may have old messages on them.
+    pub fn survey(&mut self, now: Instant, awaits_names: bool, monitor: &mut Monitor, desk: &mut Desk) {
         if self.is_over() && self.survey.is_spent() {
             return;
         }
@@ -149,7 +150,7 @@ impl RemoteEpoch {
             return self.survey.pinned_lag(now).into_iter().for_each(|lag| _ = monitor.weigh(lag));
         }
         self.survey.unpin();
-        self.survey.update(now, self.is_over(), &mut self.streams, &desk.inbox, monitor);
+        self.survey.update(now, self.is_over() && !awaits_names, &mut self.streams, &desk.inbox, monitor);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
         desk.counters.behind_notices += self.survey.report(now, &mut self.streams, unnamed, (monitor, notices));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::parts::RemoteEpoch;
+use crate::scope::Scope;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::{Freeze, Standing};
 use crate::subscriber::streams::{Clocks, Ended, JoinPoint, Stream, Subscriptions, gone_by};
@@ -17,7 +18,8 @@ impl RemoteEpoch {
     /// Whether a life that this publisher has seen end could have published what a subscription since `after` was owed.
     pub fn was_owed(&self, end: &End<'_>, after: Instant, subscriptions: &Subscriptions) -> bool {
         let [born_at, closed_at] = [end.lived, end.lingered].map(|time| end.gone_by.saturating_sub(time));
-        subscriptions.spans().filter(|(join, _)| join.since >= after).any(|(join, ended_at)| {
+        let scope = Scope::from_wire(end.scope);
+        subscriptions.spans_in(&scope).filter(|(join, _)| join.since >= after).any(|(join, ended_at)| {
             join.uptime(&self.contact) <= closed_at && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
         })
     }

@@ -36,9 +36,9 @@ impl Endings {
         self.list.get(self.passed)
     }
 
-    /// The message after which the last one comes that has been told.
-    pub fn last_told(&self) -> Option<u64> {
-        Some(self.list.iter().rfind(|it| it.is_told)?.last)
+    /// The message that the last of the chosen ones comes after.
+    pub fn last_of_any(&self, is_chosen: impl Fn(&Ending) -> bool) -> Option<u64> {
+        Some(self.list.iter().rfind(|it| is_chosen(it))?.last)
     }
 
     /// Of a topic that was retired then. A stream may have tens of thousands.

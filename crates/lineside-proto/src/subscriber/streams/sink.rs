@@ -72,6 +72,11 @@ impl Outlet<'_> {
         name != stream_name || self.directory.stream_of(topic).is_some_and(|it| self.directory.topics_of(it).len() > 1)
     }
 
+    /// Whether every wanted topic of a stream is retired.
+    pub fn wants_only_retired(&self, stream: StreamId) -> bool {
+        self.directory.topics_of(stream).iter().all(|&it| self.directory.is_retired(it) || !self.is_wanted(it))
+    }
+
     /// Whether a later topic has its name.
     pub fn has_successor(&self, topic: TopicId) -> bool {
         self.directory.names_matching(self.directory.names(topic).0).any(|other| other > topic)
@@ -110,7 +115,10 @@ impl Outlet<'_> {
         messages: u64,
     ) {
         let only = only.filter(|&topic| self.directory.stream_of(topic).is_some());
-        let Some(topic) = only.or(ends_next).or(self.directory.topics_of(stream).back().copied()) else { return };
+        // The notice puts its topic behind while it waits, which must not happen after `Retired`.
+        let topics = self.directory.topics_of(stream);
+        let living = || topics.iter().rfind(|&&it| !self.directory.is_retired(it)).or(topics.back()).copied();
+        let Some(topic) = only.or(ends_next).or_else(living) else { return };
         if self.is_merged(topic) {
             return self.reader().iter_mut().filter(|_| last.is_some()).for_each(|reader| reader.loss(stream));
         }

@@ -8,6 +8,9 @@ use super::Inbox;
 use crate::TopicId;
 use crate::subscriber::presence::Contact;
 
+/// Beyond two round trips, expired messages wait this long for the retirements that may lie among them.
+const RETIREMENTS_WITHIN: Duration = Duration::from_millis(400);
+
 #[derive(Debug, Default)]
 pub struct Turnover {
     /// The publisher has retired some topic.
@@ -20,6 +23,8 @@ pub struct Turnover {
     pub forgotten_until: Option<Duration>,
     /// The uptime of the last retirement in the catalog so far. Any topic that follows it there is younger.
     pub last_retired_at: Duration,
+    /// The uptime since which expired messages have been waiting for items of the catalog.
+    awaited_since: Option<Duration>,
     /// Those that are not forgotten here, each with the count of items up to its retirement.
     retired: VecDeque<(u32, TopicId)>,
     /// Those that are, each with a position that the inbox must reach before its names can go.
@@ -29,6 +34,13 @@ pub struct Turnover {
 impl Turnover {
     pub fn note_retired(&mut self, items: u32, topic: TopicId) {
         self.retired.push_back((items, topic));
+    }
+
+    /// Says whether to put off the notices for expired messages, at a heartbeat with this uptime. One that spanned an
+    /// unknown retirement would come before `Retired`, and yet name the messages of the next topic of that name.
+    pub fn awaits_retirements(&mut self, may_be_unknown: bool, uptime: Duration, contact: &Contact) -> bool {
+        self.awaited_since = may_be_unknown.then(|| self.awaited_since.unwrap_or(uptime));
+        self.awaited_since.is_some_and(|since| uptime < since + RETIREMENTS_WITHIN + contact.round_trip() * 2)
     }
 
     /// Whether one is remembered here that the first so many items retire.

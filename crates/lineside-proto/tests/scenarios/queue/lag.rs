@@ -1,5 +1,7 @@
 //! What waits for the application counts in its topic's lag.
 
+use lineside_proto::Loan;
+
 use super::{Reader, skip_events};
 use crate::harness::{Bus, NOW, ms};
 
@@ -10,12 +12,15 @@ fn old_messages_that_wait_are_behind_after_their_topic_is_subscribed_to_again() 
     let (id, mut reader) = (bus.subscribe(desk, "a", NOW), Reader::of(&mut bus, desk));
     bus.keep_publishing(feed, "a", 100, ms(10));
     bus.run(ms(3000));
-    // The messages stay, because the open notice of their epoch follows them.
     bus.crash(feed);
     let successor = bus.start_publisher("feed");
     bus.declare(successor, "a", &["a"]);
     bus.run(ms(500));
-    bus.unsubscribe(desk, id);
+    // The messages stay, because they are in a batch that has been begun.
+    let ((subscriber, now), mut loan) = (bus.subscriber(desk), Loan::default());
+    subscriber.lend(now, usize::MAX, &mut loan);
+    assert!(subscriber.unsubscribe(now, id));
+    subscriber.end_loan(now, &mut loan, 0);
     bus.subscribe(desk, "a", NOW);
     bus.run(ms(50));
     let (subscriber, now) = bus.subscriber(desk);

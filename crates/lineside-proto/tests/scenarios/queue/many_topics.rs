@@ -82,7 +82,7 @@ impl Scene {
         let mut lent = self.loan.events();
         let count = lent.left();
         for _ in 0..most.min(count + subscriber.notices()) {
-            match subscriber.take_notice(&mut lent).or_else(|| lent.next_at(now)).unwrap() {
+            match subscriber.take_notice(now, &mut lent).or_else(|| lent.next_at(now)).unwrap() {
                 Event::Message(it) if it.source.publisher != "feed" => {
                     self.others.push(format!("{} {}", it.stream, u64::from_be_bytes(it.payload.try_into().unwrap())))
                 }

@@ -52,7 +52,7 @@ impl Reader {
         subscriber.lend(now, most, &mut self.loan);
         let mut lent = self.loan.events();
         let count = lent.left();
-        while let Some(event) = subscriber.take_notice(&mut lent).or_else(|| lent.next_at(now)) {
+        while let Some(event) = subscriber.take_notice(now, &mut lent).or_else(|| lent.next_at(now)) {
             match event {
                 Event::Message(it) => {
                     let was_warned = self.behind.contains(it.topic);

@@ -4,6 +4,7 @@ mod feeds;
 mod judge;
 mod members;
 mod namesakes;
+mod notices;
 mod receipts;
 mod refused;
 mod unsubscribing;

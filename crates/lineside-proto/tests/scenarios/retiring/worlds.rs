@@ -31,7 +31,7 @@ fn borrow_events(bus: &mut Bus, desk: Node, most: usize, loan: &mut Loan, mut ta
     subscriber.check_freshness(now);
     subscriber.lend(now, most, loan);
     let mut lent = loan.events();
-    std::iter::from_fn(|| subscriber.take_notice(&mut lent)).for_each(&mut take);
+    std::iter::from_fn(|| subscriber.take_notice(now, &mut lent)).for_each(&mut take);
     let count = std::iter::from_fn(|| lent.next_at(now)).map(take).count();
     subscriber.consume_lent(count);
     subscriber.end_loan(now, loan, 0);

@@ -131,6 +131,10 @@ impl Streams {
         }
         let kept_for = beat.window.saturating_add(beat.sent_late_by.unwrap_or_default());
         let edge = beat.uptime.saturating_sub(kept_for.max(beat.unsent_for));
+        let may_lack_retirements = beat.turnover.is_some()
+            && self.name_scan.may_lack_wanted(self.directory.topic_count(), beat.topics)
+            && edge > self.had_all_names_at.unwrap_or_default().max(self.turnover.last_retired_at);
+        let may_give_up = !self.turnover.awaits_retirements(may_lack_retirements, beat.uptime, clocks.contact);
         let listed = (0..).map(StreamId).zip(&mut self.streams).skip(beat.first_stream.index());
         for ((id, stream), state) in listed.zip(beat.streams.clone()) {
             self.needs_tuning |= self.routes.update(id, &state, beat.uptime, beat.leaving_in.is_some());
@@ -140,7 +144,10 @@ impl Streams {
                 stream.pass_over(state.newest);
             }
             let oldest = (state.newest + 1).saturating_sub(state.repairable);
-            stream.learn_of_window(oldest, edge, unread_for, outlet);
+            // The merge of a feed's members puts its own notices in their places.
+            if may_give_up || self.is_member {
+                stream.learn_of_window(oldest, edge, unread_for, outlet);
+            }
             let settled = stream.progress.settled(stream.next().seq);
             stream.bounds.review(settled, beat.window, clocks);
         }

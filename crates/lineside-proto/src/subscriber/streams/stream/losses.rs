@@ -144,11 +144,16 @@ impl Stream {
     /// Names all that is left, even what has arrived. Unless its end is known exactly, the notice is open.
     pub fn forgo(&mut self, is_exact: bool, outlet: &mut Outlet<'_>) {
         self.deliver_deferred(u64::MAX, outlet);
-        if !is_exact {
-            self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet);
-        } else if self.next.seq < self.known.seq {
-            self.report_loss(self.next.seq, Some(self.known.seq - 1), Cause::PublisherGone, outlet);
-            self.next = Position::start_of(self.known.seq);
+        // A retirement says where its topic ends, whatever became of the publisher.
+        let endings = self.endings.as_ref().filter(|_| outlet.wants_only_retired(self.id));
+        let last_retired = endings.and_then(|it| it.last_of_any(|it| outlet.is_wanted(it.topic)));
+        match last_retired.or(is_exact.then(|| self.known.seq - 1)) {
+            None => self.report_loss(self.next.seq, None, Cause::PublisherGone, outlet),
+            Some(last) if self.next.seq <= last => {
+                self.report_loss(self.next.seq, Some(last), Cause::PublisherGone, outlet);
+                self.next = Position::start_of(last + 1);
+            }
+            Some(_) => {}
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::cursor::{Interest, Rewind, Stream};
 use crate::subscriber::presence::Contact;
-use crate::subscriber::streams::sink::Outlet;
+use crate::subscriber::streams::sink::{Outlet, Subject};
 use crate::subscriber::streams::{Hold, JoinPoint};
 use crate::wire::Stamp;
 use crate::{Cause, Instant, Position};
@@ -104,7 +104,8 @@ impl Stream {
         messages.iter().for_each(|&seq| self.skips.add(seq..seq + 1));
         if !messages.is_empty() {
             // No rewind may bring a message after its topic's `Retired`.
-            let after_endings = self.endings.as_ref().and_then(|it| it.last_told()).map_or(1, |last| last + 1);
+            let after_endings =
+                self.endings.as_ref().and_then(|it| it.last_of_any(|it| it.is_told)).map_or(1, |last| last + 1);
             self.told_until = self.skips.unbroken_before(self.told_until).max(after_endings);
         }
         self.last_shown.1 = self.last_shown.1.min(self.told_until - 1);
@@ -183,7 +184,14 @@ impl Stream {
         let (overtaken, mut messages) = self.skips.take(seq.max(rewind.names_from)..until.min(self.told_until), room);
         for (topic, range) in overtaken.into_iter().filter(|it| !it.1.is_empty()) {
             let range = (range.start, Some(range.end - 1));
-            outlet.loss(self.subject(topic), range, Cause::Overtaken, std::mem::take(&mut messages));
+            // Its topic is behind for as long as the notice waits, so it is dated by what it names.
+            let subject = self.subject(topic);
+            outlet.loss(
+                Subject { since: subject.since.min(rewind.start), ..subject },
+                range,
+                Cause::Overtaken,
+                std::mem::take(&mut messages),
+            );
         }
         let first = seq.max(self.told_until);
         if first < until {
