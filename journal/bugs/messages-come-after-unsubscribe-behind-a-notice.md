@@ -8,7 +8,9 @@ Status: fixed
 
 **Cause.** Only the messages at the end of a topic's queue were withdrawn, so that no notice would follow a gap. Messages of retired topics were kept on purpose, and those of forgotten topics and epochs were never looked at. The promise had been widened to allow all that.
 
-**Fix.** Every message that is not lent is withdrawn. If a `Loss` or `Retired` follows, the first becomes the `Unsubscribed` notice however young it is, so there is no gap. A later rewind gets `Overtaken` for those that a `Loss` or `Retired` has passed. The promise has its one exception again.
+**Fix.** Every message that is not lent is withdrawn. So is each `Loss` and `Retired` that follows, and the stream goes back to before them, so that a later rewind gets them all again. The promise has its one exception again.
+
+The first attempt left those notices in the queue, behind the `Unsubscribed`. The simulator's checker and the members' oracle both took that for a silent gap, and an application that had subscribed again would have done so too. A notice for a stream with other topics still stays.
 
 **Test.** All of `retiring/unsubscribing.rs`, and `unsubscribing_leaves_no_gap_before_a_notice_that_waits`, which used to expect the messages.
 

@@ -105,6 +105,16 @@ pub fn report_left_out(subscriber: &Subscriber) -> bool {
     ensure_none_left_out(subscriber).inspect_err(|it| crate::say(format_args!("# {it}"))).is_err()
 }
 
+/// Whether a rewind may lack an epoch that nobody is left to tell of. If so, it says so.
+pub fn report_short_rewind(subscriber: &Subscriber) -> bool {
+    let is_short = subscriber.has_short_rewind();
+    if is_short {
+        let doubt = "so one may have ended unseen in that time";
+        crate::say(format_args!("# the rewind reaches back to before every publisher that is known, {doubt}"));
+    }
+    is_short
+}
+
 fn is_connected(address: Ipv4Addr) -> bool {
     let Ok(interfaces) = getifaddrs() else { return true };
     let running = interfaces.filter(|it| it.flags.contains(InterfaceFlags::IFF_RUNNING));

@@ -7,7 +7,7 @@ use std::sync::{self, PoisonError};
 
 pub(crate) use std::sync::MutexGuard;
 
-/// A mutex that a thread cannot take twice running while another waits for it. A panic does not poison it.
+/// A mutex that a thread cannot take twice running while another waits for it. It can still be taken after a panic.
 #[derive(Default)]
 pub(crate) struct Mutex<T> {
     /// Held by the thread whose turn is next.
@@ -23,6 +23,11 @@ impl<T> Mutex<T> {
     pub(crate) fn lock(&self) -> MutexGuard<'_, T> {
         let _turn = self.turnstile.lock();
         self.value.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether a thread has panicked while it held the lock.
+    pub(crate) fn has_seen_panic(&self) -> bool {
+        self.value.is_poisoned()
     }
 
     pub(crate) fn get_mut(&mut self) -> &mut T {

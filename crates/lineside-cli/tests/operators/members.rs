@@ -62,7 +62,8 @@ fn a_keyed_feed_on_two_lans_loses_a_lan_and_each_member_in_turn_but_no_number() 
 fn a_members_death_is_no_loss_in_a_recording_or_its_replay() {
     let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
     let file = directory.path().join("day");
-    let mut recorder = start(&host, &format!("record {} > --rewind 60s --interface lo", file.display()));
+    let mut recorder = start(&host, &format!("record {} > --interface lo", file.display()));
+    eventually("it has subscribed", || file.exists().then_some(()));
     let recorded = |text: &str| eventually(text, || fs::read_to_string(&file).ok()?.contains(text).then_some(()));
     let open = |name| {
         ["pub alarm --after 0 --name news", "put td X=1 --follow --name box"]

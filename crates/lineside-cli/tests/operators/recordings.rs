@@ -268,12 +268,14 @@ fn a_replay_onto_a_bus_fails_if_the_kernel_refuses_every_datagram() {
 
 #[test]
 fn a_recording_that_was_cut_short_does_not_replay_as_a_whole_one() {
-    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
-    let mut publisher = start(&host, "pub a --interface lo");
-    feed(&mut publisher, "one\n");
+    let directory = tempfile::tempdir().unwrap();
     for (name, expected) in [("ended", 0), ("killed", 3)] {
+        let host = Namespace::new().unwrap();
+        let mut publisher = start(&host, "pub a --interface lo");
         let file = directory.path().join(name);
-        let mut recorder = start(&host, &format!("record {} a --rewind 60s --interface lo", file.display()));
+        let mut recorder = start(&host, &format!("record {} a --interface lo", file.display()));
+        eventually("it has subscribed", || file.exists().then_some(()));
+        feed(&mut publisher, "one\n");
         eventually("it has the message", || fs::read_to_string(&file).ok()?.contains("\"one\"").then_some(()));
         if expected == 0 {
             recorder.terminate().unwrap();

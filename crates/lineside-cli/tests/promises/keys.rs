@@ -142,7 +142,7 @@ fn a_host_without_the_key_cannot_pose_as_a_publisher() {
         impostor.send(100);
         log.expect(refusal);
         impostor.close();
-        assert!(impostor.process.wait().unwrap().success());
+        assert_eq!(impostor.process.wait().unwrap().code(), Some(3), "it has heard another key, and no desk");
         exchange(&mut feed, 10, &[&desk]);
     }
     finish(&mut feed, &[&desk]);

@@ -126,6 +126,11 @@ impl Subscriber {
         now > self.overdue_at
     }
 
+    /// Whether the application should be given a new loan in place of the rest of this one.
+    pub fn is_loan_outdated(&self, now: Instant) -> bool {
+        self.has_overdue_events(now) || self.desk.inbox.are_lent_ages_loose
+    }
+
     /// How long any event may wait for the application.
     pub fn longest_wait(&self) -> Duration {
         let feeds = self.active_feeds().filter(|feed| feed.is_announced());

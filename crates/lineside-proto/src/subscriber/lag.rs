@@ -230,7 +230,7 @@ impl Subscriber {
     }
 
     /// How far back the rewinds reach that may be owed the notice of an end that a witness has yet to be asked about.
-    fn lag_of_rewinds(&self, now: Instant) -> Option<Duration> {
+    pub(super) fn lag_of_rewinds(&self, now: Instant) -> Option<Duration> {
         let subscriptions = &self.desk.subscriptions;
         let witnesses = self.active_feeds().filter(|it| it.life.ends_read.may_have_unread() && !it.is_past_asking(now));
         let lags = witnesses.flat_map(|RemoteEpoch { life, contact, .. }| {

@@ -3,6 +3,8 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use compact_str::ToCompactString;
+
 use super::freshness::Notice;
 use super::parts::{Subscriber, is_found};
 use super::presence::{Cuts, Lifetime, Lived, Rumour, SILENT_AFTER, Standing};
@@ -150,7 +152,7 @@ impl Subscriber {
         }
     }
 
-    pub(super) fn tell_of_blackouts(&mut self, read_until: Instant) {
+    pub(super) fn tell_of_blackouts(&mut self, now: Instant, read_until: Instant) {
         let lives = self.dormancy.active(&self.feeds).filter_map(lifetime);
         let unproven = self.active_feeds().filter(|it| it.contact.token().is_none() && !it.liveness.is_silent());
         let unproven_birth = unproven.map(|it| it.contact.born_by()).min().unwrap_or(Instant::NEVER);
@@ -160,10 +162,26 @@ impl Subscriber {
                 self.desk.inbox.notices.push_back(Notice::Blackout(until - from));
             }
         }
-        let lives = self.feeds.iter().flatten().filter_map(lifetime);
-        while let Some(length) = self.blackouts.next_rewound(read_until, unproven_birth, lives.clone()) {
-            self.desk.inbox.notices.push_back(Notice::Blackout(length));
+        // A witness that has yet to be asked may go first, and its life then shows nothing.
+        if !self.blackouts.has_rewind() || self.lag_of_rewinds(now).is_some() {
+            return;
         }
+        let feeds = self.feeds.iter().flatten();
+        let lives = feeds.clone().filter_map(|it| lifetime_as_witness(now, it));
+        while let Some((from, until)) = self.blackouts.next_rewound(read_until, unproven_birth, lives.clone()) {
+            self.desk.inbox.notices.push_back(Notice::Blackout(until - from));
+            let witnesses = feeds.clone().filter(|it| it.contact.born_by() < until);
+            for (epoch, _) in witnesses.filter_map(|it| untold_end(now, it)).filter(|it| it.1 > from) {
+                let known = self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref());
+                let name = known.map_or_else(|| epoch.to_compact_string(), |it| it.name.clone());
+                self.desk.tell_of_missed(Source { publisher: &name, epoch });
+            }
+        }
+    }
+
+    /// Whether a rewind reaches a time in which no known publisher was running, so that it may lack a whole epoch.
+    pub fn has_short_rewind(&self, now: Instant) -> bool {
+        self.blackouts.has_short_rewind(self.feeds.iter().flatten().filter_map(|it| lifetime_as_witness(now, it)))
     }
 
     /// Whether a life has been heard here and has yet to answer. It then gets its notice by the desk's own deadline, since
@@ -204,4 +222,16 @@ impl Subscriber {
 fn lifetime(feed: &RemoteEpoch) -> Option<Lifetime> {
     let (born_by, alive_until) = (feed.contact.born_by(), feed.contact.alive_until());
     feed.contact.token().map(|_| Lifetime { born_by, alive_until, answered_at: feed.life.answered_at })
+}
+
+/// The last epoch that a publisher saw end, and when, if it can no longer be asked for the ends that a rewind needs.
+fn untold_end(now: Instant, witness: &RemoteEpoch) -> Option<(Epoch, Instant)> {
+    let (epoch, gone_by) = witness.life.ends_read.last_if_unread().filter(|_| witness.is_past_asking(now))?;
+    Some((epoch, witness.contact.time_of(gone_by)))
+}
+
+/// The part of its life in which no epoch can have ended untold.
+fn lifetime_as_witness(now: Instant, feed: &RemoteEpoch) -> Option<Lifetime> {
+    let life = lifetime(feed)?;
+    Some(Lifetime { born_by: untold_end(now, feed).map_or(life.born_by, |it| it.1.max(life.born_by)), ..life })
 }

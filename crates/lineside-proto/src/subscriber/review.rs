@@ -183,7 +183,7 @@ impl Subscriber {
         }
         self.monitor.note_news();
         self.tell_of_lapsed(now);
-        self.tell_of_blackouts(read.until);
+        self.tell_of_blackouts(now, read.until);
         let unread =
             self.dormancy.active(&self.feeds).filter(|it| it.life.ends_read.is_behind() && !it.is_past_asking(now));
         let unread = unread.map(|it| (it.contact.born_after(), it.life.ends_read.all_read_at.unwrap_or_default()));

@@ -1,5 +1,6 @@
 //! Ages err old by as long as the quickest request took. Two things narrow that when requests wait in a queue.
 
+use lineside_proto::Loan;
 use lineside_proto::wire::Body;
 
 use crate::harness::Told::*;
@@ -53,4 +54,25 @@ fn a_desk_with_a_max_age_keeps_asking_while_its_ages_are_loose() {
         hellos.take().len()
     });
     assert!(hellos[0] >= hellos[1] + 2, "{hellos:?}");
+}
+
+#[test]
+fn a_loan_ends_when_its_ages_turn_out_to_be_loose() {
+    let mut bus = Bus::new();
+    let (feed, desk) = (bus.start_publisher("feed"), bus.start_subscriber("a"));
+    delay_hellos(&mut bus, desk);
+    bus.run(ms(3000));
+    bus.set_away(desk, true);
+    bus.publish(feed, "a", 2);
+    bus.run(ms(50));
+    let ((subscriber, now), mut loan) = (bus.subscriber(desk), Loan::default());
+    subscriber.lend(now, usize::MAX, &mut loan);
+    assert!(!subscriber.is_loan_outdated(now));
+    bus.net.heal();
+    bus.run(ms(2000));
+    let (subscriber, now) = bus.subscriber(desk);
+    assert!(subscriber.is_loan_outdated(now));
+    subscriber.end_loan(now, &mut loan, 0);
+    subscriber.lend(now, usize::MAX, &mut loan);
+    assert!(!subscriber.is_loan_outdated(now));
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::wire::Body;
+use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
 use crate::harness::{Bus, Datagram, Fate, Node, ms};
@@ -187,4 +188,33 @@ fn a_quiet_lane_that_the_switch_has_forgotten_is_joined_again_after_two_messages
     bus.run(ms(10));
     assert!(!arrived.borrow().is_empty(), "the third message did not come by multicast");
     bus.assert_got_all(desk, feeds[0], "t.0.0");
+}
+
+/// Among so many publishers, a calm desk pauses for 10 s or more between reports.
+#[test]
+fn ages_do_not_drift_far_between_a_calm_desks_reports() {
+    let (mut bus, feeds, desks) = settled_bus(60, 1);
+    let impatient = bus.start_subscriber("other");
+    let (subscriber, now) = bus.subscriber(impatient);
+    subscriber.subscribe_within(now, "t.1.0", ms(10)).unwrap();
+    bus.run(ms(1000));
+    bus.keep_publishing(feeds[0], "t.0.0", 100, ms(200));
+    // This one is quiet for most of the time.
+    bus.keep_publishing(feeds[1], "t.1.0", 100, ms(3000));
+    bus.run(ms(31_000));
+    bus.assert_got_all(impatient, feeds[1], "t.1.0");
+    let excess = [desks[0], impatient].map(|it| bus.screen(it).worst_excess_age);
+    assert!(excess[0] < ms(7) && excess[1] < ms(3), "{excess:?}");
+}
+
+#[test]
+fn ages_are_within_a_millisecond_on_a_large_bus() {
+    KnownBug::new("Ages allow for drift since an answer that may be 10 s old").breaks("too old", 1).in_script(|| {
+        let (mut bus, feeds, desks) = settled_bus(40, 1);
+        bus.keep_publishing(feeds[0], "t.0.0", 100, ms(200));
+        bus.run(ms(20_000));
+        let excess = bus.screen(desks[0]).worst_excess_age;
+        assert!(excess < ms(7), "{excess:?}");
+        assert!(excess < ms(2), "too old: {excess:?}");
+    });
 }

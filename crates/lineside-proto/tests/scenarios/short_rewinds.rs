@@ -1,5 +1,7 @@
 //! A rewind that falls short says so, with the range where that is known.
 
+use lineside_seeds::KnownBug;
+
 use crate::harness::Told::*;
 use crate::harness::{Bus, NOW, Node, ms, unnamed};
 
@@ -150,6 +152,31 @@ fn a_rewind_to_before_any_known_publisher_is_told_that_time_as_a_blackout() {
     assert!(!bus.subscriber(desk).0.cuts().has_ended_blackout, "it was taken for a cut");
 }
 
+#[test]
+fn a_rewind_over_an_end_whose_only_witness_has_gone_gets_the_open_notice() {
+    // The witness goes before the rewind, or before it can be asked.
+    for (end, gone_for) in [(Bus::close as fn(&mut Bus, Node), ms(3000)), (Bus::crash, ms(3000)), (Bus::crash, NOW)] {
+        let mut bus = Bus::closing_briefly();
+        bus.run(MINUTE);
+        bus.settings.scope = vec!["other".to_owned()];
+        let witness = bus.start_publisher("witness");
+        bus.settings.scope.clear();
+        let old = bus.start_publisher("feed");
+        bus.keep_publishing(old, "a", 100, ms(100));
+        bus.run(ms(6000));
+        bus.crash(old);
+        bus.start_publisher("feed");
+        bus.run(ms(2000));
+        let desk = bus.start_subscriber("other");
+        bus.run(ms(1000));
+        end(&mut bus, witness);
+        bus.run(gone_for);
+        bus.subscribe(desk, "a", gone_for + ms(6000));
+        bus.run(ms(12_000));
+        assert_eq!(bus.story_of(desk, old), [unnamed(old)], "{gone_for:?}");
+    }
+}
+
 /// A desk follows "a" of a publisher that has just crashed and restarted, beside a witness.
 fn just_after_a_restart(is_away: bool) -> (Bus, Node, Node) {
     let mut bus = Bus::new();
@@ -207,4 +234,26 @@ fn a_rewind_that_reaches_no_end_casts_no_doubt_though_an_earlier_one_did() {
     bus.subscribe(desk, "c", ms(100));
     bus.run(ms(1000));
     assert_eq!(bus.screen(desk).signs[told..], []);
+}
+
+#[test]
+fn a_rewind_over_the_only_publishers_crash_gets_a_loss() {
+    KnownBug::new("A rewind over the crash of a bus's only publisher gives only a blackout")
+        .breaks("no loss", 1)
+        .in_script(|| {
+            let mut bus = Bus::new();
+            bus.run(MINUTE);
+            let old = bus.start_publisher("feed");
+            bus.publish(old, "a", 5);
+            bus.run(ms(3000));
+            bus.crash(old);
+            bus.start_publisher("feed");
+            bus.run(ms(3000));
+            let desk = bus.start_subscriber("other");
+            bus.subscribe(desk, "a", ms(8000));
+            bus.run(ms(3000));
+            let (subscriber, now) = bus.subscriber(desk);
+            assert!(subscriber.has_short_rewind(now));
+            assert!(subscriber.counters().loss_notices > 0, "no loss");
+        });
 }

@@ -222,7 +222,7 @@ impl<'a> Batch<'a> {
         (progress.notices, progress.holds_until) = (engine.protocol.notices(), engine.protocol.freshness_holds_until());
         if notice.is_some() {
             (progress.room, progress.own_notices) = (progress.room - 1, progress.own_notices.saturating_sub(1));
-        } else if progress.taken > 0 && engine.protocol.has_overdue_events(now) {
+        } else if progress.taken > 0 && engine.protocol.is_loan_outdated(now) {
             progress.room = 0;
         }
         notice

@@ -241,6 +241,12 @@ impl Subscriber {
         self.look(|_, protocol| protocol.cuts()).unwrap_or_default()
     }
 
+    /// For a command that is stopping: whether a rewind reaches a time in which no known publisher was running.
+    #[doc(hidden)]
+    pub fn has_short_rewind(&self) -> bool {
+        self.look(|now, protocol| protocol.has_short_rewind(now)).unwrap_or_default()
+    }
+
     /// For a recorder: whether an epoch that it follows is a member of a feed.
     #[doc(hidden)]
     pub fn is_member(&self, epoch: proto::Epoch) -> bool {

@@ -107,7 +107,9 @@ impl Drop for Standby {
         self.shared.is_closing.store(true, SeqCst);
         self.shared.timer.set(Instant::default());
         _ = thread.map(JoinHandle::join);
-        self.shared.engine.lock().say_farewell();
+        if !self.shared.engine.has_seen_panic() {
+            self.shared.engine.lock().say_farewell();
+        }
     }
 }
 
@@ -164,6 +166,11 @@ impl Shared {
     pub(super) fn lock(&self) -> Result<MutexGuard<'_, Engine>> {
         self.birthplace.check()?;
         let mut engine = self.engine.lock();
+        // A panic may have left a stream's cursor half moved, so going on could skip or repeat messages.
+        if self.engine.has_seen_panic() {
+            let cause = std::io::Error::other("an earlier call panicked; open another");
+            return Err(crate::Error::Io { action: "use this subscriber", cause });
+        }
         engine.note_taken(self.taken.load(Relaxed));
         Ok(engine)
     }

@@ -37,7 +37,7 @@ pub struct Lifetime {
     pub answered_at: Instant,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Blackouts {
     /// Up to this time, some known life was there or the spell has been told.
     covered_until: Instant,
@@ -46,11 +46,12 @@ pub struct Blackouts {
     pub cuts: Cuts,
     /// The same search through the time that rewinds reach, and the latest of their calls.
     rewound: Option<(Box<Self>, Instant)>,
+    has_had_rewound_spell: bool,
 }
 
 impl Blackouts {
     pub fn new(now: Instant) -> Self {
-        Self { covered_until: now, late_birth: now, cuts: Cuts::default(), rewound: None }
+        Self { covered_until: now, late_birth: now, cuts: Cuts::default(), rewound: None, has_had_rewound_spell: false }
     }
 
     /// A subscription that is made now reaches back to this time.
@@ -59,17 +60,26 @@ impl Blackouts {
         self.rewound = Some((Box::new(Self::new(from)), now));
     }
 
-    /// As [`next`](Self::next), but gives the length of the next spell that a rewind reaches.
+    pub fn has_rewind(&self) -> bool {
+        self.rewound.is_some()
+    }
+
+    /// As [`next`](Self::next), for the spells that a rewind reaches.
     pub fn next_rewound(
         &mut self,
         read_until: Instant,
         unproven_birth: Instant,
         lives: impl Iterator<Item = Lifetime> + Clone,
-    ) -> Option<Duration> {
+    ) -> Option<(Instant, Instant)> {
         let (search, called_at) = self.rewound.as_mut()?;
-        let length = search.next(read_until, unproven_birth, lives).map(|(from, until)| until.min(*called_at) - from);
+        let spell = search.next(read_until, unproven_birth, lives).map(|(from, until)| (from, until.min(*called_at)));
         self.rewound.take_if(|(search, called_at)| search.covered_until >= *called_at);
-        length.filter(|&it| it >= SHORTEST)
+        spell.filter(|&(from, until)| until - from >= SHORTEST).inspect(|_| self.has_had_rewound_spell = true)
+    }
+
+    /// Whether a rewind has reached such a spell, or will have unless an older life answers.
+    pub fn has_short_rewind(&self, lives: impl Iterator<Item = Lifetime> + Clone) -> bool {
+        self.has_had_rewound_spell || self.clone().next_rewound(Instant::NEVER, Instant::NEVER, lives).is_some()
     }
 
     /// A life of this age is heard for the first time.

@@ -194,7 +194,8 @@ pub struct EndsRead {
     reread_until: u64,
     /// The uptime by which the last of them had gone.
     last_gone_by: Option<Duration>,
-    /// The same of the last that a heartbeat named when some were first found unread. Zero if they are read again.
+    last_epoch: Option<Epoch>,
+    /// The uptime by which the last that a heartbeat named had gone, when some were first found unread. Zero if they are read again.
     first_gone_by: Duration,
 }
 
@@ -206,6 +207,11 @@ impl EndsRead {
 
     pub fn may_have_unread(&self) -> bool {
         self.last_gone_by.is_some() && (self.rewound_to.is_some() || self.is_behind())
+    }
+
+    /// The last end and the uptime by which it had come, if any may be unread.
+    pub fn last_if_unread(&self) -> Option<(Epoch, Duration)> {
+        self.last_epoch.zip(self.last_gone_by).filter(|_| self.may_have_unread())
     }
 
     /// Whether an end that has yet to be read may lie between these uptimes.
@@ -223,7 +229,7 @@ impl EndsRead {
     /// Takes in a heartbeat, and says whether it is news that its last end `is_settled`: that life is known, as nearly all
     /// are, or owed nothing. If no other is unread, nothing need be asked. Else the living get time to be met first.
     pub fn hear(&mut self, now: Instant, last: LastEnd<'_>, is_settled: bool, stagger: Duration) -> bool {
-        self.last_gone_by = Some(last.gone_by);
+        (self.last_gone_by, self.last_epoch) = (Some(last.gone_by), Some(Epoch(last.epoch.0)));
         if !self.is_behind() {
             self.first_gone_by = last.gone_by;
         }

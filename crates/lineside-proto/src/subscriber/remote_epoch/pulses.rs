@@ -20,6 +20,9 @@ const RETUNE_INTERVAL: Duration = ms(200);
 /// The pages of one beat follow each other sooner than this.
 const ONE_BEAT: std::time::Duration = ms(4);
 
+/// Ages that an answer lowers by more than this are worth ending the application's batch for.
+const NOTABLE_CORRECTION: Duration = ms(2);
+
 impl RemoteEpoch {
     pub(super) fn handle_heartbeat(&mut self, now: Instant, from: SocketAddrV4, beat: &Heartbeat<'_>, desk: &mut Desk) {
         self.hear_time(now, beat.uptime, Channel::Lanes, desk);
@@ -185,7 +188,10 @@ impl RemoteEpoch {
             self.contact.allow_for_wait(now, desk.came_at, welcome.uptime);
             self.note_proof(now, welcome.uptime, is_first, desk);
             let read_after = Instant::from_nanos(welcome.stamp.0) + welcome.waited.unwrap_or_default();
+            let age_before = self.survey.clock.age(now, welcome.uptime);
             self.survey.clock.learn(now, read_after.min(now), welcome.uptime);
+            desk.inbox.are_lent_ages_loose |=
+                !is_first && age_before > self.survey.clock.age(now, welcome.uptime) + NOTABLE_CORRECTION;
             if self.survey.clock.is_loose() {
                 self.contact.measure_again(now);
             }

@@ -10,6 +10,9 @@ use crate::subscriber::freshness::Monitor;
 use crate::subscriber::presence::{Listened, Standing};
 use crate::tuning::{STANDING_QUEUE, STEP};
 
+/// The most that drift may add to the ages of a publisher that has lately had wanted messages. It takes a hello every 5 to 10 s.
+const MOST_DRIFT: Duration = Duration::from_millis(5);
+
 impl RemoteEpoch {
     /// The regular look at silence and backlog. We have been listening for `listened` since the last,
     /// which was put off by `rest`.
@@ -100,6 +103,10 @@ impl RemoteEpoch {
         // A start troubles all the desks of a crowd alike, and those that have greeted the publisher speak for the rest.
         if self.contact.is_pausing() && !self.is_calm(desk) && !(self.has_crowd() && self.contact.is_unreported()) {
             self.contact.end_pause(now);
+        }
+        if self.contact.is_pausing() && self.streams.wanted().next().is_some() {
+            let for_traffic = if self.streams.messages_per_second() > 0.0 { MOST_DRIFT } else { Duration::MAX };
+            self.contact.keep_ages_within(now, for_traffic.min(desk.subscriptions.shortest_max_age() / 10));
         }
         self.review_catch_up(now, desk);
         if has_resumed || self.liveness.is_silent() != was_silent || self.is_stale() != was_stale {

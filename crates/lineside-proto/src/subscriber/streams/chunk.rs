@@ -75,6 +75,11 @@ impl QueuedEvent {
         }
     }
 
+    /// Whether it stands where its stream had got to. A notice for a rewind or a refusal can name what lies further back.
+    pub fn is_in_sequence(&self) -> bool {
+        !matches!(self, Self::Loss { cause: Cause::Overtaken | Cause::Refused | Cause::Unsubscribed, .. })
+    }
+
     /// The topic, stamp and payload of a message.
     #[inline]
     pub fn as_message(&self) -> Option<(TopicId, Stamp, Payload)> {

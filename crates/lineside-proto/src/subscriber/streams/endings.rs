@@ -54,6 +54,10 @@ impl Endings {
         Some(ending)
     }
 
+    pub fn withdraw(&mut self, topic: TopicId) {
+        self.list.iter_mut().rfind(|it| it.topic == topic).into_iter().for_each(|it| it.is_told = false);
+    }
+
     /// Has them all passed again.
     pub fn go_back(&mut self) {
         (self.passed, self.needs_review) = (0, false);

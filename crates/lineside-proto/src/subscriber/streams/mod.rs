@@ -3,7 +3,7 @@
 //! Each `stream` of an epoch's `set` keeps early records in a `reorder_buffer`, out of one `hold` for the whole
 //! subscriber, and puts messages and losses in the `inbox`. The `locator` asks where `subscriptions` begin, and
 //! `snapshots` which messages make up a topic's state. What lies outside a topic's `bounds` is among the stream's `skips`.
-//! `unsubscribing` lets a topic go at once, and names what it was still owed.
+//! `unsubscribing` lets a topic go at once, and names what it was still owed. `withdrawal` takes back what waits of it.
 //! A stream that lags by over a window is named as `overdue`. `listings` say until when each stream's end is known.
 //! `names` follows the publisher's catalog. A retired topic has its place among a stream's `endings`, and leaves by `turnover`.
 //! The streams of a feed's members pass through a `merge` on their way, and begin where that says, by `placing`.
@@ -49,6 +49,7 @@ mod too_old;
 mod turnover;
 mod unsubscribing;
 mod verdicts;
+mod withdrawal;
 
 pub(super) use self::authors::{Author, Authors, Names};
 pub(super) use self::bounds::Clocks;
@@ -72,4 +73,4 @@ pub(super) use self::stream::{Interest, Stream};
 pub(super) use self::subscriptions::{Ended, GRACE, JoinPoint, OWED_UNTIL, Subscriptions};
 pub(super) use self::survey::Survey;
 pub(super) use self::too_old::TooOld;
-pub(super) use self::unsubscribing::withdraw_forgotten;
+pub(super) use self::withdrawal::withdraw_forgotten;

@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::chunk::{Scope, UNDATED};
-use super::inbox::Waiting;
 use super::set::is_owed_nothing_by;
-use super::{Author, Clocks, Ended, GRACE, Inbox, Names, QueuedEvent, Sink, Streams, Subscriptions};
-use crate::{Cause, Instant, StreamId, TopicId};
+use super::{Clocks, Ended, GRACE, Sink, Streams, Subscriptions, withdrawal};
+use crate::{Instant, StreamId, TopicId};
 
 impl Streams {
     /// A subscription with this pattern has ended. `sent_until` is the uptime by which the epoch had published its last
@@ -37,32 +35,41 @@ impl Streams {
                 None => dropped.push(topic),
             }
         }
-        let mut chosen = sink.inbox.choose_all(sink.inbox.author(self.slot), &dropped);
-        let (mut withdrawn, mut spots, mut named) = (Vec::new(), Vec::new(), FxHashSet::default());
-        for topic in dropped {
-            let Some(id) = self.directory.stream_of(topic) else { continue };
-            let is_behind = sent_until.is_some_and(|until| self.is_behind((topic, id), ended.at, until, clocks));
-            let (waiting, is_followed) =
-                chosen.remove(&topic).map(|it| (it.messages, it.is_followed)).unwrap_or_default();
-            let (stream, base) = (&self.streams[id.index()], self.directory.base_of(topic));
-            let is_old = |it: &Waiting| clocks.proven.age(ended.at, it.stamp.uptime()) > GRACE;
-            let oldest = waiting.first().filter(|it| is_behind || is_followed || is_old(it));
-            let mut outlet = sink.outlet(&self.directory, self.slot);
-            if let Some(oldest) = oldest {
-                let first = stream.first_of_rewind().map_or(base + oldest.seq, |it| it.min(base + oldest.seq));
+        let behind = Vec::from_iter(dropped.iter().map(|&topic| {
+            let stream = self.directory.stream_of(topic).zip(sent_until);
+            stream.is_some_and(|(id, until)| self.is_behind((topic, id), ended.at, until, clocks))
+        }));
+        let (directory, events) = (&self.directory, sink.inbox.disown(sink.inbox.author(self.slot), &dropped));
+        let name_of = |topic| (directory.stream_key(topic), directory.names(topic).0);
+        let is_alone = |topic| directory.topics_of(name_of(topic).0.0).iter().all(|&it| name_of(it) == name_of(topic));
+        let (chosen, mut spots) = (withdrawal::choose(events, name_of, is_alone), Vec::new());
+        let mut unnamed = FxHashSet::from_iter(dropped.iter().zip(&behind).filter(|it| *it.1).map(|it| name_of(*it.0)));
+        let mut outlet = sink.outlet(directory, self.slot);
+        for (name, withdrawal) in &chosen {
+            let ((oldest, topic), stream) = (withdrawal.oldest, &self.streams[name.0.0.index()]);
+            let is_old = clocks.proven.age(ended.at, oldest.stamp.uptime()) > GRACE;
+            if unnamed.remove(name) || is_old || withdrawal.has_loss {
+                let first = stream.first_of_rewind().unwrap_or(u64::MAX).min(directory.base_of(topic) + oldest.seq);
                 outlet.inbox.replace(oldest.spot, outlet.notice_of_unsubscribe(topic, first));
                 outlet.inbox.note_loss(self.slot);
-                named.insert((id, self.directory.names(topic).0.to_owned()));
-            } else if is_behind && named.insert((id, self.directory.names(topic).0.to_owned())) {
-                outlet.unsubscribed(topic, stream.first_untold(), ended);
+            } else {
+                spots.push(oldest.spot);
             }
-            withdrawn.extend(waiting.iter().map(|it| (id, base + it.seq)));
-            spots.extend(waiting.iter().skip(oldest.iter().len()).map(|it| it.spot));
-            self.let_go(topic, sink.hold);
+            spots.extend(&withdrawal.later);
         }
+        for (&topic, _) in dropped.iter().zip(behind).filter(|it| it.1 && unnamed.remove(&name_of(*it.0))) {
+            outlet.unsubscribed(topic, self.streams[name_of(topic).0.0.index()].first_untold(), ended);
+        }
+        let mut withdrawn = Vec::new();
+        for (((id, _), _), withdrawal) in chosen {
+            let base = directory.base_of(withdrawal.oldest.1);
+            withdrawn.extend(withdrawal.numbers.into_iter().map(|it| (id, base + it.start, base + it.end)));
+            withdrawal.retired.into_iter().for_each(|topic| self.streams[id.index()].withdraw_ending(topic));
+        }
+        dropped.into_iter().for_each(|topic| self.let_go(topic, sink.hold));
         withdrawn.sort_unstable();
         for of_stream in withdrawn.chunk_by(|a, b| a.0 == b.0) {
-            self.streams[of_stream[0].0.index()].withdraw(&Vec::from_iter(of_stream.iter().map(|it| it.1)));
+            self.streams[of_stream[0].0.index()].withdraw(of_stream.iter().map(|it| it.1..it.2));
         }
         spots.sort_unstable();
         sink.inbox.remove(&spots);
@@ -116,32 +123,4 @@ impl Streams {
             self.name_for_ended(topic, &history.dropped, self.directory.retired_at(topic).or(until), clocks, sink);
         }
     }
-}
-
-/// For the topics that no stream speaks for any more, because they or their epochs have been forgotten: puts one open
-/// notice in place of the waiting messages of each that matches, and that no subscription selects.
-pub fn withdraw_forgotten(
-    pattern: &str,
-    (author, names): (Author, &dyn Names),
-    live: &Subscriptions,
-    inbox: &mut Inbox,
-) {
-    let mut topics = names.topics_matching(pattern);
-    topics.retain(|&it| names.shown_as(it).is_some_and(|name| live.join_point(name).is_none()));
-    let mut spots = Vec::new();
-    for (topic, chosen) in inbox.choose_all(author, &topics) {
-        let Some((oldest, later)) = chosen.messages.split_first() else { continue };
-        let (name, stream_name, _) = names.topic(topic);
-        let (scope, cause) = (if name == stream_name { Scope::Stream } else { Scope::Topic }, Cause::Unsubscribed);
-        inbox.replace(
-            oldest.spot,
-            QueuedEvent::Loss { topic, scope, first: oldest.seq, last: None, cause, since: UNDATED },
-        );
-        if inbox.author(author.slot()) == author {
-            inbox.note_loss(author.slot());
-        }
-        spots.extend(later.iter().map(|it| it.spot));
-    }
-    spots.sort_unstable();
-    inbox.remove(&spots);
 }

@@ -2,8 +2,8 @@
 
 use lineside_proto::{Instant, SubscriptionId};
 
-use super::{publish, retire, start_desk, told};
-use crate::harness::{Bus, NOW, Node, ms};
+use super::{members, publish, retire, start_desk, told};
+use crate::harness::{Bus, Datagram, NOW, Node, ms};
 
 /// Messages 4 to 6 of topic "a" wait for the application, which subscribed after the third.
 fn with_a_backlog() -> (Bus, Node, Node, SubscriptionId) {
@@ -51,13 +51,13 @@ fn messages_before_an_overtaken_notice_are_withdrawn() {
         bus.run(ms(10));
         bus.unsubscribe(desk, rewind);
     };
-    assert_told_after(rewind, 0, &["a 1..3 Overtaken"]);
+    assert_told_after(rewind, 300, &["a 1..3 Overtaken"]);
 }
 
 #[test]
 fn messages_of_a_retired_or_forgotten_topic_are_withdrawn() {
-    for time_ms in [10, 1000, 25_000] {
-        assert_told_after(|bus, feed, _| retire(bus, feed, "a", 0), time_ms, &["a retired"]);
+    for time_ms in [1000, 25_000] {
+        assert_told_after(|bus, feed, _| retire(bus, feed, "a", 0), time_ms, &[]);
     }
 }
 
@@ -67,13 +67,46 @@ fn messages_of_an_epoch_that_has_left_the_table_are_withdrawn() {
 }
 
 #[test]
-fn a_rewind_names_the_withdrawn_messages_of_a_topic_whose_end_has_been_told() {
+fn a_rewind_brings_the_messages_and_the_end_that_were_withdrawn() {
     let (mut bus, feed, desk, subscription) = with_a_backlog();
     retire(&mut bus, feed, "a", 0);
+    retire(&mut bus, feed, "a", 1);
+    bus.run(ms(300));
+    bus.unsubscribe(desk, subscription);
+    assert_eq!(told(&mut bus, desk), ["a 4.. Unsubscribed"]);
+    bus.subscribe(desk, "a", ms(600));
+    bus.run(ms(100));
+    assert_eq!(told(&mut bus, desk), ["a 4", "a 5", "a 6", "a retired", "a 7", "a retired"]);
+}
+
+#[test]
+fn a_rewind_names_again_what_a_withdrawn_notice_named() {
+    let (mut bus, feed, desk, subscription) = with_a_backlog();
+    bus.net.lose(Datagram::carries_messages);
+    publish(&mut bus, feed, "a", 1);
+    bus.run(ms(10_200));
+    bus.net.heal();
+    publish(&mut bus, feed, "a", 1);
     bus.run(ms(100));
     bus.unsubscribe(desk, subscription);
-    assert_eq!(told(&mut bus, desk), ["a 4.. Unsubscribed", "a retired"]);
-    bus.subscribe(desk, "a", ms(5000));
+    assert_eq!(told(&mut bus, desk), ["a 4.. Unsubscribed"]);
+    bus.subscribe(desk, "a", ms(20_000));
     bus.run(ms(100));
-    assert_eq!(told(&mut bus, desk), ["a 1..6 Overtaken"]);
+    assert_eq!(told(&mut bus, desk), ["a 1..7 Expired", "a 8"]);
+}
+
+#[test]
+fn a_feeds_messages_are_withdrawn_though_a_retirement_follows_them() {
+    for is_used_again in [false, true] {
+        let mut bus = Bus::new();
+        let (member, desk) = (members::start_member(&mut bus, "feed/a"), start_desk(&mut bus, "other"));
+        let subscription = bus.subscribe(desk, "t", NOW);
+        bus.run(ms(1000));
+        members::publish(&mut bus, member, "t", &[1, 2, 3], true);
+        is_used_again.then(|| members::publish(&mut bus, member, "t", &[5], false));
+        bus.run(ms(1000));
+        bus.unsubscribe(desk, subscription);
+        let told = told(&mut bus, desk);
+        assert!(matches!(&told[..], [notice] if notice.ends_with(" 1.. Unsubscribed")), "{told:?}");
+    }
 }

@@ -11,7 +11,7 @@ use crate::time::ms;
 const NAMES_WITHIN: Duration = ms(16);
 
 /// Two clocks are assumed to drift apart by less than one part in this many.
-const DRIFT: u32 = 2000;
+pub(super) const DRIFT: u32 = 2000;
 
 /// A driver may overstate a wait by less than this.
 const ARRIVAL_DOUBT: Duration = ms(2);

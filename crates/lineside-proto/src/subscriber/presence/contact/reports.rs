@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::parts::{Contact, REPORT_INTERVAL};
+use super::clock::DRIFT;
+use super::parts::{Contact, LONGEST_STAGGER, REPORT_INTERVAL};
 use crate::Instant;
 use crate::settings::MANY_PUBLISHERS;
 use crate::subscriber::presence::ration::Urgency;
@@ -68,6 +69,15 @@ impl Contact {
     pub fn end_pause(&mut self, now: Instant) {
         (self.is_pausing, self.first_report_at) = (false, None);
         self.hello.request_by((now + self.long_stagger()).max(self.proof.0 + REPORT_INTERVAL));
+    }
+
+    /// Ages grow too old with the time since the last answer, since they allow for drift. This ends a pause between reports
+    /// before that has added `error`. Each desk ends it at its own point in the second half of that time.
+    pub fn keep_ages_within(&mut self, now: Instant, error: Duration) {
+        let longest = error.saturating_mul(DRIFT).min(LONGEST_CALM_INTERVAL * 4);
+        if now - self.proof.0 > longest.mul_f32(0.5 + self.stagger.div_duration_f32(LONGEST_STAGGER) / 2.0) {
+            self.end_pause(now);
+        }
     }
 
     /// Of the next hello.

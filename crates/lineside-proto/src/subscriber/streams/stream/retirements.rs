@@ -61,6 +61,11 @@ impl Stream {
         self.endings.as_ref().and_then(|it| it.of(topic, Stamp::at(retired_at))).is_some_and(|it| it.is_told)
     }
 
+    /// A topic's `Retired` has been withdrawn, so a rewind is owed it.
+    pub fn withdraw_ending(&mut self, topic: TopicId) {
+        self.endings.iter_mut().for_each(|it| it.withdraw(topic));
+    }
+
     pub fn forget_ending(&mut self, topic: TopicId) {
         self.endings.take_if(|it| it.remove(topic));
     }

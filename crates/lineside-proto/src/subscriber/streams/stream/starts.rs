@@ -1,5 +1,6 @@
 //! Where a stream begins for its subscriptions, and how a rewind takes it back.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::cursor::{Interest, Rewind, Stream};
@@ -99,15 +100,12 @@ impl Stream {
         }
     }
 
-    /// These messages, which ascend and were waiting for the application, have been withdrawn.
-    pub fn withdraw(&mut self, messages: &[u64]) {
-        messages.iter().for_each(|&seq| self.skips.add(seq..seq + 1));
-        if !messages.is_empty() {
-            // No rewind may bring a message after its topic's `Retired`.
-            let after_endings =
-                self.endings.as_ref().and_then(|it| it.last_of_any(|it| it.is_told)).map_or(1, |last| last + 1);
-            self.told_until = self.skips.unbroken_before(self.told_until).max(after_endings);
-        }
+    /// These messages, which ascend, have been withdrawn while they or their notices waited for the application.
+    pub fn withdraw(&mut self, messages: impl Iterator<Item = Range<u64>>) {
+        messages.for_each(|range| self.skips.add(range));
+        // No rewind may bring a message after its topic's `Retired`.
+        let after_endings = self.endings.as_ref().and_then(|it| it.last_of_any(|it| it.is_told)).map_or(1, |it| it + 1);
+        self.told_until = self.skips.unbroken_before(self.told_until).max(after_endings);
         self.last_shown.1 = self.last_shown.1.min(self.told_until - 1);
     }
 
