@@ -12,7 +12,7 @@ from exercise import judge_exercise
 from judge import *
 from scenes import LOAD, PLOT
 
-T0, STAR, ALL, EXPIRED, GONE, OVERTAKEN, OVERLOADED = 10**12, 0xFFFF, 255, 1, 2, 5, 15
+T0, STAR, ALL, EXPIRED, GONE, OVERTAKEN, LAGGING, OVERLOADED = 10**12, 0xFFFF, 255, 1, 2, 5, 14, 15
 Event = collections.namedtuple("Event", "t kind epoch topic seq x y flag", defaults=[0] * 6)
 
 
@@ -323,10 +323,62 @@ def test_only_a_slow_application_hears_late_of_a_silence_and_only_once(
         s.fault("d0", "slow", 4, 9)
     if has_paused:
         s.fault("p0", "stop", 5, 6)
+    s.delay(5, 8.6)
     for silent_at, back_at in told:
         s.tell(silent_at, SILENT, 1)
         s.tell(back_at, BACK, 1)
     assert ("silent-false" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(("handed_over_until", "is_wrong"), [(5, False), (7.5, True)])
+def test_a_late_silent_comes_before_later_messages(s: Story, handed_over_until: float, is_wrong: bool) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "slow", 4, 9)
+    s.fault("p0", "stop", 5, 6)
+    s.delay(handed_over_until, 8.6)
+    s.tell(8, SILENT, 1)
+    s.tell(8, BACK, 1)
+    assert ("silent-false" in s.broken()) == is_wrong
+
+
+@pytest.mark.parametrize(
+    ("topic", "since", "is_wrong"),
+    [(0, 5, False), (STAR, 5, True), (STAR, 0.5, False)],
+)
+def test_behind_on_the_wildcard_excuses_no_topic_that_the_desk_has_had(
+    s: Story, topic: int, since: float, is_wrong: bool
+) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "cut", since, 7)
+    s.delay(since, 7)
+    s.tell(since + 0.2, BEHIND, topic=topic)
+    if since < 1:
+        s.tell(6.999, BEHIND)
+    s.tell(7.01, CURRENT, topic=topic)
+    rules = {"old-unwarned", "behind-untold", "behind-unknowable"}
+    assert s.broken() & rules == (rules if is_wrong else set())
+
+
+@pytest.mark.parametrize("is_told_again", [True, False])
+def test_an_overdue_notice_lapses_once_its_stream_is_within_the_window_again(s: Story, is_told_again: bool) -> None:
+    s.life(0.5, 30)
+    for start, seq, is_told in (2, 15, True), (15, 145, is_told_again):
+        s.fault("d0", "cut", start, start + 5)
+        s.delay(start, start + 12)
+        if is_told:
+            s.tell(start + 10.5, LOSS, 1, 0, seq, MASK, flag=LAGGING)
+    assert ("stall" in s.broken()) != is_told_again
+
+
+@pytest.mark.parametrize("has_its_own", [True, False])
+def test_an_overdue_notice_for_the_wildcard_gives_way_to_the_streams_own(s: Story, has_its_own: bool) -> None:
+    s.life(0.5, 30)
+    s.fault("d0", "cut", 0.5, 9)
+    s.alter(0, 18, lambda e: [e._replace(t=12 if e.seq == 1 else 18)])
+    s.tell(11, LOSS, 1, STAR, 1, MASK, flag=LAGGING)
+    if has_its_own:
+        s.tell(12.5, LOSS, 1, 0, 2, MASK, flag=LAGGING)
+    assert ("stall" in s.broken()) != has_its_own
 
 
 @pytest.mark.parametrize(("t", "is_soon"), [(8.45, True), (9.5, False)])

@@ -115,7 +115,7 @@ void read_life(Life *l) {
 
 struct Sub { uint32_t pattern; T called, began, rewind, max_age, dropping = NEVER, dropped = NEVER; };
 struct Spells { vector<T> edges; void set(T t, bool on) { if (edges.size() % 2 != on) edges.push_back(t); } bool at(T t) { return (upper_bound(edges.begin(), edges.end(), t) - edges.begin()) % 2; } };
-struct Seen { vector<T> at; vector<char> fate; u64 front = 0, got = 0, epoch = 0, open = 0; T open_at = 0, got_at = 0; u64 number = 0, number_got = 0; T first_got_at = NEVER, after_drop = 0; vector<pair<u64, T>> opens, drops, overdue; }; /* fate: 0, -1 if delivered, or a cause */
+struct Seen { vector<T> at; vector<char> fate; u64 front = 0, got = 0, epoch = 0, open = 0; T open_at = 0, got_at = 0; u64 number = 0, number_got = 0; T first_got_at = NEVER; vector<pair<u64, T>> opens, drops, overdue; }; /* fate: 0, -1 if delivered, or a cause */
 struct Told { T announced = NEVER, over = NEVER, closed = NEVER, star = 0; u64 star_from = 0; vector<pair<T, T>> stars; vector<Rec *> ranges; vector<T> star_drops, star_overdue; Spells silent; bool has_lost = false; }; /* each notice for ">", and until when it stood */
 
 void subscriber(Desk &d) {
@@ -138,6 +138,8 @@ void subscriber(Desk &d) {
     auto subscribed_in = [&](T from, T to) { for (auto &s : subs) if (from <= s.began + 20 * MS && s.called <= to) return true; return false; };
     unordered_map<uint32_t, Spells> behind; Spells deaf; map<u64, Told> told; map<int, u64> newest; map<pair<Source *, uint32_t>, T> retired;
     map<pair<Source *, uint32_t>, Seen> seen;
+    map<pair<Source *, uint32_t>, Spells> known; /* From a topic's first message until it retires. Behind on ">" stands only for the others. */
+    auto is_warned = [&](Source *s, uint32_t topic, T t) { return behind[topic].at(t) || (behind[STAR].at(t) && !known[{s, topic}].at(t)); };
     auto seen_of = [&](Source *s, uint32_t stream) -> Seen & {
         Seen &it = seen[{s, stream}];
         if (it.at.empty()) it.at.resize(s->streams[stream].m.size() + 1, NEVER), it.fate.resize(it.at.size());
@@ -187,7 +189,7 @@ void subscriber(Desk &d) {
             for (Life *o : s->lives) is_true |= feed || (o->retired.count(r->topic) && o->retired[r->topic] < t); /* A feed's is judged as a message. */
             RULE("retired-false", feed, is_true, "%.3f %d.%d", sec(t), TOPIC(r->topic));
             if (!feed) RULE("retired-twice", feed, !retired.count({s, r->topic}) || subscribed_in(retired[{s, r->topic}], t), "%.3f %d.%d", sec(t), TOPIC(r->topic));
-            retired[{s, r->topic}] = t;
+            retired[{s, r->topic}] = t, known[{s, r->topic}].set(t, false);
         }
         if (r->kind == LOSS && r->flag == OVERDUE) {
             bool has_cause = touched(d.faults, t - 22 * SEC, t), is_served = false;
@@ -205,7 +207,6 @@ void subscriber(Desk &d) {
             else seen_of(s, r->topic).drops.push_back({feed ? s->streams[r->topic].place(r->a) : r->a, t});
             continue;
         }
-        if ((r->kind == LOSS || r->kind == RETIRED) && r->topic != STAR) seen_of(s, stream_of(*s, r->topic)).after_drop = 0;
         if (r->kind == LOSS && r->b == ~0ul && feed && !l && r->flag != OVERTAKEN) {
             bool is_served = false;
             for (Life *o : s->lives) is_served |= o->opened < t - 12 * SEC && o->ended() > t && !touched(o->faults, t - 12 * SEC, t);
@@ -229,6 +230,7 @@ void subscriber(Desk &d) {
                 if (r->flag != OVERTAKEN && last != ~0ul) it.number = max(it.number, last), it.open = 0;
                 first = stream.place(first), last = last == ~0ul ? last : stream.place_up_to(last);
                 if (first > last) continue;
+                if (Msg *m = r->flag == OVERTAKEN || last == ~0ul ? 0 : stream.at(last); m && !m->n) known[{s, r->topic}].set(t, false); /* It names the retirement. */
             } else if (r->flag != OVERTAKEN && last != ~0ul) epoch.has_lost = true;
             if (last == ~0ul) {
                 RULE("open-again", feed, it.open != first || subscribed_in(it.open_at - WINDOW, t) || (r->flag == EXPIRED && epoch.silent.at(it.open_at) && !epoch.silent.at(t)), "%.3f %d.%d from #%lu, as at %.3f", sec(t), TOPIC(r->topic), r->a, sec(it.open_at));
@@ -277,9 +279,9 @@ void subscriber(Desk &d) {
             while (next < seq && !stream.at(it.got)->n && any_of(epoch.ranges.begin(), epoch.ranges.end(), [&](Rec *x) { return x->a <= stream.m[next - stream.base].number && stream.m[next - stream.base].number <= x->b; })) next++;
             RULE("numbers-skip", 1, seq <= next, HERE "skips #%lu", AT, stream.m[next - stream.base].number);
         }
-        if (!feed && (r->topic & 0xffff) < FIRST_TRAIN && !it.after_drop && none_of(wanting(r->topic).begin(), wanting(r->topic).end(), [&](Sub &u) { return u.called < t && t < u.dropped; })) it.after_drop = t;
         it.front = it.got = seq, it.got_at = t, it.open = 0, it.fate[seq - stream.base] = -1, it.at[seq - stream.base] = t;
         if (r->kind == RETIRED) continue;
+        RULE("delivered-after-unsubscribe", feed, any_of(wanting(r->topic).begin(), wanting(r->topic).end(), [&](Sub &u) { return u.called < t && t < u.dropped; }), HERE, AT);
         T first = NEVER, last = 0, max_age = 0; bool not_early = false, fits = false, is_owed = false;
         for (auto &c : m->copies) if (c.began <= t) first = min(first, c.began), last = max(last, min(c.returned, t));
         for (auto &u : wanting(r->topic)) if (u.called < t) {
@@ -292,7 +294,8 @@ void subscriber(Desk &d) {
         RULE("age-young", feed, (T)r->b <= last + MS / 100, HERE "by %.2f ms", AT, (r->b - last) / 1e6);
         T age = r->c - last;
         if (max_age) RULE("over-max-age", feed, age <= max_age, HERE "aged %.0f ms", AT, age / 1e6);
-        if (age > 275 * MS && is_owed) RULE("old-without-behind", feed, behind[r->topic].at(t) || behind[STAR].at(t), HERE "aged %.0f ms", AT, age / 1e6);
+        if (age > 275 * MS && is_owed) RULE("old-without-behind", feed, is_warned(s, r->topic, t), HERE "aged %.0f ms", AT, age / 1e6);
+        known[{s, r->topic}].set(t, true);
         if (d.faults.empty() && is_owed && first > d.opened + 2 * SEC) {
             T prompt = NEVER; /* when a publisher that has been well for 15 s had published it */
             for (auto &c : m->copies) if (c.began > c.life->opened + 2 * SEC && c.life->ended() > c.began + SEC && !touched(c.life->faults, c.began - 15 * SEC, t)) prompt = min(prompt, c.returned);
@@ -306,18 +309,20 @@ void subscriber(Desk &d) {
         Seen &it = seen_of(&source, code); bool feed = source.is_feed; Told &epoch = told[key];
         auto stars = feed ? vector<pair<T, T>>() : epoch.stars; auto star_drops = epoch.star_drops;
         for (Life *l : source.lives) if (feed) stars.insert(stars.end(), told[l->epoch].stars.begin(), told[l->epoch].stars.end()), star_drops.insert(star_drops.end(), told[l->epoch].star_drops.begin(), told[l->epoch].star_drops.end());
-        if (!feed && it.got) RULE("delivered-after-unsubscribe", 0, !it.after_drop || it.after_drop > end, "%.3f %d.%d", sec(it.after_drop), TOPIC(code));
         u64 highest = 0, last_got = 0; T last_got_at = 0; map<uint32_t, T> judged_until;
+        T within_at = 0, was_within_at = 0; /* When the stream was last within the window, and before this message. Earlier open notices have lapsed. */
         for (u64 i = 0; i < stream.m.size(); i++) if (it.fate[i] && it.fate[i] != OVERTAKEN) highest = stream.base + i;
         for (u64 i = 0; i < stream.m.size(); i++) {
             Msg &m = stream.m[i]; u64 seq = stream.base + i; T first = NEVER, returned = NEVER, live_until = 0, max_age = 0, owed_since = NEVER, rewound_until = 0; bool rewound = false;
             for (auto &c : m.copies) first = min(first, c.began), returned = min(returned, c.returned);
             if (it.fate[i] < 0) last_got = seq, last_got_at = it.at[i];
+            was_within_at = within_at;
+            if (it.fate[i] < 0 && it.at[i] - first < WINDOW - 250 * MS) within_at = it.at[i];
             if (returned == NEVER) continue;
             for (auto &u : wanting(m.topic)) if (returned + 250 * MS < u.dropping) {
                 if (u.began < (feed ? m.due : first)) live_until = max(live_until, u.dropping), max_age = u.max_age, owed_since = min(owed_since, u.called);
                 else if (u.began - u.rewind + 5 * MS < (feed ? m.due : first)) for (auto &c : m.copies)
-                    if (c.life->ended() > u.began + SEC && u.began + 2 * SEC < min(end, u.dropping) && !touched(c.life->faults, u.called - SEC, u.began + SEC) && !touched(d.faults, u.called - SEC, u.began + SEC))
+                    if (c.life->ended() > u.began + SEC && u.began + 2 * SEC < min(end, u.dropping))
                         rewound = true, rewound_until = max(rewound_until, u.dropping);
             }
             if (!live_until && !rewound) continue;
@@ -325,7 +330,7 @@ void subscriber(Desk &d) {
 #undef AT
 #define AT sec(first), TOPIC(m.topic), feed ? m.number : seq
             if (fate >= 0 || at - returned > 300 * MS) {
-                for (auto [from, when] : it.opens) if (from <= seq && (!feed || when > m.due || seq > highest)) open_at = min(open_at, when);
+                for (auto [from, when] : it.opens) if (from <= seq && (when > m.due || (when >= was_within_at && (!feed || seq > highest)))) open_at = min(open_at, when);
                 for (auto [when, until] : stars) if (when > m.due || (until > m.due && when > owed_since)) star_at = min(star_at, when);
                 if (seq > highest) open_at = min(open_at, star_at);
                 for (Rec *x : epoch.ranges) if (x->a <= m.number && m.number <= x->b) {
@@ -373,14 +378,14 @@ void subscriber(Desk &d) {
             if (until - since < 300 * MS) continue;
             for (auto &c : m.copies) if (c.began < until) since = max(since, c.returned), is_known |= told[c.life->epoch].announced < c.began;
             if (T due = since + WINDOW + 1200 * MS; is_known && due < until && !touched_by(d.faults, due - 3 * SEC, due, {"pause", "hang", "slow"})) {
-                bool is_named = any_of(epoch.star_overdue.begin(), epoch.star_overdue.end(), [&](T when) { return when < due; });
-                for (auto *list : {&it.overdue, &it.opens}) for (auto [from, when] : *list) is_named |= from <= seq && when < due;
+                bool is_named = any_of(epoch.star_overdue.begin(), epoch.star_overdue.end(), [&](T when) { return when < due && !known[{&source, m.topic}].at(due - SEC); });
+                for (auto *list : {&it.overdue, &it.opens}) for (auto [from, when] : *list) is_named |= from <= seq && when < due && when >= was_within_at;
                 RULE("overdue-untold", feed, is_named, HERE "is missing until %.3f", AT, sec(until));
             }
             T &from = judged_until[m.topic];
             from = max(from, since + (feed ? 850 : 300) * MS);
             if (is_known && since < NEVER) for (auto k = lower_bound(ticks.begin(), ticks.end(), pair<T, T>{from, 0}); k < ticks.end() && k->second < until; from = k++->first + 1)
-                RULE("lag-without-behind", feed, behind[m.topic].at(k->second) || behind[STAR].at(k->second) || deaf.at(k->second), HERE "is missing at %.3f, until %.3f", AT, sec(k->first), sec(until));
+                RULE("lag-without-behind", feed, is_warned(&source, m.topic, k->second) || (deaf.at(k->second) && !known[{&source, m.topic}].at(k->second)), HERE "is missing at %.3f, until %.3f", AT, sec(k->first), sec(until));
         }
     }
     for (Life *l : lives) if (!l->member && held(l->source << 16, max(l->opened, d.opened + SEC), min(l->ended(), end)) && longest_calm(l->faults, d.faults, max(l->opened, d.opened), min(l->ended(), end - 3 * SEC)) > 1500 * MS)
