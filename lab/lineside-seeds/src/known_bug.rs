@@ -1,12 +1,24 @@
 //! Expected failures that accept one known bug, and nothing else.
 
+use std::cell::Cell;
 use std::fmt::{Debug, Write};
 use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::{Failure, OTHER_DRAW, failures};
 
 /// Starts the line that says how often a bug showed. `compare-draws` looks for it too.
 const SHOWS: &str = "the known bug shows";
+
+thread_local! {
+    /// What the case on this thread has lost so far.
+    static LOST: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Counts lost messages towards [`KnownBug::loses_at_most`]. Call it on the case's own thread, before asserting the rule.
+pub fn count_lost(messages: u64) {
+    LOST.set(LOST.get() + messages);
+}
 
 /// An open bug that a test is expected to show.
 ///
@@ -14,6 +26,7 @@ const SHOWS: &str = "the known bug shows";
 ///
 /// - any case panics with another message;
 /// - more cases break a rule than its ceiling allows;
+/// - the cases lose more messages than [`Self::loses_at_most`] allows;
 /// - no case breaks a rule, because the bug is then fixed and the test should become an ordinary one.
 ///
 /// A case ends at its first panic, so assert the known rule last.
@@ -29,12 +42,13 @@ const SHOWS: &str = "the known bug shows";
 pub struct KnownBug {
     description: &'static str,
     ceilings: Vec<(&'static str, usize)>,
+    most_lost: Option<u64>,
 }
 
 impl KnownBug {
     /// `description` says what goes wrong, and when.
     pub fn new(description: &'static str) -> Self {
-        Self { description, ceilings: Vec::new() }
+        Self { description, ceilings: Vec::new(), most_lost: None }
     }
 
     /// Allows up to `ceiling` cases to panic with a message that starts with `rule`. A ceiling may only ever be lowered.
@@ -42,6 +56,12 @@ impl KnownBug {
         assert!(!rule.is_empty(), "an empty rule would accept every panic");
         self.ceilings.push((rule, ceiling));
         self
+    }
+
+    /// Allows all the cases together to lose this many messages, which they report with [`count_lost`]. A test that shows
+    /// the bug and counts none fails. This ceiling too may only ever be lowered.
+    pub fn loses_at_most(self, messages: u64) -> Self {
+        Self { most_lost: Some(messages), ..self }
     }
 
     /// Runs a scenario that shows the bug every time.
@@ -76,7 +96,11 @@ impl KnownBug {
     #[track_caller]
     fn shows_in<T: Copy + Debug + Send>(&self, cases: Vec<T>, test: impl Fn(T) + Sync) -> bool {
         let count = cases.len();
-        let mut others = failures(cases, test);
+        let lost = AtomicU64::new(0);
+        let mut others = failures(cases, |case| {
+            let _collector = LossCollector(&lost);
+            test(case);
+        });
         let (shows, mut complaints) = (!others.is_empty(), String::new());
         for &(rule, ceiling) in &self.ceilings {
             let broken = Vec::from_iter(others.extract_if(.., |it| it.message.starts_with(rule)).map(|it| it.case));
@@ -88,6 +112,17 @@ impl KnownBug {
                 writeln!(complaints, "the bug has grown: {tally}: {}", broken.join(", ")).unwrap();
             }
         }
+        let lost = lost.into_inner();
+        if lost > 0 {
+            eprintln!("the cases lost {lost} messages");
+        }
+        match self.most_lost {
+            Some(ceiling) if lost > ceiling => {
+                writeln!(complaints, "the bug has grown: {lost} messages were lost (ceiling {ceiling})").unwrap();
+            }
+            Some(_) if shows && lost == 0 => complaints += "the test has a ceiling on losses, but counted none\n",
+            _ => {}
+        }
         for line in others.iter().map(Failure::line) {
             writeln!(complaints, "another rule is broken in case {line}").unwrap();
         }
@@ -97,6 +132,15 @@ impl KnownBug {
 
     fn is_fixed(&self) -> String {
         format!("the bug is fixed, so make this an ordinary test and update the known issues: {}", self.description)
+    }
+}
+
+/// Adds a case's losses to a total when the case ends, even if it ends in a panic.
+struct LossCollector<'a>(&'a AtomicU64);
+
+impl Drop for LossCollector<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_add(LOST.take(), Ordering::Relaxed);
     }
 }
 

@@ -10,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{LazyLock, Mutex};
 use std::thread;
 
-pub use known_bug::KnownBug;
+pub use known_bug::{KnownBug, count_lost};
 
 /// The number in the variable `SIM_DRAW`, with which `make draws` runs unchanged tests on other random draws.
 static OTHER_DRAW: LazyLock<Option<u64>> =

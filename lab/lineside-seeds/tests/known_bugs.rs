@@ -1,6 +1,6 @@
 //! The ways in which an expected failure must turn red. Only here is `should_panic` the right tool.
 
-use lineside_seeds::{KnownBug, drawn, for_each_seed};
+use lineside_seeds::{KnownBug, count_lost, drawn, for_each_seed};
 
 fn loss(ceiling: usize) -> KnownBug {
     KnownBug::new("Messages are lost").breaks("it lost", ceiling)
@@ -15,6 +15,32 @@ fn a_bug_at_its_ceiling_passes() {
 #[should_panic(expected = "the bug has grown: \"it lost\" in 2 of 20 cases (ceiling 1): 0, 10")]
 fn a_bug_above_its_ceiling_fails() {
     loss(1).in_seeds(0..20, |seed| assert!(seed % 10 != 0, "it lost {seed}"));
+}
+
+/// Each even seed loses as many messages as its number, which makes 90 in all.
+fn lose_in_even_seeds(bug: KnownBug) {
+    bug.in_seeds(0..20, |seed| {
+        let lost = if seed % 2 == 0 { seed } else { 0 };
+        count_lost(lost);
+        assert!(lost == 0, "it lost {lost}");
+    });
+}
+
+#[test]
+fn losses_at_their_ceiling_pass() {
+    lose_in_even_seeds(loss(20).loses_at_most(90));
+}
+
+#[test]
+#[should_panic(expected = "the bug has grown: 90 messages were lost (ceiling 89)")]
+fn losses_above_their_ceiling_fail_though_every_seed_may_break_the_rule() {
+    lose_in_even_seeds(loss(20).loses_at_most(89));
+}
+
+#[test]
+#[should_panic(expected = "counted none")]
+fn a_ceiling_on_losses_that_are_never_counted_fails() {
+    loss(1).loses_at_most(90).in_script(|| panic!("it lost 1000"));
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub fn assert_no_loss(report: &Report) {
 #[track_caller]
 fn assert_no_needless_loss(report: &Report) {
     assert_promises(report);
+    lineside_seeds::count_lost(report.owed_lost);
     assert!(report.lost_with_no_fault.min(report.healthy_lost) == 0, "{UNFAULTED_LOSS}: {report}");
     assert!(report.healthy_lost == 0, "{HEALTHY_LOSS}: {report}");
     assert!(report.needless_loss.is_none(), "{SAVABLE_LOSS}: {report}");
