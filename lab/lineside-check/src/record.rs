@@ -189,13 +189,13 @@ pub(crate) struct Dropped {
 /// The open notice for what lags by over a window. It names messages in time, but they must still be settled in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LagNotice {
-    /// One, or for `>` those of the publisher's of which nothing had been told in this epoch.
-    pub(crate) streams: Vec<usize>,
+    /// A notice for `>` is recorded for each of the publisher's streams of which nothing had been told in this epoch.
+    pub(crate) stream: usize,
     /// Absent for `>`.
     pub(crate) topic: Option<usize>,
     pub(crate) epoch: u64,
     pub(crate) first: u64,
-    /// Until its topic was current again, or dropped.
+    /// Until its stream was within the window again, or its topic was dropped. For `>`, until the stream's first message.
     pub(crate) stood: Span,
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use lineside_workload::{Change, FOREVER, MARGIN, Nanos, Plan, Process, Span, Spans, Stamp};
 
 use super::screen::LIMIT;
-use super::seen::{Delivery, Notice, Progress, UNNAMED};
+use super::seen::{Declaration, Delivery, Notice, Progress, UNNAMED};
 use super::slot::{Slot, label};
 use super::stopwatch::Class;
 use crate::periods::Periods;
@@ -37,8 +37,8 @@ pub(super) struct Ledger {
     provisional: BTreeMap<(usize, u64), (usize, u64, Nanos)>,
     /// By visit: the next number, where a stream has gone on from any other open notice.
     resumed: HashMap<usize, u64>,
-    /// The places of the lag notices that stand.
-    standing: Vec<usize>,
+    /// By stream: the places of the lag notices that stand.
+    standing: BTreeMap<usize, Vec<usize>>,
 }
 
 impl Ledger {
@@ -55,7 +55,7 @@ impl Ledger {
             visit_of: HashMap::new(),
             provisional: BTreeMap::new(),
             resumed: HashMap::new(),
-            standing: Vec::new(),
+            standing: BTreeMap::new(),
             plan,
         }
     }
@@ -158,21 +158,38 @@ impl Ledger {
         if !trusted.is_empty() && !self.impaired[publisher].gaps_in(trusted).is_empty() {
             return self.refuse_notice(at, notice, (Breach::EarlyNotice, "came within a window of its being current"));
         }
-        self.standing.push(self.record.lag_notices.len());
-        self.record.lag_notices.push(LagNotice {
-            streams,
-            topic,
-            epoch,
-            first,
-            stood: Span { from: at, until: FOREVER },
+        for stream in streams {
+            self.standing.entry(stream).or_default().push(self.record.lag_notices.len());
+            let stood = Span { from: at, until: FOREVER };
+            self.record.lag_notices.push(LagNotice { stream, topic, epoch, first, stood });
+        }
+    }
+
+    /// A stream that is back within the window needs a new notice to be late again. So does one that had only the notice
+    /// for `>`, now that its name is known.
+    #[inline]
+    pub(super) fn delivered(&mut self, now: Nanos, stamp: Stamp, epoch: u64) {
+        let Some(standing) = self.standing.get_mut(&stamp.stream) else { return };
+        let is_within_window = now - stamp.at < self.plan.window - LIMIT;
+        end_notices(standing, &mut self.record.lag_notices, now, |it| {
+            it.epoch == epoch && (is_within_window || it.topic.is_none())
         });
+        if standing.is_empty() {
+            self.standing.remove(&stamp.stream);
+        }
+    }
+
+    /// Says which stream it is. The first message of the name's next topic then comes to the ledger.
+    pub(super) fn retired(&mut self, slots: &mut [Slot], topic: Declaration) -> Option<usize> {
+        let stream = self.stream_named(topic.publisher, topic.topic)?;
+        self.take_back(&mut slots[stream]);
+        Some(stream)
     }
 
     pub(super) fn end_lag_notices(&mut self, now: Nanos, has_ended: impl Fn(Option<usize>) -> bool) {
-        self.standing.retain(|&index| {
-            let notice = &mut self.record.lag_notices[index];
-            notice.stood.until = if has_ended(notice.topic) { now } else { FOREVER };
-            notice.stood.until == FOREVER
+        self.standing.retain(|_, standing| {
+            end_notices(standing, &mut self.record.lag_notices, now, |it| has_ended(it.topic));
+            !standing.is_empty()
         });
     }
 
@@ -291,11 +308,15 @@ impl Ledger {
         Ok(visit)
     }
 
+    fn stream_named(&self, publisher: &str, topic: &str) -> Option<usize> {
+        let plan = &self.plan;
+        let publisher = plan.publishers.iter().find(|it| it.name == publisher)?;
+        publisher.streams.iter().copied().find(|&stream| plan.topics[plan.streams[stream].topic].name == topic)
+    }
+
     fn stream_of(&self, notice: Notice) -> Result<usize, Refusal> {
-        let (Notice { first, last, .. }, plan) = (notice, &self.plan);
-        let publisher = plan.publishers.iter().find(|publisher| publisher.name == notice.publisher);
-        let mut streams = publisher.into_iter().flat_map(|publisher| publisher.streams.iter().copied());
-        let stream = streams.find(|&stream| plan.topics[plan.streams[stream].topic].name == notice.stream);
+        let Notice { first, last, .. } = notice;
+        let stream = self.stream_named(notice.publisher, notice.stream);
         let stream = stream.ok_or((Breach::WrongRange, "names no stream of that publisher"))?;
         if first == 0 || last.is_some_and(|last| last < first || last == u64::MAX) {
             return Err((Breach::WrongRange, "is no range of message numbers"));
@@ -415,6 +436,15 @@ impl Ledger {
     pub(super) fn flag(&mut self, breach: Breach, now: Nanos, detail: fmt::Arguments) {
         self.record.violations.add(breach, &self.plan.subscribers[self.record.subscriber].name, now, detail);
     }
+}
+
+/// Ends some of the notices whose places are in `standing`, and takes them out of it.
+fn end_notices(standing: &mut Vec<usize>, notices: &mut [LagNotice], now: Nanos, ends: impl Fn(&LagNotice) -> bool) {
+    standing.retain(|&index| {
+        let notice = &mut notices[index];
+        notice.stood.until = if ends(notice) { now } else { FOREVER };
+        notice.stood.until == FOREVER
+    });
 }
 
 /// Why an event does not count.

@@ -153,6 +153,7 @@ impl Checker {
         let stream = self.ledger.loss(&mut self.slots, now, notice)?;
         self.retirements.loss(notice);
         self.screen.loss(&self.plan, (stream, notice.epoch, notice.first));
+        self.screen.learnt(now, stream, notice.epoch);
         Some(stream)
     }
 
@@ -192,10 +193,12 @@ impl Checker {
             slot.next += 1;
             slot.class
         } else if let Some(class) = self.ledger.message(&mut self.slots, now, message, stamp) {
+            self.screen.learnt(now, stamp.stream, message.epoch);
             class
         } else {
             return;
         };
+        self.ledger.delivered(now, stamp, message.epoch);
         if (now - message.age).max(self.screen.polled_at - LIMIT) > stamp.at + PUNCTUAL {
             self.screen.doubt(&self.plan, now, (stamp.stream, message.epoch, message.seq), stamp.at, message.age);
         }
@@ -218,6 +221,9 @@ impl Checker {
     pub fn retired(&mut self, now: Nanos, topic: Declaration) {
         if let Err(refusal) = self.retirements.retired(topic) {
             self.flag_topic(now, topic, refusal);
+        }
+        if let Some(stream) = self.ledger.retired(&mut self.slots, topic) {
+            self.screen.retired(stream, topic.epoch);
         }
     }
 

@@ -3,6 +3,9 @@
 //! An age claims that its message was published no earlier than that long ago. A topic that is not behind claims the
 //! same of every message still to come, with the limit for its age. A desk knows only when a message was scheduled, and
 //! its publisher may have been late, so it keeps the claims that look wrong for the judge.
+//!
+//! `Behind` on `>` stands only for topics that are not known yet. Once a stream has brought a message or a notice, only
+//! its topic's own `Behind` excuses it.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -24,6 +27,8 @@ const NEVER: Nanos = -FOREVER;
 struct Warning {
     since: Nanos,
     /// The last poll before it.
+    polled_at: Nanos,
+    /// The last poll before it at which `>` was not behind either.
     assured_at: Nanos,
 }
 
@@ -43,6 +48,8 @@ pub(super) struct Screen {
     dropped_behind: HashSet<usize>,
     /// By publisher: when its latest epoch was announced. Nothing is claimed of an epoch before then.
     announced_at: Vec<Nanos>,
+    /// By stream and epoch: when the first message or notice came. A topic's retirement makes its name unknown again.
+    known_since: HashMap<(usize, u64), Nanos>,
     /// The boldest claim about each publisher's messages in each tick, with its excess.
     boldest: BTreeMap<(usize, Nanos, Breach), (Nanos, Claim)>,
     claims: Vec<Claim>,
@@ -63,6 +70,7 @@ impl Screen {
             assured_earlier: HashMap::new(),
             dropped_behind: HashSet::new(),
             announced_at: vec![FOREVER; plan.publishers.len()],
+            known_since: HashMap::new(),
             boldest: BTreeMap::new(),
             claims: Vec::new(),
             long_alarms: Vec::new(),
@@ -87,14 +95,23 @@ impl Screen {
         self.announced_at[publisher] = now;
     }
 
+    /// The application has had a message or a notice of this stream.
+    pub(super) fn learnt(&mut self, now: Nanos, stream: usize, epoch: u64) {
+        self.known_since.entry((stream, epoch)).or_insert(now);
+    }
+
+    pub(super) fn retired(&mut self, stream: usize, epoch: u64) {
+        self.known_since.remove(&(stream, epoch));
+    }
+
     /// Takes in `Behind` or `Current`, unless it makes no sense.
     pub(super) fn told(&mut self, now: Nanos, topic: Option<&str>, is_behind: bool) -> Result<(), &'static str> {
         let topic = topic.map(|name| self.topic_named.get(name).copied().ok_or("is not held")).transpose()?;
         // While every topic is behind, a poll assures nothing, and a topic's own warning may then take over from that.
-        let assured_at = self.assured_at(topic);
+        let warning = Warning { since: now, polled_at: self.polled_at, assured_at: self.assured_at(topic) };
         let was_dropped = topic.is_some_and(|topic| self.dropped_behind.remove(&topic));
         let was_behind = match is_behind {
-            true => self.warnings.insert(topic, Warning { since: now, assured_at }).is_some(),
+            true => self.warnings.insert(topic, warning).is_some(),
             false => self.end_warning(now, topic) || was_dropped,
         };
         if was_behind == is_behind { Err("was so already") } else { Ok(()) }
@@ -134,7 +151,9 @@ impl Screen {
 
     fn claim_of_currency(&self, plan: &Plan, message: MessageId) -> Option<Claim> {
         let stream = plan.streams[message.0];
-        let at = self.assured_at(Some(stream.topic));
+        let unwarned_at = self.warnings.get(&Some(stream.topic)).map_or(self.polled_at, |it| it.polled_at);
+        let was_known = self.known_since.get(&(message.0, message.1)).is_some_and(|&since| since < unwarned_at);
+        let at = if was_known { unwarned_at } else { self.assured_at(Some(stream.topic)) };
         let is_owed = at > self.held_since.get(&stream.topic)? + MARGIN + LIMIT;
         let claim = || Claim { breach: Breach::Stale, at, message, not_before: at - LIMIT };
         (is_owed && at > self.announced_at[stream.publisher]).then(claim)

@@ -33,8 +33,8 @@ pub(super) struct Audit<'a> {
     pub(super) waited: Vec<Spans>,
     /// By stream.
     lag_notices: HashMap<usize, Vec<&'a LagNotice>>,
-    /// When it had been getting notices for a whole window, and so might give up its backlog.
-    stuck: Vec<Span>,
+    /// By epoch: when its messages had been expiring for a whole window, so that the subscriber might give up its backlog.
+    stuck: HashMap<u64, Vec<Span>>,
     pub(super) violations: Violations,
 }
 
@@ -98,12 +98,22 @@ impl Debt<'_> {
     }
 }
 
-/// From a window after a run of exact notices began, until its last. A run may pause for half a window, or for a second.
-fn times_stuck(record: &SubscriberRecord, window: Nanos) -> Vec<Span> {
-    let mut times = Vec::from_iter(record.holes.iter().filter(|it| it.noticed && it.last.is_some()).map(|it| it.at));
-    times.sort_unstable();
-    let runs = times.chunk_by(|earlier, later| later - earlier <= (window / 2).max(SECOND) + MARGIN);
-    runs.map(|run| Span { from: run[0] + window, until: run[run.len() - 1] + 1 }).filter(|it| !it.is_empty()).collect()
+/// By epoch: from a window after a run of exact notices began, until its last. A run may pause for half a window, or for
+/// a second. What the desk skipped as too old is no part of one.
+fn times_stuck(record: &SubscriberRecord, window: Nanos) -> HashMap<u64, Vec<Span>> {
+    let mut times: HashMap<u64, Vec<Nanos>> = HashMap::new();
+    for hole in record.holes.iter().filter(|it| it.noticed && it.last.is_some()) {
+        let Visit { stream, epoch, .. } = record.visits[hole.visit];
+        if !record.skips.contains(&(stream, epoch, hole.first)) {
+            times.entry(epoch).or_default().push(hole.at);
+        }
+    }
+    let spans_of = |mut times: Vec<Nanos>| {
+        times.sort_unstable();
+        let runs = times.chunk_by(|earlier, later| later - earlier <= (window / 2).max(SECOND) + MARGIN);
+        runs.map(|run| Span { from: run[0] + window, until: run[run.len() - 1] + 1 }).collect()
+    };
+    times.into_iter().map(|(epoch, times)| (epoch, spans_of(times))).collect()
 }
 
 impl<'a> Audit<'a> {
@@ -126,7 +136,7 @@ impl<'a> Audit<'a> {
             violations: record.violations.clone(),
         };
         for notice in &record.lag_notices {
-            notice.streams.iter().for_each(|&stream| audit.lag_notices.entry(stream).or_default().push(notice));
+            audit.lag_notices.entry(notice.stream).or_default().push(notice);
         }
 
         let mut visits: HashMap<_, (&Visit, Vec<&Hole>)> = HashMap::new();
@@ -345,7 +355,8 @@ impl<'a> Audit<'a> {
         };
 
         let is_shed = self.record.sheds.contains(&(debt.stream, debt.life.epoch, notice.first));
-        let may_be_early = is_skip || (is_shed && self.stuck.iter().any(|it| it.contains(notice.at)));
+        let mut stuck = self.stuck.get(&debt.life.epoch).into_iter().flatten();
+        let may_be_early = is_skip || (is_shed && stuck.any(|it| it.contains(notice.at)));
 
         let (breach, why) = if newest.is_some_and(|newest| newest > debt.life.dead_by.min(notice.at + error)) {
             (Breach::WrongRange, "names messages that had not been published".to_owned())
@@ -385,8 +396,10 @@ impl<'a> Audit<'a> {
             return;
         }
         if left <= due && self.record.is_named_by_drop(first, left) {
-            // A desk whose link has short outages counts as healthy, though it is behind in each. It may drop a topic then.
-            if Paths::new(plan).worst_of(Process::Subscriber(self.record.subscriber)).outage > 0 {
+            // A desk whose link has short outages counts as healthy, though it is behind in each. It may drop a topic
+            // then, but what an outage and a second for its repair do not explain is lost.
+            let outage = Paths::new(plan).worst_of(Process::Subscriber(self.record.subscriber)).outage;
+            if outage > 0 && left - oldest <= outage + SECOND {
                 self.waited[debt.publisher].insert(Span { from: oldest, until: left });
             } else {
                 self.lose(debt, tail, Some(left));

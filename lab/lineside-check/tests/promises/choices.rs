@@ -113,3 +113,19 @@ fn a_backlog_may_be_given_up_only_after_a_whole_window_of_notices() {
         assert_eq!(!bus.report().violations_by_kind.contains_key(&EarlyNotice), is_allowed, "{}", bus.report());
     }
 }
+
+#[test]
+fn one_publishers_losses_do_not_let_a_desk_give_up_anothers_backlog() {
+    let mut bus = choosing("refuses = []");
+    let streams = [0, 1].map(|publisher| bus.plan.publishers[publisher].streams[0]);
+    let expired = (2..7).map(f64::from).map(|second| (streams[0], second, second + 1.0, second + 3.0));
+    for (stream, from_s, until_s, noticed_s) in expired.chain([(streams[1], 7.0, 8.4, 8.5)]) {
+        let lost = bus.withhold(stream, from_s, until_s);
+        let (first, last) = (lost[0], lost.last().map(|it| it.seq));
+        bus.add(noticed_s, Event::Loss { stream, epoch: first.epoch, first: first.seq, last });
+    }
+    bus.withhold(streams[0], 7.0, 99.0);
+    bus.withhold(streams[1], 8.4, 99.0);
+    bus.overloaded_from = nanos(8.5);
+    assert_eq!(bus.report().violations_by_kind.get(&EarlyNotice), Some(&1), "{}", bus.report());
+}

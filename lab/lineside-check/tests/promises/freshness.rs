@@ -33,9 +33,23 @@ fn a_stall_must_be_told_in_time_and_for_as_long_as_it_lasts() {
 }
 
 #[test]
-fn a_warning_of_every_topic_may_hand_over_to_their_own_but_not_be_late_or_leave_a_gap() {
-    for (from_s, until_s, breaches) in [(4.25, 5.0, &[][..]), (4.4, 5.0, &[Stale]), (4.25, 4.9, &[Stale])] {
+fn behind_on_the_wildcard_excuses_no_topic_that_the_desk_has_had() {
+    for (own_from_s, breaches) in [(Some(4.25), &[][..]), (Some(5.0), &[Stale]), (None, &[Stale])] {
         let mut bus = attentive();
+        bus.stall(4.0, 6.0);
+        bus.add(4.25, Event::ToldOfAll { is_behind: true });
+        own_from_s.into_iter().for_each(|from_s| warn(&mut bus, from_s, 6.0));
+        bus.events.push((nanos(6.0), Event::ToldOfAll { is_behind: false }));
+        assert_breaches(&bus, breaches);
+    }
+}
+
+#[test]
+fn behind_on_the_wildcard_may_hand_over_to_new_topics_but_not_be_late_or_leave_a_gap() {
+    for (from_s, until_s, breaches) in [(4.25, 5.0, &[][..]), (4.7, 5.0, &[Stale]), (4.25, 4.9, &[Stale])] {
+        let mut bus = attentive();
+        bus.events.retain(|(at, event)| *at >= nanos(4.0) || matches!(event, Event::NewEpoch { .. } | Event::Poll));
+        (0..8).for_each(|topic| bus.add(3.999, Event::Subscribe(topic)));
         bus.stall(4.0, 6.0);
         bus.add(from_s, Event::ToldOfAll { is_behind: true });
         warn(&mut bus, 5.0, 6.0);

@@ -543,3 +543,33 @@ fn an_overdue_notice_does_not_excuse_a_stream_that_stays_stuck_with_no_trouble()
     bus.add(5.5, Event::Overdue(first));
     assert_breaches(&bus, &[Unsettled]);
 }
+
+#[test]
+fn an_overdue_notice_lapses_once_its_stream_is_within_the_window_again() {
+    for is_told_again in [true, false] {
+        let mut bus = Bus::with(&[]);
+        bus.add(0.9, Event::Poll);
+        bus.add(1.0, Event::Told { topic: 0, is_behind: true });
+        for (from_s, is_told) in [(1.0, true), (7.0, is_told_again)] {
+            let first = bus.message_after(from_s).1.seq;
+            let late = bus.withhold(0, from_s, from_s + 4.0);
+            bus.events.splice(..0, late.into_iter().map(|it| (nanos(from_s + 4.0), Event::Message(it))));
+            if is_told {
+                bus.add(from_s + 2.5, Event::Overdue(first));
+            }
+        }
+        let report = bus.report();
+        assert_eq!(report.violations_by_kind.contains_key(&Late), !is_told_again, "{report}");
+    }
+}
+
+#[test]
+fn short_outages_excuse_only_a_short_backlog_when_a_topic_is_dropped() {
+    for (from_s, is_lost) in [(3.5, false), (2.0, true)] {
+        let mut bus = Bus::with(&["kind = 'link', on = 'desk', loss = 0.01, burst_ms = 100"]);
+        let Message { epoch, seq, .. } = bus.withhold(0, from_s, 12.0)[0];
+        bus.add(4.0, Event::Dropped { stream: 0, epoch, first: seq });
+        bus.add(4.0, Event::Unsubscribe(0));
+        assert_eq!(bus.report().healthy_lost > 0, is_lost, "{}", bus.report());
+    }
+}
