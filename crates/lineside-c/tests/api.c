@@ -16,6 +16,8 @@ static int checks;
     (checks++, (condition) ? (void)0 \
                            : (fprintf(stderr, "line %d: %s\n%s\n", __LINE__, #condition, lineside_last_error()), exit(1)))
 #define OK(call) CHECK((call) == LINESIDE_OK)
+/* Ends a test that hangs. Each has a minute of its own, so the limit does not tighten as tests are added. */
+#define RUN(test) (alarm(60), test)
 #define REFUSED(call) CHECK((call) == LINESIDE_BAD_ARGUMENT)
 
 static int is(lineside_text text, const char *expected) {
@@ -616,8 +618,7 @@ int main(void) {
     lineside_publisher *publisher;
     lineside_subscriber *subscriber;
     int warned = 0;
-    alarm(60);
-    null_handles_are_refused();
+    RUN(null_handles_are_refused());
 
     CHECK(lineside_config_load("/no/such/file", &config) == LINESIDE_BAD_SETTING && !config);
     OK(lineside_config_load(NULL, &config));
@@ -630,28 +631,28 @@ int main(void) {
     lineside_on_warning(NULL, NULL);
     CHECK(warned);
 
-    bad_arguments_are_refused(publisher, subscriber);
-    messages_arrive_in_order(publisher, subscriber);
-    ages_and_lags_grow_between_polls(publisher, subscriber);
-    next_tells_a_slow_program_it_is_behind_before_any_old_message(publisher, subscriber);
-    events_may_be_longer(publisher, subscriber);
-    counters_have_names(subscriber);
-    a_retired_topic_ends_after_its_last_message(publisher, subscriber);
+    RUN(bad_arguments_are_refused(publisher, subscriber));
+    RUN(messages_arrive_in_order(publisher, subscriber));
+    RUN(ages_and_lags_grow_between_polls(publisher, subscriber));
+    RUN(next_tells_a_slow_program_it_is_behind_before_any_old_message(publisher, subscriber));
+    RUN(events_may_be_longer(publisher, subscriber));
+    RUN(counters_have_names(subscriber));
+    RUN(a_retired_topic_ends_after_its_last_message(publisher, subscriber));
     lineside_publisher_close(publisher);
     CHECK(next_event(subscriber).kind == LINESIDE_CLOSED);
     lineside_subscriber_close(subscriber);
-    a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it();
-    a_handler_that_polls_again_gets_everything_once_and_in_order();
-    state_refuses_what_it_cannot_do();
-    a_publisher_refuses_a_topic_outside_its_scope();
-    a_stray_publisher_is_left_out_or_disputed();
-    members_are_merged_with_notices_of_their_differences_and_spares();
-    a_durable_subscriber_goes_on_from_its_bookmark();
-    a_refused_topic_and_a_message_over_max_age_are_notices();
-    a_close_gives_the_desks_receipt();
-    a_request_gets_each_kind_of_answer();
-    a_publisher_that_cannot_keep_up_waits_or_says_so();
-    a_forked_child_gets_errors_and_can_open_its_own_publisher();
-    a_child_that_is_forked_during_a_warning_gets_its_own();
+    RUN(a_handler_is_told_it_is_behind_and_may_call_on_its_subscriber_or_close_it());
+    RUN(a_handler_that_polls_again_gets_everything_once_and_in_order());
+    RUN(state_refuses_what_it_cannot_do());
+    RUN(a_publisher_refuses_a_topic_outside_its_scope());
+    RUN(a_stray_publisher_is_left_out_or_disputed());
+    RUN(members_are_merged_with_notices_of_their_differences_and_spares());
+    RUN(a_durable_subscriber_goes_on_from_its_bookmark());
+    RUN(a_refused_topic_and_a_message_over_max_age_are_notices());
+    RUN(a_close_gives_the_desks_receipt());
+    RUN(a_request_gets_each_kind_of_answer());
+    RUN(a_publisher_that_cannot_keep_up_waits_or_says_so());
+    RUN(a_forked_child_gets_errors_and_can_open_its_own_publisher());
+    RUN(a_child_that_is_forked_during_a_warning_gets_its_own());
     printf("C API %s: %d checks passed\n", lineside_version(), checks);
 }

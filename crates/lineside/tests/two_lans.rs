@@ -77,7 +77,11 @@ impl<'a> Bus<'a> {
         std::thread::sleep(Duration::from_millis(1));
         // This waits for a sending thread that has lost its core between the two LANs, which would make the second seem slow.
         self.publisher.socket_counters();
-        for event in self.desk.poll(Duration::ZERO).unwrap() {
+        self.take_events(Duration::ZERO);
+    }
+
+    fn take_events(&mut self, timeout: Duration) {
+        for event in self.desk.poll(timeout).unwrap() {
             let lan = |interface| NAMES.iter().position(|&it| it == interface).unwrap();
             match event {
                 Event::Message(it) => assert_eq!(it.seq.0, 1 + std::mem::replace(&mut self.delivered, it.seq.0)),
@@ -226,10 +230,16 @@ fn a_link_that_blocks_does_not_hold_up_the_other() {
         let crawl = Rate { bits_per_s: 32_000, buffer_bytes: 20_000 };
         lan.set_rate(Link::Host(FEED), Direction::Up, Some(crawl)).unwrap();
         let started = Instant::now();
-        while bus.published < 20_000 {
-            assert!(started.elapsed() < PATIENCE, "the publisher waits for the narrow link");
-            bus.published = bus.publisher.try_publish(bus.topic, &[7; 900]).map_or(bus.published, |seq| seq.0);
-        }
+        lans[0].host(DESK).run(|| {
+            while bus.published < 20_000 {
+                assert!(started.elapsed() < PATIENCE, "the publisher waits for the narrow link");
+                match bus.publisher.try_publish(bus.topic, &[7; 900]) {
+                    Ok(seq) => bus.published = seq.0,
+                    // Spinning would take the core from the sending thread, and what the desk left unread would expire.
+                    Err(_) => bus.take_events(Duration::from_millis(1)),
+                }
+            }
+        });
         bus.run_for(100);
         bus.publisher.close().unwrap();
         lan.set_rate(Link::Host(FEED), Direction::Up, None).unwrap();
