@@ -12,3 +12,11 @@ One pass of the real-process tests [proves little](unsteady-tests.md).
 5. **The start of a thousand desks** [freezes them for seconds](the-start-of-a-thousand-desks.md). No simulated run at full size and rate has been as long as a window.
 6. **The judges.** Many outside scenes still fail, and the `dealt-*` need more than eight cores. [`make test-networks`](long-checks.md) needs a whole run on idle cores.
 7. **Speed and size.** No goal against Aeron is met, and the core has some 46,000 lines where 36,000 are wanted.
+
+## Expected failures with no ceiling on their losses
+
+Each needs `loses_at_most`, at about twice the greatest total of several draws. [The mechanism](stricter-judges.md#expected-failures) is there. The totals were not measured, because recovery was being changed, and each change gives new draws.
+
+- In `lab/lineside-sim/tests`: every `KnownBug` whose rule is a loss, in `bystanders.rs`, `crowds.rs`, `draws.rs`, `retiring.rs`, `strained.rs`, `swarm.rs` and `unsaved.rs`. Start with those whose ceiling covers every seed. Those that assert through `rules` already count their losses.
+- In `crates/lineside-proto/tests/scenarios`: `desks_that_cannot_stay_for_an_answer_lose_nothing`, `a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing` and `a_queue_that_is_suddenly_over_half_a_window_long_loses_nothing`.
+- Expected freezes have no bound on their length either.

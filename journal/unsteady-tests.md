@@ -64,3 +64,22 @@ The epoch now lives for 2 s, and the assertions are the same. It passed 30 runs 
 A log of each look showed the first cause. When the publishers' threads run late, about 100 MB of claims become copies in trays and lanes, which are neither held nor claimed. The application could then claim that memory again, with no look.
 The second was found by reading: the highest sum of claims passed for memory that the allocator still had, though much of it had never been allocated.
 Now a publisher near its limit may be refused slightly sooner. The cost of the extra looks was not measured.
+
+## A flood that starved its own publisher
+
+`a_link_that_blocks_does_not_hold_up_the_other` takes 2.7 s alone. With 16 copies and 14 other tests on four cores, it failed 5 runs of 48, and took up to 52 s (real).
+Three had `Expired` for the first messages of the flood, and two had `Overdue` for its last.
+
+The test spun on `try_publish` while the publisher was busy, and so took the core from the sending thread, which is pinned to one. It also left its desk unpolled for the whole flood, which then outlasted the window.
+It now polls the desk for a millisecond whenever the publisher is busy. With 24 copies on four cores it passed 96 runs of 96, in 12 s at most. Its assertions, messages and link are the same.
+
+That test and `every_promise_is_kept_under_every_fault` must get work done within a window, so no rewriting frees them from the machine's speed. Nextest now runs each with no other real-clock test beside it, which adds about 20 s.
+
+## The others, looked at again
+
+| Test | Finding |
+|---|---|
+| `a_desk_that_follows_one_publisher_of_many_…` | 32 of 32 passed under the first load above. Its one failure was a notice for `>`, when a live publisher that had not answered in 2 s still got one. [That rule has gone](overdue-notices.md). The cause is from reading |
+| `sixteen_publishers_…` | 120 of 120 passed under the same load |
+| `forgeries_cannot_grow_…` | It uses a fake clock and fixed input, so it does not fail by chance. It still takes 255 MiB of 256, so a change that adds a few bytes to each topic will turn it red |
+| The C test | One alarm of 60 s covered all its cases, and so tightened with each new one. Each case now has its own |
