@@ -4,7 +4,7 @@
     python3 bridge.py nats://broker:4222 'trip.>' | lineside pub 'trip.>' --input jsonl --name trips --alive-within 1s
 
 Core NATS cannot say what a client has missed. So the bridge ends if its connection fails or it falls too far behind,
-and desks see the end of an epoch. Have it restarted, as systemd's `Restart=always` does.
+and desks get a notice of loss. Have it restarted, as systemd's `Restart=always` does.
 """
 
 import asyncio
@@ -37,7 +37,8 @@ async def bridge(url: str, subjects: str) -> None:
     subscription = await broker.subscribe(subjects, cb=copy)
     try:
         while not errors:
-            await broker.flush(PATIENCE_S)
+            # The answer comes through the task that reads the messages. `flush` would succeed after that task had died.
+            await broker.rtt(PATIENCE_S)
             # An empty line is a sign of life. Without them, desks take the topics for stale.
             if subscription.pending_msgs == 0:
                 write("")

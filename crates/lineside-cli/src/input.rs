@@ -1,36 +1,45 @@
 //! Standard input, for a publisher whose successor may read on from the same source.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Cursor, Read};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use anyhow::Result;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::interrupt::Interrupt;
+use crate::last_reader::{Remainder, let_go};
 use crate::pipe_view::PipeView;
 
 /// It ends early on Ctrl-C, so that the publisher can close its stream. Half a line is left in a pipe until the rest has come.
-/// If it has had to begin a line, it takes the rest after Ctrl-C, if that comes in time, and no more.
+/// If it has had to begin a line, it takes the rest after Ctrl-C, if that comes in time. It then takes only the lines that
+/// would be lost with the pipe.
 pub struct Input<'a> {
     file: File,
     pipe: Option<PipeView>,
     interrupt: &'a Interrupt,
-    check: &'a dyn Fn() -> lineside::Result<()>,
-    on_drained: &'a dyn Fn(),
+    check: &'a dyn Fn() -> Result<()>,
+    on_drained: &'a dyn Fn() -> Result<()>,
     has_read: bool,
     /// How much it has read of a line that has yet to end.
     line_bytes: usize,
     most_ahead_bytes: usize,
+    /// If it takes one line at a time: the lengths of those that it has seen in the pipe.
+    lines_in_view: Option<VecDeque<usize>>,
+    /// Present from Ctrl-C on.
+    last_lines: Option<Cursor<Vec<u8>>>,
+    has_dropped_any: bool,
 }
 
 impl<'a> Input<'a> {
     /// It calls `on_drained` whenever its reader has used up some input, and no more is waiting.
-    pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
+    pub fn standard(interrupt: &'a Interrupt, on_drained: &'a dyn Fn() -> Result<()>) -> io::Result<Self> {
         Self::new(File::from(io::stdin().as_fd().try_clone_to_owned()?), interrupt, on_drained)
     }
 
-    fn new(file: File, interrupt: &'a Interrupt, on_drained: &'a dyn Fn()) -> io::Result<Self> {
+    fn new(file: File, interrupt: &'a Interrupt, on_drained: &'a dyn Fn() -> Result<()>) -> io::Result<Self> {
         Ok(Self {
             pipe: PipeView::of(&file)?,
             file,
@@ -40,16 +49,24 @@ impl<'a> Input<'a> {
             has_read: false,
             line_bytes: 0,
             most_ahead_bytes: usize::MAX,
+            lines_in_view: None,
+            last_lines: None,
+            has_dropped_any: false,
         })
     }
 
-    /// For a reader that has used up some input already, so that `on_drained` is due unless more is waiting.
-    pub fn after_other_input(self) -> Self {
-        Self { has_read: true, ..self }
+    /// It takes one line of a pipe at a time, so a reader that fails at a line leaves all later ones for its successor.
+    pub fn line_by_line(self) -> Self {
+        Self { lines_in_view: Some(VecDeque::new()), ..self }
+    }
+
+    /// Whether Ctrl-C made it close a pipe with something in it that nobody will read.
+    pub fn has_dropped_any(&self) -> bool {
+        self.has_dropped_any
     }
 
     /// While nothing comes, it calls `check` now and then, and fails if that does.
-    pub fn checking(self, check: &'a dyn Fn() -> lineside::Result<()>) -> Self {
+    pub fn checking(self, check: &'a dyn Fn() -> Result<()>) -> Self {
         Self { check, ..self }
     }
 
@@ -59,18 +76,38 @@ impl<'a> Input<'a> {
     }
 
     /// How much may be read, or 0 if that is nothing after this long. It overwrites the buffer.
-    fn await_input(&self, wait: Duration, buffer: &mut [u8]) -> io::Result<usize> {
+    fn await_input(&mut self, wait: Duration, buffer: &mut [u8]) -> io::Result<usize> {
         if let Some(pipe) = self.pipe.as_ref().filter(|_| !self.interrupt.is_requested()) {
-            return pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer);
+            let Some(lines) = &mut self.lines_in_view else {
+                return pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer);
+            };
+            if lines.is_empty() {
+                let bytes = pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer)?;
+                lines.extend(buffer[..bytes].split_inclusive(|&byte| byte == b'\n').map(<[u8]>::len));
+            }
+            return Ok(lines.pop_front().unwrap_or(0));
         }
         let is_ready = ppoll(&mut [PollFd::new(self.file.as_fd(), PollFlags::POLLIN)], Some(wait.into()), None)? > 0;
         Ok(if is_ready { self.most_ahead_bytes.max(self.line_bytes) } else { 0 })
     }
 
-    fn note_read(&mut self, bytes: usize) {
+    fn note_read(&mut self, bytes: usize) -> io::Result<()> {
         if std::mem::replace(&mut self.has_read, bytes > 0) && bytes == 0 {
-            (self.on_drained)();
+            (self.on_drained)().map_err(io::Error::other)?;
         }
+        Ok(())
+    }
+
+    /// A reader that is held to a rate is given none of them, since they would go in a burst.
+    fn read_last_lines(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.last_lines.is_none() {
+            let Remainder { mut lines, is_incomplete } = let_go(&mut self.file)?;
+            let is_paced = self.most_ahead_bytes < usize::MAX;
+            self.has_dropped_any = is_incomplete || (is_paced && !lines.is_empty());
+            lines.retain(|_| !is_paced);
+            self.last_lines = Some(Cursor::new(lines));
+        }
+        self.last_lines.as_mut().map_or(Ok(0), |it| it.read(buffer))
     }
 }
 
@@ -81,7 +118,7 @@ impl Read for Input<'_> {
             let wait = if self.has_read && !is_ending { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
             match self.await_input(wait, buffer) {
                 Ok(0) if is_ending => self.line_bytes = 0,
-                Ok(0) if self.has_read => self.note_read(0),
+                Ok(0) if self.has_read => self.note_read(0)?,
                 Ok(0) => (self.check)().map_err(io::Error::other)?,
                 Ok(_) if self.interrupt.is_requested() && self.line_bytes == 0 => {}
                 Ok(most) => {
@@ -89,14 +126,14 @@ impl Read for Input<'_> {
                     let bytes = (&self.file).take(most as u64).read(buffer)?;
                     let after_newline = buffer[..bytes].iter().rev().position(|&byte| byte == b'\n');
                     self.line_bytes = after_newline.unwrap_or(self.line_bytes + bytes);
-                    self.note_read(bytes);
+                    self.note_read(bytes)?;
                     return Ok(bytes);
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
         }
-        Ok(0)
+        self.read_last_lines(buffer)
     }
 }
 
@@ -109,7 +146,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "x".repeat(60_000) + "\n").unwrap();
         let interrupt = Interrupt::never();
-        let mut input = Input::new(file.reopen().unwrap(), &interrupt, &|| ()).unwrap().reading_ahead(1);
+        let mut input = Input::new(file.reopen().unwrap(), &interrupt, &|| Ok(())).unwrap().reading_ahead(1);
         assert!((0..20).any(|_| input.read(&mut [0; 1 << 16]).unwrap() == 0));
     }
 }

@@ -69,7 +69,7 @@ impl PipeView {
     }
 }
 
-fn is_now(pipe: impl AsFd, state: PollFlags) -> io::Result<bool> {
+pub fn is_now(pipe: impl AsFd, state: PollFlags) -> io::Result<bool> {
     Ok(poll(&mut [PollFd::new(pipe.as_fd(), state)], PollTimeout::ZERO)? > 0)
 }
 

@@ -11,7 +11,8 @@ use lineside_recording::lines::Line;
 #[derive(clap::Args)]
 pub struct RoleOptions {
     /// Be this member of the feed --name. Each line of input then begins with its number and a space. An empty line says
-    /// that the source is alive, `-` that it has gone, `skip N` that it has nothing up to N, and `end` that its run is over
+    /// that the source is up to date, `-` that it is not until the next empty line, `skip N` that it has nothing up to N,
+    /// and `end` that its run is over
     #[arg(long, value_name = "MEMBER", requires_all = ["name", "run", "alive_within"])]
     member: Option<String>,
     /// For a member: the run of its source, from 1. It must rise whenever the numbers begin again
@@ -29,6 +30,12 @@ pub struct RoleOptions {
     history: Option<PathBuf>,
     #[arg(skip)]
     is_source_gone: Cell<bool>,
+    /// The source has shown life since desks were last told so.
+    #[arg(skip)]
+    has_shown_life: Cell<bool>,
+    /// A member's source has lost events, and has not yet given a number that shows how many.
+    #[arg(skip)]
+    has_lost_its_place: Cell<bool>,
 }
 
 /// What a line of input says of the source, in place of a message.
@@ -46,12 +53,12 @@ impl RoleOptions {
     /// For a publisher of one topic or pattern. Unless the settings give a scope, that is its scope.
     pub fn open(&self, config: &Config, name: &str, topic: &str) -> Result<Publisher> {
         let scope = if config.scope.is_empty() { vec![topic.to_owned()] } else { config.scope.clone() };
+        let history_dir = self.history.clone().or(config.history_dir.clone());
         // A default name is never used again, so nothing would read its history or delete it.
-        let history_dir = self
-            .history
-            .clone()
-            .or(config.history_dir.clone())
-            .filter(|_| default_name().ok().as_deref() != Some(name));
+        ensure!(
+            history_dir.is_none() || default_name().ok().as_deref() != Some(name),
+            "`history_dir` is set, and a history needs --name"
+        );
         let config = &Config { scope, history_dir, ..config.clone() };
         let publisher =
             Publisher::open_as(config, name, Role::new(self.member.as_deref(), self.run, self.alive_within)?)?;
@@ -67,15 +74,43 @@ impl RoleOptions {
     pub fn say_alive(&self, publisher: &Publisher) -> Duration {
         self.alive_within.map_or(Duration::MAX, |time| {
             // A publisher that cannot send says so at its next use.
-            _ = (!self.is_source_gone.get()).then(|| publisher.alive());
+            _ = (!self.is_source_gone.get() && !self.has_lost_its_place.get()).then(|| publisher.alive());
             time / 4
         })
+    }
+
+    /// For a command that has used up its input. That is a sign of life only if some of it came from the source itself.
+    pub fn note_drained(&self, publisher: &Publisher) {
+        if self.has_shown_life.take() {
+            self.say_alive(publisher);
+        }
+    }
+
+    /// The source has given a message, a change or a retirement. A member's may be of a backlog, so it does not undo `Gone`.
+    pub fn note_event(&self) {
+        self.has_shown_life.set(true);
+        self.has_lost_its_place.set(false);
+        self.is_source_gone.set(self.is_source_gone.get() && self.is_member());
+    }
+
+    /// The source has lost events. Topics that have `--alive-within` are stale until it shows life again, and a member's
+    /// until it also gives a number. The jump in its numbers then tells desks what it lacks.
+    pub fn note_loss(&self, publisher: &Publisher) -> Result<()> {
+        self.has_shown_life.set(false);
+        self.has_lost_its_place.set(self.is_member());
+        self.say_stale(publisher)
+    }
+
+    /// With `--alive-within`, makes the topics stale until the next sign of life.
+    pub fn say_stale(&self, publisher: &Publisher) -> Result<()> {
+        Ok(self.alive_within.map_or(Ok(()), |_| publisher.source_gone())?)
     }
 
     /// A line's number, if this is a member, and the rest of it. There is none if it only told of the source.
     pub fn read<'a>(&self, publisher: &Publisher, line: &Line<'a>) -> Result<Option<(Option<u64>, &'a [u8])>> {
         let bytes = line.bytes;
         if !self.is_member() {
+            self.note_event();
             return Ok(Some((None, bytes)));
         }
         let mut parts = bytes.splitn(2, |&byte| byte == b' ' || byte == b'\t');
@@ -90,20 +125,32 @@ impl RoleOptions {
             }
             _ => {
                 let number = parse(first).context("a member's line must begin with its number and a space")?;
-                self.obey(publisher, Sign::Alive)?;
+                self.note_event();
                 return Ok(Some((Some(number), rest.unwrap_or_default())));
             }
         };
         self.obey(publisher, sign).map(|()| None)
     }
 
-    /// `Alive` is only passed on by [`say_alive`](Self::say_alive), once all the input has been published.
+    /// `Alive` is only passed on by [`note_drained`](Self::note_drained), once all the input has been published.
     pub fn obey(&self, publisher: &Publisher, sign: Sign) -> Result<()> {
-        self.is_source_gone.set(sign == Sign::Gone);
+        let has_lost_its_place = self.has_lost_its_place.get();
         match sign {
-            Sign::Alive => {}
-            Sign::Gone => publisher.source_gone()?,
-            Sign::SkipTo(number) => publisher.skip_to(number)?,
+            Sign::Alive => {
+                self.is_source_gone.set(false);
+                self.has_shown_life.set(true);
+            }
+            Sign::Gone => {
+                self.is_source_gone.set(true);
+                publisher.source_gone()?;
+            }
+            Sign::SkipTo(number) => {
+                // The lost events may have had any of these numbers.
+                if has_lost_its_place { publisher.resume_after(number) } else { publisher.skip_to(number) }?;
+                self.note_event();
+            }
+            // The run's last number is unknown. Unless another member ends it, desks get an open `Loss`.
+            Sign::End if has_lost_its_place => {}
             Sign::End => publisher.finish()?,
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! `lineside pub`
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io::{BufReader, Read};
 use std::process::ExitCode;
@@ -14,8 +15,9 @@ use crate::closing::{close_after, close_expecting};
 use crate::input::Input;
 use crate::interrupt::Interrupt;
 use crate::json_input::{self, Item};
-use crate::role_options::{RoleOptions, Sign, default_name};
+use crate::role_options::{RoleOptions, default_name};
 use crate::table::show;
+use crate::upstream_loss::UpstreamLoss;
 
 /// How to write `{n}` in help. Clap would make a line break of it, so a style that changes nothing splits it.
 const NUMBER: &str = "{\x1b[0mn}";
@@ -24,7 +26,8 @@ const NUMBER: &str = "{\x1b[0mn}";
 const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
 
 #[derive(clap::Args)]
-#[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close, or if its input has a notice of loss.
+#[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close, or if its input has a notice of loss, \
+which desks are then given too.
 
 Examples:
   lineside pub signal.north.017 clear
@@ -82,7 +85,10 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         only_topic,
         named_topics: HashMap::new(),
         has_input_lost: false,
-        publisher: &publisher,
+        upstream_loss: UpstreamLoss::default(),
+        publisher: Some(publisher),
+        config,
+        name: &name,
         role: &arguments.role,
         interrupt: &interrupt,
         interval: arguments.rate,
@@ -94,6 +100,9 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         None if arguments.whole => feed.copy_whole_input(),
         None => feed.copy_lines(arguments.input, arguments.count.unwrap_or(u64::MAX)),
     };
+    let told = if feed.upstream_loss.is_untold { feed.tell_loss() } else { Ok(()) };
+    let outcome = outcome.and(told);
+    let Some(publisher) = feed.publisher else { return outcome.map(|()| ExitCode::FAILURE) };
     if let Err(error) = outcome {
         return close_after(Err(error), || publisher.close_in_background().wait());
     }
@@ -118,13 +127,17 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
 
 /// Messages, at a steady pace.
 struct Feed<'a> {
-    publisher: &'a Publisher,
+    /// Absent only if a new epoch could not be begun, which ends the command.
+    publisher: Option<Publisher>,
+    config: &'a Config,
+    name: &'a str,
     role: &'a RoleOptions,
     pattern: &'a str,
     /// Absent if each line may name its topic.
     only_topic: Option<TopicId>,
     named_topics: HashMap<String, TopicId>,
     has_input_lost: bool,
+    upstream_loss: UpstreamLoss,
     interrupt: &'a Interrupt,
     interval: Option<Duration>,
     started: Instant,
@@ -132,56 +145,77 @@ struct Feed<'a> {
 }
 
 impl Feed<'_> {
+    fn publisher(&self) -> &Publisher {
+        self.publisher.as_ref().expect("the command ends if it has none")
+    }
+
     fn repeat(&mut self, template: &str, count: u64) -> Result<()> {
-        while self.sent < count && self.await_turn(|| self.role.say_alive(self.publisher)) {
+        while self.sent < count && self.await_turn(|| self.role.say_alive(self.publisher())) {
             let topic = self.topic_for(None)?;
             self.send(topic, None, template.replace("{n}", &(self.sent + 1).to_string()).as_bytes())?;
-            self.role.say_alive(self.publisher);
+            self.role.say_alive(self.publisher());
         }
         Ok(())
     }
 
     fn copy_whole_input(&mut self) -> Result<()> {
         let (mut input, mut message) =
-            (Input::standard(self.interrupt, &|| ())?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
+            (Input::standard(self.interrupt, &|| Ok(()))?.take(MAX_MESSAGE_BYTES as u64 + 1), Vec::new());
         input.read_to_end(&mut message).context("cannot read standard input")?;
         if !self.interrupt.is_requested() {
             self.send_input(None, None, &message)?;
-            self.role.say_alive(self.publisher);
+            self.role.say_alive(self.publisher());
         }
         Ok(())
     }
 
     fn copy_lines(&mut self, format: InputFormat, count: u64) -> Result<()> {
-        let Self { role, publisher, .. } = *self;
-        let say_alive = || _ = role.say_alive(publisher);
         // Every line that is read is sent, even after Ctrl-C. So it reads a tenth of a second's lines ahead at most.
         let ahead = self.interval.map_or(usize::MAX, |it| (0.1 / it.as_secs_f64()) as usize);
-        let mut lines = Lines::new(
-            BufReader::with_capacity(1 << 16, Input::standard(self.interrupt, &say_alive)?.reading_ahead(ahead)),
-            if format == InputFormat::Jsonl { json_input::LONGEST_LINE } else { MAX_MESSAGE_BYTES },
-        );
-        while self.sent < count {
+        let (interrupt, is_json, feed) = (self.interrupt, format == InputFormat::Jsonl, RefCell::new(self));
+        let on_idle = || {
+            let mut feed = feed.borrow_mut();
+            feed.tell_loss_if_due().map(|()| feed.role.note_drained(feed.publisher()))
+        };
+        let input = Input::standard(interrupt, &on_idle)?.checking(&on_idle).reading_ahead(ahead);
+        let mut input = if is_json { input.line_by_line() } else { input };
+        let longest = if is_json { json_input::LONGEST_LINE } else { MAX_MESSAGE_BYTES };
+        let mut lines = Lines::new(BufReader::with_capacity(1 << 16, &mut input), longest);
+        while feed.borrow().sent < count {
             let asked_at = Instant::now();
             let Some(line) = lines.next().context("cannot read standard input as lines")? else { break };
-            // Time without input earns no burst.
-            if let Some(interval) = self.interval {
-                let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
-                self.started += late.min(asked_at.elapsed());
+            let mut feed = feed.borrow_mut();
+            feed.note_wait(asked_at);
+            if !is_json {
+                feed.copy_text(&line)?;
+            } else if let Err(error) = feed.copy_json(&line) {
+                // The line may have been a message, which desks will never get.
+                feed.upstream_loss.is_untold = !feed.role.is_member();
+                return Err(error.context(format!("line {}", line.number)));
             }
-            if format == InputFormat::Jsonl {
-                self.copy_json(&line).with_context(|| format!("line {}", line.number))?;
-                continue;
-            }
-            let read = self.role.read(self.publisher, &line).with_context(|| format!("line {}", line.number))?;
-            ensure!(
-                line.has_newline || !(self.role.is_member() || self.interrupt.is_requested()),
-                "line {} has no newline, so it may be cut short, and was not sent",
-                line.number
-            );
-            read.into_iter().try_for_each(|(given, message)| self.send_input(None, given, message))?;
+        }
+        if is_json && input.has_dropped_any() {
+            feed.borrow_mut().note_loss(format_args!("stopped with input unread, which is LOST with its pipe"))?;
         }
         Ok(())
+    }
+
+    /// Time without input earns no burst.
+    fn note_wait(&mut self, began_at: Instant) {
+        if let Some(interval) = self.interval {
+            let late = self.started.elapsed().saturating_sub(interval.mul_f64(self.sent as f64));
+            self.started += late.min(began_at.elapsed());
+        }
+    }
+
+    fn copy_text(&mut self, line: &Line<'_>) -> Result<()> {
+        let read = self.role.read(self.publisher(), line).with_context(|| format!("line {}", line.number))?;
+        ensure!(
+            line.has_newline || !(self.role.is_member() || self.interrupt.is_requested()),
+            "line {} has no newline, so it may be cut short, and was not sent",
+            line.number
+        );
+        read.into_iter().try_for_each(|(given, message)| self.send_input(None, given, message))
     }
 
     fn copy_json(&mut self, line: &Line<'_>) -> Result<()> {
@@ -189,27 +223,56 @@ impl Feed<'_> {
             line.bytes.len() <= json_input::LONGEST_LINE,
             "it is too long for a message of {MAX_MESSAGE_BYTES} bytes"
         );
-        match json_input::parse(line.bytes)? {
+        let item = json_input::parse(line.bytes)?;
+        // Notices that come together are told as one.
+        if !matches!(item, Item::Loss | Item::Notice) {
+            self.tell_loss_if_due()?;
+        }
+        match item {
             Item::Message { topic, number, payload } => {
                 let number = self.members_number(number)?;
-                self.role.obey(self.publisher, Sign::Alive)?;
+                self.role.note_event();
                 self.send_input(topic.as_deref(), number, &payload)?;
             }
             Item::Retirement { topic, number } => {
                 let id = self.topic_for(Some(&topic))?;
                 match self.members_number(number)? {
-                    Some(number) => self.publisher.numbered(number).retire(id)?,
-                    None => self.publisher.retire(id)?,
+                    Some(number) => self.publisher().numbered(number).retire(id)?,
+                    None => self.publisher().retire(id)?,
                 }
+                self.role.note_event();
                 self.named_topics.remove(&*topic);
             }
-            Item::Sign(sign) => self.role.obey(self.publisher, sign)?,
-            Item::Loss => {
-                self.has_input_lost = true;
-                crate::say(format_args!("# line {} is a notice: messages were LOST before they got here", line.number));
-            }
+            Item::Sign(sign) => self.role.obey(self.publisher(), sign)?,
+            Item::Loss => self
+                .note_loss(format_args!("line {} is a notice: messages were LOST before they got here", line.number))?,
             Item::Notice => {}
         }
+        Ok(())
+    }
+
+    fn note_loss(&mut self, what: std::fmt::Arguments<'_>) -> Result<()> {
+        crate::say(format_args!("# {what}"));
+        self.has_input_lost = true;
+        // A member's numbers tell its desks.
+        self.upstream_loss.is_untold = !self.role.is_member();
+        self.role.note_loss(self.publisher())
+    }
+
+    fn tell_loss_if_due(&mut self) -> Result<()> {
+        if self.upstream_loss.is_due() { self.tell_loss() } else { Ok(()) }
+    }
+
+    /// Goes on in a new epoch with the same topics, which are stale until the next sign of life.
+    fn tell_loss(&mut self) -> Result<()> {
+        let (Some(former), began_at) = (self.publisher.take(), Instant::now()) else { return Ok(()) };
+        self.upstream_loss.tell(former, self.config.window)?;
+        let publisher = self.publisher.insert(self.role.open(self.config, self.name, self.pattern)?);
+        self.role.say_stale(publisher)?;
+        for (name, topic) in &mut self.named_topics {
+            *topic = publisher.declare(name)?;
+        }
+        self.note_wait(began_at);
         Ok(())
     }
 
@@ -224,9 +287,9 @@ impl Feed<'_> {
             return Ok(topic);
         }
         ensure!(!topic::has_wildcard(name), "it needs a `topic` with no wildcard");
-        topic::check_name(name)?;
+        topic::check_topic(name)?;
         ensure!(topic::matches(self.pattern, name), "its topic {name} does not match {}", self.pattern);
-        let topic = self.publisher.declare(name)?;
+        let topic = self.publisher().declare(name)?;
         self.named_topics.insert(name.to_owned(), topic);
         Ok(topic)
     }
@@ -239,7 +302,7 @@ impl Feed<'_> {
         );
         let topic = self.topic_for(topic)?;
         // A member that holds a line back is not level with its source.
-        self.await_turn(|| if self.role.is_member() { Duration::MAX } else { self.role.say_alive(self.publisher) });
+        self.await_turn(|| if self.role.is_member() { Duration::MAX } else { self.role.say_alive(self.publisher()) });
         self.send(topic, given, message)
     }
 
@@ -259,9 +322,9 @@ impl Feed<'_> {
     fn send(&mut self, topic: TopicId, given: Option<u64>, message: &[u8]) -> Result<()> {
         let outcome = if self.role.is_member() {
             let next = self.role.after.unwrap_or(0).saturating_add(self.sent + 1);
-            self.publisher.numbered(given.unwrap_or(next)).publish(topic, message)
+            self.publisher().numbered(given.unwrap_or(next)).publish(topic, message)
         } else {
-            self.publisher.publish(topic, message).map(drop)
+            self.publisher().publish(topic, message).map(drop)
         };
         outcome.with_context(|| format!("message {}", self.sent + 1))?;
         self.sent += 1;

@@ -83,11 +83,14 @@ fn keep(
             Ok(())
         }
         Err(_) if sound_at.get().elapsed() < window => Ok(()),
-        Err(error) => Err(error),
+        Err(error) => Err(error.into()),
     };
     if arguments.follow {
-        let say_alive = || _ = arguments.role.say_alive(publisher);
-        let input = Input::standard(&interrupt, &say_alive)?.after_other_input().checking(&check);
+        let on_drained = || {
+            arguments.role.note_drained(publisher);
+            Ok(())
+        };
+        let input = Input::standard(&interrupt, &on_drained)?.checking(&check);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;

@@ -1,10 +1,12 @@
 //! `lineside pub --input jsonl`
 
+use std::io::Write;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lineside_testnet::{Namespace, Process};
+use lineside_testnet::{Namespace, Process, mortal};
 use serde_json::{Value, json};
 
-use crate::shell::{feed, finish, follow_lasting, start, start_with_log};
+use crate::shell::{LINESIDE, counter, eventually, feed, finish, follow, follow_lasting, run, start, start_with_log};
 
 fn lines(values: impl IntoIterator<Item = Value>) -> String {
     values.into_iter().map(|it| format!("{it}\n")).collect()
@@ -79,4 +81,140 @@ fn a_bad_line_ends_it_with_that_lines_number_and_a_loss_upstream_gives_3() {
         let (exit, said) = (finish(publisher).0, std::fs::read_to_string(log.path()).unwrap());
         assert!(exit == code && said.contains(words), "{line}: {exit}: {said}");
     }
+}
+
+fn message(topic: &str, payload: impl ToString) -> Value {
+    json!({ "topic": topic, "payload": payload.to_string() })
+}
+
+/// The payloads, and the streams of the notices of loss, up to this payload.
+fn story(events: &mut impl Iterator<Item = Value>, last: &str) -> Vec<String> {
+    let mut story = Vec::<String>::new();
+    while story.last().is_none_or(|it| it != last) {
+        let event = events.next().unwrap_or_else(|| panic!("no {last} in {story:?}"));
+        match event["event"].as_str().unwrap() {
+            "message" => story.push(event["payload"].as_str().unwrap().to_owned()),
+            "loss" => story.push(format!("loss of {}", event["stream"].as_str().unwrap())),
+            _ => {}
+        }
+    }
+    story
+}
+
+#[test]
+fn a_topic_of_the_greatest_length_crosses() {
+    let (host, topic) = (Namespace::new().unwrap(), format!("{:x<200}", "trip."));
+    let (mut desk, mut publisher) = (sub(&host, "a"), start(&host, "pub trip.> --input jsonl --interface lo --bus a"));
+    feed(&mut publisher, lines([message(&topic, "long")]));
+    drop(publisher.stdin.take());
+    assert_eq!(finish(publisher).0, 0);
+    assert_eq!(follow(&mut desk).find(|it| it["event"] == "message").unwrap()["topic"], topic);
+}
+
+#[test]
+fn a_loss_upstream_reaches_desks_in_its_place_and_those_that_resume_from_a_history() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let mut desk = sub(&host, "a");
+    let options = format!("--name trips --history {} --interface lo --bus a", directory.path().display());
+    let (mut publisher, mut events) = (start(&host, &format!("pub trip.> --input jsonl {options}")), follow(&mut desk));
+    feed(&mut publisher, lines([message("trip.1", "before")]));
+    let mut seen = story(&mut events, "before");
+    feed(&mut publisher, lines([json!({ "event": "loss" }), json!({ "event": "loss" }), message("trip.1", "after")]));
+    seen.extend(story(&mut events, "after"));
+    assert_eq!(seen, ["before", "loss of trip.1", "loss of >", "after"]);
+
+    let mut late = start(&host, "sub trip.> --json --since 10min --timeout 100s --interface lo --bus a");
+    let seen = story(&mut follow(&mut late), "after");
+    assert!(seen.iter().skip_while(|it| *it != "before").any(|it| it == "loss of trip.1"), "{seen:?}");
+
+    // A loss that soon follows another is told too, though no more input comes.
+    feed(&mut publisher, lines([json!({ "event": "loss" })]));
+    story(&mut events, "loss of trip.1");
+    drop(publisher.stdin.take());
+    assert_eq!(finish(publisher).0, 3);
+}
+
+#[test]
+fn a_notice_is_no_sign_of_life() {
+    let host = Namespace::new().unwrap();
+    let mut desk = sub(&host, "a");
+    let mut publisher = start(&host, "pub trip.> --input jsonl --name trips --alive-within 2s --interface lo --bus a");
+    feed(&mut publisher, lines([message("trip.1", "last")]));
+    story(&mut follow(&mut desk), "last");
+    eventually("the source is stale in spite of its notices", || {
+        feed(&mut publisher, lines([json!({ "event": "deaf" })]));
+        (counter(&publisher, "lapsed") > 0).then_some(())
+    });
+}
+
+#[test]
+fn a_member_does_not_skip_or_end_over_what_its_source_has_lost() {
+    let host = Namespace::new().unwrap();
+    let mut desk = sub(&host, "a");
+    let role = |run| format!("--name trips --member a --run {run} --alive-within 10min --interface lo --bus a");
+    let numbered = |number: u64| json!({ "topic": "trip.1", "number": number, "payload": number.to_string() });
+    let (mut member, mut events) = (start(&host, &format!("pub trip.> --input jsonl {}", role(1))), follow(&mut desk));
+    feed(&mut member, lines([numbered(1)]));
+    story(&mut events, "1");
+
+    feed(&mut member, lines([json!({ "event": "loss" })]));
+    eventually("it is stale in spite of empty lines", || {
+        feed(&mut member, "\n");
+        (counter(&member, "lapsed") > 0).then_some(())
+    });
+    feed(&mut member, lines([json!({ "event": "skip", "number": 4 }), numbered(5)]));
+    assert!(story(&mut events, "5").contains(&"loss of trip.1".to_owned()));
+
+    feed(&mut member, lines([json!({ "event": "loss" }), json!({ "event": "end" })]));
+    drop(member.stdin.take());
+    assert_eq!(finish(member).0, 3);
+    let mut next = start(&host, &format!("pub trip.> --input jsonl {}", role(2)));
+    feed(&mut next, lines([numbered(1)]));
+    assert!(story(&mut events, "1").contains(&"loss of trip.1".to_owned()));
+}
+
+#[test]
+fn a_bad_line_is_a_loss_at_desks_and_later_lines_stay_in_the_pipe() {
+    let (host, (reading, mut writing)) = (Namespace::new().unwrap(), std::io::pipe().unwrap());
+    let mut desk = sub(&host, "a");
+    let mut command = mortal(LINESIDE);
+    command.args("pub trip.> --input jsonl --interface lo --bus a --set close_linger=2s".split(' '));
+    let mut publisher = host.spawn(command.stdin(reading.try_clone().unwrap())).unwrap();
+    writing.write_all(lines([message("trip.1", "first")]).as_bytes()).unwrap();
+    let mut events = follow(&mut desk);
+    story(&mut events, "first");
+    let later = lines((0..100).map(|n| message("trip.1", n)));
+    writing.write_all((lines([message("trip.A..N", "bad")]) + &later).as_bytes()).unwrap();
+    assert_eq!(publisher.wait().unwrap().code(), Some(1));
+    drop(writing);
+    assert_eq!(std::io::read_to_string(reading).unwrap(), later);
+    story(&mut events, "loss of trip.1");
+}
+
+#[test]
+fn ctrl_c_loses_no_line_in_silence_from_a_pipe_that_no_successor_can_read() {
+    for (rate, code, last) in [("", 0, "99"), ("--rate 50", 3, "loss of trip.1")] {
+        let host = Namespace::new().unwrap();
+        let mut desk = sub(&host, "a");
+        let options = format!("--interface lo --bus a --set close_linger=3s {rate}");
+        let (mut publisher, mut events) =
+            (start(&host, &format!("pub trip.> --input jsonl {options}")), follow(&mut desk));
+        feed(&mut publisher, lines([message("trip.1", "first")]));
+        story(&mut events, "first");
+        let pid = publisher.id();
+        host.shell(&format!("kill -STOP {pid}; until grep -q '^State:.T' /proc/{pid}/status; do sleep 0.01; done"))
+            .unwrap();
+        feed(&mut publisher, lines((0..100).map(|n| message("trip.1", n))));
+        host.shell(&format!("kill -TERM {pid}; kill -CONT {pid}")).unwrap();
+        story(&mut events, last);
+        assert_eq!(publisher.wait().unwrap().code(), Some(code));
+    }
+}
+
+#[test]
+fn history_dir_needs_a_name() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let publish =
+        |more| run(&host, &format!("pub a x --interface lo --set history_dir={} {more}", directory.path().display())).0;
+    assert_eq!(["", "--name box"].map(publish), [1, 0]);
 }

@@ -1,4 +1,4 @@
-//! Faults on purpose, for `lineside replay`. They are no part of the API.
+//! Faults on purpose, for `lineside replay` and for `lineside pub` after a loss in its input. They are no part of the API.
 
 use std::thread::{self, JoinHandle};
 
