@@ -128,3 +128,30 @@ tests:
       - expr: count(ALERTS{alertname="DeskLostMessages"})
         eval_time: 15m
         exp_samples: [{ labels: '{}', value: 1 }]
+
+  # A command with no --name may end, since its name cannot come back. It may not hang.
+  - interval: 30s
+    input_series:
+      - { series: 'lineside_publisher_idle_seconds{name="host-17",one_off="true"}', values: 0 stale }
+      - { series: 'lineside_publisher_idle_seconds{name="host-18",one_off="true"}', values: 0+30x40 }
+    promql_expr_test:
+      - expr: count by (alertname, name) (ALERTS)
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="PublisherGone",name="host-18"}', value: 1 }]
+
+  # One of a host's two recorders dies, and is later started again. A desk that ends is no recorder.
+  - interval: 30s
+    input_series:
+      - { series: 'lineside_subscriber_archiving{instance="store",address="1"}', values: 1x80 }
+      - { series: 'lineside_subscriber_archiving{instance="store",address="2"}', values: 1x20 stale }
+      - { series: 'lineside_subscriber_archiving{instance="store",address="3"}', values: _x40 1x40 }
+      - { series: 'lineside_subscriber_archiving{instance="alone"}', values: 1x20 stale _x18 1x40 }
+      - { series: 'lineside_subscriber_archiving{instance="desk7"}', values: 0x20 stale }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="RecorderGone",instance="store"}', value: 1 }
+          - { labels: '{alertname="RecorderGone",instance="alone"}', value: 1 }
+      - { expr: ALERTS, eval_time: 25m, exp_samples: [] }

@@ -16,6 +16,14 @@ groups:
         expr: lineside_subscriber_idle_seconds > 5 or lineside_subscriber_unread_ms >= 5000
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} has stopped reading the bus" }
+      - alert: RecorderGone
+        expr: >
+          max_over_time(sum by (instance, bus) (lineside_subscriber_archiving)[1d:1m]) > 0
+          unless sum by (instance, bus) (lineside_subscriber_archiving)
+          >= max_over_time(sum by (instance, bus) (lineside_subscriber_archiving)[1d:1m])
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "a recorder on {{ $labels.instance }} has ended, so its archive has a hole" }
       - alert: DeskBehind
         expr: lineside_subscriber_topics_behind > 0
         for: 30s
@@ -139,7 +147,7 @@ groups:
     rules:
       - alert: PublisherGone
         expr: >
-          max by (bus, name) (max_over_time(lineside_publisher_idle_seconds[1h]))
+          max by (bus, name) (max_over_time(lineside_publisher_idle_seconds{one_off=""}[1h]) or lineside_publisher_idle_seconds)
           unless on (bus, name) (lineside_publisher_idle_seconds < 5)
         labels: { severity: page }
         annotations: { summary: "{{ $labels.name }} has ended or hangs" }

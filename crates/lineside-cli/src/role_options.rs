@@ -163,8 +163,12 @@ fn parse(number: &[u8]) -> Option<u64> {
 
 /// The host's name and the process id, for a publisher that has no --name.
 pub fn default_name() -> Result<String> {
+    default_name_of(std::process::id())
+}
+
+pub fn default_name_of(pid: u32) -> Result<String> {
     let host = nix::unistd::gethostname().context("cannot read the host's name; give --name")?;
     let plain = |c: &char| c.is_ascii_alphanumeric() || *c == '-';
     let host: String = host.to_string_lossy().chars().take_while(plain).take(32).collect();
-    Ok(format!("{host}-{}", std::process::id()))
+    Ok(format!("{host}-{pid}"))
 }

@@ -19,7 +19,7 @@ const LONGEST_LINE: usize = 4096;
 
 #[derive(clap::Args)]
 #[command(after_help = "It asks the publishers, so it lists the desks that take a topic of some live publisher. \
-The states are those of `lineside top`. The exit code is 1 if an expected desk is missing or silent, or the list may be incomplete.
+The states are those of `lineside top`. The exit code is 1 if an expected desk is missing or has a silent program, or the list may be incomplete.
 
 Examples:
   lineside desks
@@ -52,7 +52,8 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         let desks = survey.desks.iter().filter(|it| (it.state == DeskState::Silent) == is_silent);
         BTreeSet::from_iter(desks.filter_map(|it| it.name.clone()))
     };
-    let absent = &expected - &names(false);
+    // A desk may have several programs. Publishers stop listing a silent one once it has been started again.
+    let absent = &expected - &(&names(false) - &names(true));
     let missing = &absent - &names(true);
     if arguments.json {
         let missing =

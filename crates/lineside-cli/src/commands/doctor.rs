@@ -59,6 +59,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         }
         examine(lan, each_lan.len() == 1, &arguments, &mut tell)?;
     }
+    host::folders(config).try_for_each(|finding| tell(finding).map(drop))?;
     if each_lan.len() > 1 {
         lans::compare(config)?.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
     }
@@ -83,7 +84,7 @@ fn examine(
         tell(host::buffers(config))?;
         if tell(host::sockets(pinned, &interface))? {
             tell(host::groups(config))?;
-            host::files(pinned).try_for_each(|finding| tell(finding).map(drop))?;
+            host::files(pinned).into_iter().try_for_each(|finding| tell(finding).map(drop))?;
             host::flooded_groups(config).map(&mut tell).transpose()?;
             let table = NeighbourTable::read();
             let traffic = link::Traffic::read(&interface.name);

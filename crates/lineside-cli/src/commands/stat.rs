@@ -9,6 +9,7 @@ use lineside::counter_page::{self, Reading};
 use serde_json::{Map, json};
 
 use crate::prometheus::Metrics;
+use crate::role_options::default_name_of;
 use crate::table::{Table, short, show, span};
 
 /// A live process writes its counters at least once a second, even on a silent bus.
@@ -168,6 +169,8 @@ fn as_metrics(readings: &[Reading]) -> Metrics {
         let uid = reading.uid.to_string();
         let mut labels = vec![("bus", reading.bus.as_str()), ("name", &name), ("address", &address), ("uid", &uid)];
         labels.extend(reading.desk_name.as_deref().map(|name| ("desk_name", name)));
+        let is_one_off = default_name_of(reading.pid).is_ok_and(|it| reading.publisher == Some(it));
+        labels.extend(is_one_off.then_some(("one_off", "true")));
         let help = "Time since the process last wrote its counters.";
         metrics.add(&format!("{role}_idle_seconds"), help, true, &labels, reading.age.as_secs_f64());
         for it in &reading.values {

@@ -11,6 +11,7 @@ use lineside_recording::state_output::{Patterns, StateLine};
 use crate::gaps::Gaps;
 use crate::interrupt::Interrupt;
 use crate::shared_topics::{Disputes, Keepers};
+use crate::slow_reader::await_reader;
 use crate::stopping::{STOPPED_BEHIND, Stopping, Watching};
 use crate::vigil::{CUT_OFF, Vigil, report_left_out};
 
@@ -54,8 +55,16 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         for pattern in &arguments.patterns {
             patterns.0.push((map.watch_expecting(pattern, &expected)?, pattern.clone()));
         }
+        let mut is_held_back = false;
         follow(&arguments, || {
-            let Some(wait) = stopping.next_wait(&mut []) else { return Ok(None) };
+            // What was held back for a slow reader is still printed at the end.
+            let Some(wait) = stopping.next_wait(&mut []).or(is_held_back.then_some(Duration::ZERO)) else {
+                return Ok(None);
+            };
+            is_held_back = !wait.is_zero() && !await_reader(wait).context("cannot look at the output")?;
+            if is_held_back {
+                return Ok(Some(Vec::new()));
+            }
             let lines = lines(&patterns, map.changes(wait).iter());
             disputes.report(
                 &lines,

@@ -1,6 +1,7 @@
 //! What this host's own settings say. Nothing here sends a packet.
 
-use std::fs;
+use std::path::Path;
+use std::{fs, io};
 
 use bytesize::ByteSize;
 use lineside::transport::{Group, Interface, Multicast, Transport};
@@ -8,8 +9,9 @@ use lineside::{Config, Error};
 use nix::errno::Errno;
 use nix::ifaddrs::InterfaceAddress;
 use nix::net::if_::InterfaceFlags;
+use nix::unistd::{AccessFlags, eaccess};
 
-use super::{Check, Finding, largest_packet};
+use super::{Check, Finding, Verdict, largest_packet};
 
 /// The kernel's work grows with the square of the groups joined, and all changes to the host's network wait for it.
 const MOST_JOINS: u16 = 2048;
@@ -78,8 +80,8 @@ pub fn sockets(config: &Config, interface: &Interface) -> Finding {
     }
 }
 
-/// Opening a subscriber is what reads the files that the settings name. Other checks say why else one might not open.
-pub fn files(config: &Config) -> impl Iterator<Item = Finding> {
+/// Opening a subscriber is what reads the files that the settings name. It writes no audit log.
+pub fn files(config: &Config) -> Vec<Finding> {
     let files = [
         ("key", "key_file", &config.key_file, "copy the bus's key file here, readable by this user"),
         (
@@ -89,15 +91,46 @@ pub fn files(config: &Config) -> impl Iterator<Item = Finding> {
             "mend the file, or `publishers_file`: no desk can start without it",
         ),
     ];
-    files.into_iter().filter_map(|(check, setting, path, cure)| {
-        let (check, path) = (Check(check), path.as_ref()?);
-        match lineside::Subscriber::open(config) {
-            Ok(_) => Some(check.ok(format!("{} can be used", path.display()))),
-            Err(error) => {
-                matches!(&error, Error::BadSetting { key, .. } if key == setting).then(|| check.failure(error, cure))
-            }
+    match lineside::Subscriber::open(&Config { audit_dir: None, ..config.clone() }) {
+        Ok(_) => Vec::from_iter(files.into_iter().filter_map(|(check, _, path, _)| {
+            Some(Check(check).ok(format!("{} can be used", path.as_ref()?.display())))
+        })),
+        Err(error) => {
+            let file = files.into_iter().find(|it| matches!(&error, Error::BadSetting { key, .. } if key == it.1));
+            let (check, cure) = file.map_or(("desk", "mend that: no desk can start here"), |it| (it.0, it.3));
+            vec![Check(check).failure(error, cure)]
         }
+    }
+}
+
+/// The folders that the settings name. A history's is only a warning, since this user may run no publisher.
+pub fn folders(config: &Config) -> impl Iterator<Item = Finding> {
+    let folders = [
+        ("audit", &config.audit_dir, Verdict::Failure, "mend the folder, or `audit_dir`: no desk can start without it"),
+        (
+            "history",
+            &config.history_dir,
+            Verdict::Warning,
+            "mend the folder, or `history_dir`: no publisher can start without it",
+        ),
+    ];
+    folders.into_iter().filter_map(|(check, path, verdict, cure)| {
+        let (check, path) = (Check(check), path.as_ref()?);
+        Some(match check_writable(path) {
+            Ok(()) => check.ok(format!("{} can be written", path.display())),
+            Err(error) => {
+                Finding { verdict, ..check.failure(format!("cannot write in {}: {error}", path.display()), cure) }
+            }
+        })
     })
+}
+
+/// Whether this user could make a folder within this one, which need not exist yet.
+fn check_writable(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let is_absent = |path: &&Path| path.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+    let nearest = folder.ancestors().find(|it| !is_absent(it)).unwrap_or(&folder);
+    Ok(eaccess(&nearest.join("."), AccessFlags::W_OK | AccessFlags::X_OK)?)
 }
 
 /// Judged by the limit rather than by trying, since root may exceed it and the desks may not.

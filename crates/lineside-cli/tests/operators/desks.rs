@@ -38,6 +38,49 @@ fn every_desk_is_listed_and_one_that_is_missing_or_silent_is_named() {
 }
 
 #[test]
+fn a_silent_program_is_not_hidden_by_another_of_its_desk_but_only_by_its_successor() {
+    let (host, file) = (Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, "desk12\n").unwrap();
+    let mut publisher = start(&host, "pub a --interface lo");
+    feed(&mut publisher, "one\n");
+    let program = || listening(&host, "a --interface lo --set desk_name=desk12");
+    let list = |code, states: &[&str]| {
+        eventually(&format!("it gives {code} for {states:?}"), || {
+            let (got, out) = run(&host, &format!("desks --json --interface lo --expect {}", file.path().display()));
+            let mut listed =
+                Vec::from_iter(parse_lines(&out).iter().map(|it| it["state"].as_str().unwrap().to_owned()));
+            listed.sort();
+            (got == code && listed == states).then_some(())
+        })
+    };
+    let _first = program();
+    list(0, &["ok"]);
+    let mut second = program();
+    list(0, &["ok", "ok"]);
+    second.crash().unwrap();
+    list(1, &["ok", "silent"]);
+    let _successor = program();
+    list(0, &["ok", "ok"]);
+}
+
+#[test]
+fn metrics_mark_a_one_off_publisher_and_the_recorder_of_an_archive() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let sample = |command: &str, metric: &str, is_ready: fn(&str) -> bool| {
+        let process = start(&host, &format!("{command} --interface lo"));
+        eventually(metric, || {
+            let metrics = run(&host, &format!("stat --prometheus {}", process.id())).1;
+            metrics.lines().find(|it| it.starts_with(metric) && is_ready(it)).map(str::to_owned)
+        })
+    };
+    assert!(sample("pub a", "lineside_publisher_idle_seconds", |_| true).contains(r#"one_off="true""#));
+    assert!(!sample("pub a --name box-1", "lineside_publisher_idle_seconds", |_| true).contains("one_off"));
+    let record = format!("record {} a --keep 1d", directory.path().display());
+    sample(&record, "lineside_subscriber_archiving", |it| it.ends_with(" 1"));
+    sample("sub a", "lineside_subscriber_archiving", |it| it.ends_with(" 0"));
+}
+
+#[test]
 fn a_bus_with_no_publisher_is_not_taken_for_one_with_no_desks() {
     assert_eq!(run(&Namespace::new().unwrap(), "desks --interface lo"), (1, String::new()));
 }

@@ -379,3 +379,18 @@ fn doctor_fails_behind_another_machines_firewall_that_drops_all_udp() {
     listen(network.host(0), "").expect("bus", "ok", "1 publisher");
     assert!(examine(network.host(1), "").expect("bus", "failure", "no publisher was heard").contains("firewall"));
 }
+
+#[test]
+fn a_folder_that_cannot_be_made_is_found_and_none_is_made() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    let (file, good) = (directory.path().join("file"), directory.path().join("new/audit"));
+    std::fs::write(&file, "").unwrap();
+    let with = |setting: &str, path: &std::path::Path| {
+        examine(&host, &format!("--interface lo --set {setting}={}", path.display()))
+    };
+    with("audit_dir", &file).expect("audit", "failure", "Not a directory");
+    with("audit_dir", &file.join("audit")).expect("audit", "failure", "Not a directory");
+    with("history_dir", &file).expect("history", "warning", "Not a directory");
+    with("audit_dir", &good).expect("audit", "ok", "can be written");
+    assert!(!directory.path().join("new").exists());
+}

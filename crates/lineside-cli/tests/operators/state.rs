@@ -219,3 +219,20 @@ fn no_command_takes_the_rest_for_the_whole_bus_while_a_peers_name_is_not_found()
     assert_eq!(code("get signal.> --expect south --timeout 60s"), 0);
     assert_eq!(["get signal.> --timeout 10s", "ls", "doctor"].map(code), [1; 3]);
 }
+
+#[test]
+fn watch_latest_keeps_no_backlog_in_the_pipe_of_a_slow_reader() {
+    let host = Namespace::new().unwrap();
+    let mut publisher = start(&host, "put a k=0 --follow --interface lo");
+    let mut screen = start(&host, "watch a --latest --json --timeout 100s --interface lo");
+    let mut values = follow(&mut screen).filter_map(|it| it["value"].as_str()?.parse::<u32>().ok());
+    assert_eq!(values.next(), Some(0));
+    for value in 1..=10 {
+        feed(&mut publisher, format!("k={value}\n"));
+        let has_come = || crate::shell::counter(&screen, "messages_delivered") >= u64::from(value);
+        crate::shell::eventually("the watch has had time to print it", || has_come().then_some(()));
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    let older = Vec::from_iter(values.take_while(|&it| it < 10));
+    assert!(older.len() <= 5, "{older:?}");
+}

@@ -281,6 +281,12 @@ impl Subscriber {
         self.standby.shared.lock().map(|engine| engine.left_out_peers()).unwrap_or_default()
     }
 
+    /// For a recorder that is meant to run for good, so that an alarm can notice its end.
+    #[doc(hidden)]
+    pub fn note_archiving(&mut self) -> Result<()> {
+        self.change(|_, protocol| protocol.counters_mut().archiving = 1)
+    }
+
     /// For another thread: gives about when the application last left a poll, or a time to come while it is in one.
     pub(crate) fn last_poll(&self) -> impl Fn() -> Instant + Send + use<> {
         let shared = std::sync::Arc::downgrade(&self.standby.shared);
