@@ -229,7 +229,7 @@ fn watch_latest_keeps_no_backlog_in_the_pipe_of_a_slow_reader() {
     assert_eq!(values.next(), Some(0));
     for value in 1..=10 {
         feed(&mut publisher, format!("k={value}\n"));
-        let has_come = || crate::shell::counter(&screen, "messages_delivered") >= u64::from(value);
+        let has_come = || crate::shell::counter(&screen, "messages_delivered") >= value;
         crate::shell::eventually("the watch has had time to print it", || has_come().then_some(()));
         std::thread::sleep(std::time::Duration::from_millis(50));
     }
