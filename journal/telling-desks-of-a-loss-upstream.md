@@ -13,6 +13,8 @@ The options were judged by reading the protocol. Only the last was built.
 
 The last rests on the oldest promise of the bus, and covers unknown topics and histories with no change to the protocol. Its price is the old epoch's window. So `pub` first waits until all is sent, and for 500 ms more.
 
+The first version still gave durable desks a clean `Closed`, because dropping a publisher after its staged crash finished its history. The test caught that.
+
 An overloaded `sub` writes a notice for each stream, among other streams' messages. A pause for each would overload it further, so an epoch lasts at least 2 s, and notices in that time are told together at its end.
 
 A member needs none of this, since a jump in its numbers is already a loss. It only has to stop vouching until it has a number again.

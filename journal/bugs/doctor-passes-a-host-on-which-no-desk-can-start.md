@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** It opened a subscriber only to test `key_file` or `publishers_file`, and ignored other errors.
 
-**Fix.** Any failure to open a subscriber is a finding. `audit_dir` and `history_dir` are checked without being made, and `doctor` no longer begins an audit log.
+**Fix.** Any failure to open a subscriber is a finding. `audit_dir` and `history_dir` are checked without being made.
 
 **Test.** `a_folder_that_cannot_be_made_is_found_and_none_is_made`.
 

@@ -39,7 +39,9 @@ pub struct Arguments {
     json: bool,
 }
 
-pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
+pub fn run(settings: &Config, arguments: Arguments) -> Result<ExitCode> {
+    // This is no desk, and must not write in the audit log of one.
+    let config = &Config { audit_dir: None, ..settings.clone() };
     let each_lan = config.lans();
     ensure!(each_lan.len() == 1 || arguments.probe.is_none(), "--probe tests one LAN; name it with --interface");
     let mut is_broken = false;
@@ -59,7 +61,7 @@ pub fn run(config: &Config, arguments: Arguments) -> Result<ExitCode> {
         }
         examine(lan, each_lan.len() == 1, &arguments, &mut tell)?;
     }
-    host::folders(config).try_for_each(|finding| tell(finding).map(drop))?;
+    host::folders(settings).try_for_each(|finding| tell(finding).map(drop))?;
     if each_lan.len() > 1 {
         lans::compare(config)?.into_iter().try_for_each(|finding| tell(finding).map(drop))?;
     }

@@ -82,7 +82,7 @@ impl Command {
             Self::Ls(arguments) => list::run(&bus.config()?, arguments),
             Self::Top(arguments) => top::run(&bus.config()?, arguments),
             Self::Desks(arguments) => desks::run(&bus.config()?, arguments),
-            Self::Doctor(arguments) => doctor::run(&unaudited()?, arguments),
+            Self::Doctor(arguments) => doctor::run(&bus.config()?, arguments),
             Self::Stat(arguments) => stat::run(arguments),
             Self::Record(arguments) => record::run(&unaudited()?, arguments),
             Self::Replay(arguments) => replay::run(bus.config()?, arguments),

@@ -80,7 +80,7 @@ pub fn sockets(config: &Config, interface: &Interface) -> Finding {
     }
 }
 
-/// Opening a subscriber is what reads the files that the settings name. It writes no audit log.
+/// Opening a subscriber is what reads the files that the settings name.
 pub fn files(config: &Config) -> Vec<Finding> {
     let files = [
         ("key", "key_file", &config.key_file, "copy the bus's key file here, readable by this user"),
@@ -91,7 +91,7 @@ pub fn files(config: &Config) -> Vec<Finding> {
             "mend the file, or `publishers_file`: no desk can start without it",
         ),
     ];
-    match lineside::Subscriber::open(&Config { audit_dir: None, ..config.clone() }) {
+    match lineside::Subscriber::open(config) {
         Ok(_) => Vec::from_iter(files.into_iter().filter_map(|(check, _, path, _)| {
             Some(Check(check).ok(format!("{} can be used", path.as_ref()?.display())))
         })),

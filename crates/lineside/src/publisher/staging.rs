@@ -71,6 +71,8 @@ impl Publisher {
     /// Ends it without a word.
     pub fn stage_crash(mut self) {
         self.engine.crash();
+        // Otherwise dropping the publisher would write a clean end into its history.
+        self.history = None;
         _ = self.thread.take().map(JoinHandle::join);
     }
 }
