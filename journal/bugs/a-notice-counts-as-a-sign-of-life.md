@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Any input that was used up counted as life, and so did the load. Any numbered line undid `-`.
 
-**Fix.** Only messages, changes, retirements, skips and empty lines count. At a member only an empty line undoes `-`, as only `alive` does in the library.
+**Fix.** Only messages, changes, retirements, skips and empty lines count. So do the arguments of a `put` with no `--load`: scripts start members that way, and expect them to be live. At a member only an empty line undoes `-`, as only `alive` does in the library.
 
 **Test.** `a_notice_is_no_sign_of_life`, `a_members_loaded_state_is_not_live_before_its_source_has_spoken` and `a_member_whose_source_has_gone_is_stale_until_an_empty_line`.
 

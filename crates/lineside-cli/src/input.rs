@@ -55,6 +55,11 @@ impl<'a> Input<'a> {
         })
     }
 
+    /// For a reader that has used up some input already, so that `on_drained` is due unless more is waiting.
+    pub fn after_other_input(self) -> Self {
+        Self { has_read: true, ..self }
+    }
+
     /// It takes one line of a pipe at a time, so a reader that fails at a line leaves all later ones for its successor.
     pub fn line_by_line(self) -> Self {
         Self { lines_in_view: Some(VecDeque::new()), ..self }

@@ -90,7 +90,11 @@ fn keep(
             arguments.role.note_drained(publisher);
             Ok(())
         };
-        let input = Input::standard(&interrupt, &on_drained)?.checking(&check);
+        // Arguments are the caller's word on the present, as they are without --follow. A file may be of any age.
+        if arguments.load.is_none() {
+            arguments.role.note_event();
+        }
+        let input = Input::standard(&interrupt, &on_drained)?.after_other_input().checking(&check);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;

@@ -124,8 +124,6 @@ fn a_member_whose_source_has_gone_is_stale_until_an_empty_line() {
     let mut a = member(&host, "put td X=1 --after 1 --follow --name box --interface lo", "a");
     let mut lines = follow(&mut screen);
     until(&mut lines, "event", "synced");
-    feed(&mut a, "\n");
-    eventually("`get` works", || (run(&host, "get td --timeout 2s --interface lo").0 == 0).then_some(()));
     feed(&mut a, "-\n");
     eventually("`get` fails", || (run(&host, "get td --timeout 2s --interface lo").0 != 0).then_some(()));
     feed(&mut a, "2 X=2\n");
@@ -137,9 +135,11 @@ fn a_member_whose_source_has_gone_is_stale_until_an_empty_line() {
 
 #[test]
 fn a_members_loaded_state_is_not_live_before_its_source_has_spoken() {
-    let host = Namespace::new().unwrap();
+    let (host, file) = (Namespace::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    fs::write(&file, "X=1\n").unwrap();
     let mut screen = start(&host, "watch td --json --timeout 60s --interface lo");
-    let mut a = member(&host, "put td X=1 --after 1 --follow --name box --interface lo", "a");
+    let command = format!("put td --load {} --after 1 --follow --name box --interface lo", file.path().display());
+    let mut a = member(&host, &command, "a");
     let mut lines = follow(&mut screen);
     until(&mut lines, "value", "1");
     assert_eq!(run(&host, "get td --timeout 2s --interface lo").0, 1);
