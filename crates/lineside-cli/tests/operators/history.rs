@@ -295,6 +295,46 @@ fn it_works_on_either_of_two_lans_and_with_peers() {
 }
 
 #[test]
+fn a_history_keeps_the_rotated_key_when_the_key_file_goes_missing() {
+    let mut yard = Yard::new("");
+    let (key, copied) = (yard.path("key"), yard.path("publishers-key"));
+    assert_eq!(run(yard.network.host(0), &format!("keygen {key}")).0, 0);
+    copy(&key, &copied);
+    let mut publisher = yard.publisher(0, &format!("--set key_file={copied}"));
+    yard.publish(&mut publisher, 0, 1..=20);
+
+    std::fs::remove_file(&key).unwrap();
+    assert_eq!(run(yard.network.host(0), &format!("keygen {key}")).0, 0);
+    let sealing_key = |it: &Process| crate::shell::reading(it)?["sealing_key_id"].as_u64();
+    let first = sealing_key(&publisher).unwrap();
+    copy(&key, &copied);
+    eventually("it takes the new key", || sealing_key(&publisher).filter(|it| *it != first));
+    std::fs::remove_file(&copied).unwrap();
+    yard.options += &format!(" --set key_file={key}");
+    yard.expect_whole(1..=20);
+}
+
+#[test]
+fn a_history_comes_over_a_path_that_drops_large_packets() {
+    let yard = Yard::new("");
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=2000);
+    // The kernel may carry several segments as one packet, so the rule judges by what the handshake allows.
+    yard.network.drop_matching(Link::Host(2), Direction::Down, "tcp option maxseg size > 1240").unwrap();
+    yard.expect_whole(1..=2000);
+}
+
+#[test]
+fn a_desk_leaves_a_lan_that_fails_once_it_has_connected() {
+    let yard = Yard::new("--interface eth0,eth1");
+    let _spare = yard.network.second_lan().unwrap();
+    let mut publisher = yard.publisher(0, "");
+    yard.publish(&mut publisher, 0, 1..=2000);
+    yard.network.drop_matching(Link::Host(2), Direction::Down, "ip protocol tcp ip length > 600").unwrap();
+    yard.expect_whole(1..=2000);
+}
+
+#[test]
 fn a_history_that_cannot_be_reached_is_named_and_live_messages_go_on() {
     let yard = Yard::new("");
     let mut publisher = yard.publisher(0, "");

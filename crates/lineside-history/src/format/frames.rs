@@ -50,6 +50,11 @@ impl FrameReader {
         Self { file, salt, offset, end, buffer: Vec::new(), buffered_from: 0, read_ahead: READ_BYTES }
     }
 
+    /// Where the next frame is looked for.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     /// The next block that is whole.
     pub fn next_block(&mut self) -> io::Result<Option<Block>> {
         while let Some((_, frame)) = self.next_frame()? {

@@ -165,9 +165,15 @@ impl Segment {
 
     /// Reads from shortly before the first block that does not end at a place that `is_passed`.
     pub fn read_from(&self, disk: &dyn Disk, is_passed: impl Fn(Place) -> bool) -> io::Result<FrameReader> {
-        let (file, landmarks) = (disk.open(&Self::file_name(self.number))?, &self.footer.landmarks);
+        let landmarks = &self.footer.landmarks;
         let start = landmarks.get(landmarks.partition_point(|it| is_passed(it.after)).saturating_sub(1));
+        self.read_at(disk, start.map_or(u64::MAX, |it| it.offset))
+    }
+
+    /// Reads on from where an earlier reader [had got to](FrameReader::offset).
+    pub fn read_at(&self, disk: &dyn Disk, offset: u64) -> io::Result<FrameReader> {
+        let file = disk.open(&Self::file_name(self.number))?;
         let end = self.size.min(file.size()?);
-        Ok(FrameReader::new(file, self.header.salt, start.map_or(end, |it| it.offset.min(end)), end))
+        Ok(FrameReader::new(file, self.header.salt, offset.min(end), end))
     }
 }

@@ -4,7 +4,9 @@
 //! the `shelf` until the [`Writer`] has synced them. A [`Session`] reads from the disk and the shelf alike. No lock is
 //! held across any I/O, so a disk that hangs holds up only the writer and the readers.
 
+mod bad_sectors;
 mod packer;
+mod patterns;
 mod session;
 mod shelf;
 mod writer;

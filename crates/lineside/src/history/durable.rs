@@ -118,7 +118,7 @@ impl DurableSubscriber {
         for pattern in &patterns {
             live.change(|now, protocol| protocol.subscribe(now, pattern, now - rewind_to))??;
         }
-        let around = Around { live, errands: Errands::new(config)?, token: Arc::default() };
+        let around = Around { errands: Errands::new(config, live.keys_in_use()?), live, token: Arc::default() };
         let audit = Audit::open(config, "durable", &around.live)?;
         let (file, batch, tended_at, pulled_at, looked_at) = Default::default();
         let birthplace = Birthplace::here();

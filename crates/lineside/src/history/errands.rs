@@ -1,36 +1,61 @@
 //! Runs each visit to a history on a thread of its own, over TCP.
 
-use std::io;
-use std::net::TcpStream;
+use std::io::{self, Read, Write};
+use std::net::SocketAddrV4;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Duration;
 
 use lineside_history::channel::Channel;
 use lineside_history::follow::{Dialler, Errand, Peer, Plan, Step, Visit};
-use lineside_history::wire::Connection;
+use lineside_history::wire::{Connection, Reply, Request};
 use lineside_proto::Instant;
+use socket2::Socket;
 
 use super::keys::Keys;
-use crate::{Config, Result, clock, log, sys};
+use super::lan_choice::LanChoice;
+use crate::envelope::KeysInUse;
+use crate::sync::Mutex;
+use crate::sys::{self, Uninherited};
+use crate::{Config, clock, log};
 
 /// A visit reads so many blocks ahead of the application.
 const STEPS_AHEAD: usize = 16;
 
 /// Long enough for TCP to send its first packet twice.
 const CONNECT_WITHIN: Duration = Duration::from_millis(1200);
+/// A publisher that is working on an answer sends signs of life far more often.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// A desk that is turned away waits up to this long, so that a crowd does not spend the publisher's time on handshakes.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+
+/// On two LANs, a connection's rate is judged each time that it has kept the desk waiting for this long in all.
+const MEASURE_FOR: Duration = Duration::from_secs(2);
+const OTHER_LAN_MAY_BE_BETTER: io::ErrorKind = io::ErrorKind::ResourceBusy;
 
 #[derive(Clone)]
 pub(super) struct Errands(Arc<Shared>);
 
 struct Shared {
     keys: Keys,
-    /// Which of a publisher's two addresses is tried first.
-    lan: AtomicUsize,
-    warned_at: crate::sync::Mutex<Option<Instant>>,
+    lans: Mutex<LanChoice>,
+    warned_at: Mutex<Option<Instant>>,
+}
+
+struct Line {
+    channel: Channel<Timed>,
+    has_reply: bool,
+}
+
+/// A socket that measures how fast its LAN brings what is waited for.
+struct Timed {
+    socket: Uninherited<Socket>,
+    errands: Errands,
+    lan: Option<usize>,
+    waited: Duration,
+    bytes: usize,
 }
 
 struct Running {
@@ -40,8 +65,8 @@ struct Running {
 }
 
 impl Errands {
-    pub(super) fn new(config: &Config) -> Result<Self> {
-        Ok(Self(Arc::new(Shared { keys: Keys::new(config)?, lan: 0.into(), warned_at: None.into() })))
+    pub(super) fn new(config: &Config, keys: Option<KeysInUse>) -> Self {
+        Self(Arc::new(Shared { keys: Keys::new(&config.bus, keys), lans: Mutex::default(), warned_at: None.into() }))
     }
 
     pub(super) fn start(&self, plan: Plan, token: Arc<()>) -> Box<dyn Errand> {
@@ -54,21 +79,27 @@ impl Errands {
         Box::new(Running { steps, _token: token })
     }
 
-    fn connect(&self, address: std::net::SocketAddrV4) -> io::Result<Channel<TcpStream>> {
-        let stream = TcpStream::connect_timeout(&address.into(), CONNECT_WITHIN)?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(ANSWER_WITHIN))?;
-        stream.set_write_timeout(Some(ANSWER_WITHIN))?;
-        Channel::connect(stream, &self.0.keys.bus, &self.0.keys.current()[0])
+    /// `lan` is present if the publisher can also be reached on the other.
+    fn connect(&self, address: SocketAddrV4, lan: Option<usize>) -> io::Result<Line> {
+        let socket = super::tcp_socket()?;
+        socket.connect_timeout(&address.into(), CONNECT_WITHIN)?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_read_timeout(Some(ANSWER_WITHIN))?;
+        socket.set_write_timeout(Some(ANSWER_WITHIN))?;
+        let (socket, errands) = (Uninherited::new(socket), self.clone());
+        let stream = Timed { socket, errands, lan, waited: Duration::ZERO, bytes: 0 };
+        Ok(Line { channel: Channel::connect(stream, &self.0.keys.bus, &self.0.keys.current()[0])?, has_reply: false })
     }
 }
 
 impl Dialler for Errands {
     fn dial(&mut self, peer: &Peer) -> io::Result<Box<dyn Connection>> {
-        let (addresses, lan) = (peer.addresses.ok_or(io::ErrorKind::NotConnected)?, self.0.lan.load(Relaxed));
-        let mut outcome = self.connect(addresses[lan]);
-        if outcome.is_err() && addresses[0] != addresses[1] {
-            outcome = self.connect(addresses[1 - lan]).inspect(|_| self.0.lan.store(1 - lan, Relaxed));
+        let (addresses, lan) = (peer.addresses.ok_or(io::ErrorKind::NotConnected)?, self.0.lans.lock().first());
+        let has_choice = addresses[0] != addresses[1];
+        let mut outcome = self.connect(addresses[lan], has_choice.then_some(lan));
+        if outcome.is_err() && has_choice {
+            outcome = self.connect(addresses[1 - lan], Some(1 - lan));
+            outcome.iter().for_each(|_| self.0.lans.lock().note_failure(clock::now(), lan));
         }
         let mut warned_at = self.0.warned_at.lock();
         if let Err(error) = &outcome
@@ -83,6 +114,54 @@ impl Dialler for Errands {
 
     fn now(&self) -> Instant {
         clock::now()
+    }
+}
+
+impl Connection for Line {
+    fn ask(&mut self, request: &Request) -> io::Result<()> {
+        self.channel.ask(request)
+    }
+
+    fn reply(&mut self) -> io::Result<Reply> {
+        let reply = match self.channel.reply() {
+            Err(error) if error.kind() == OTHER_LAN_MAY_BE_BETTER => return Ok(Reply::Busy),
+            outcome => outcome?,
+        };
+        if !std::mem::replace(&mut self.has_reply, true) && matches!(reply, Reply::Busy) {
+            std::thread::sleep(LONGEST_BACKOFF * u32::from(getrandom::u32().unwrap_or(0) as u8) / 255);
+        }
+        Ok(reply)
+    }
+}
+
+impl Read for Timed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(lan) = self.lan else { return (&*self.socket).read(buffer) };
+        let (began_at, lans) = (clock::now(), &self.errands.0.lans);
+        if self.waited >= MEASURE_FOR {
+            let rate = std::mem::take(&mut self.bytes) as f64 / std::mem::take(&mut self.waited).as_secs_f64();
+            if lans.lock().note_rate(began_at, lan, rate) {
+                return Err(OTHER_LAN_MAY_BE_BETTER.into());
+            }
+        }
+        let outcome = (&*self.socket).read(buffer);
+        self.waited += clock::now() - began_at;
+        match &outcome {
+            Ok(bytes) => self.bytes += bytes,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(_) => lans.lock().note_failure(clock::now(), lan),
+        }
+        outcome
+    }
+}
+
+impl Write for Timed {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.send_with_flags(bytes, libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

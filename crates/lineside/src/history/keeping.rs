@@ -11,7 +11,9 @@ use lineside_history::store::{Contents, Options, Store, Writer};
 use lineside_history::{Folder, Progress};
 use lineside_proto::{self as proto, Instant};
 
-use super::serving::Service;
+use super::keys::Keys;
+use super::serving::{Served, Service};
+use crate::envelope::KeysInUse;
 use crate::error::Doing;
 use crate::sys::{self, Uninherited};
 use crate::{Config, Error, Result, clock, log};
@@ -34,6 +36,7 @@ pub(crate) struct OpenFolder {
 }
 
 pub(crate) struct History {
+    path: PathBuf,
     store: Arc<Store>,
     born_at: Instant,
     shared: Arc<Shared>,
@@ -96,6 +99,7 @@ impl OpenFolder {
         let (writer, shared) = (Writer::new(self.contents, options), Arc::<Shared>::default());
         let (store, theirs) = (Arc::clone(writer.store()), Arc::clone(&shared));
         protocol.set_tap(store.tap());
+        let path = self.path.clone();
         let write = move || {
             let finish = theirs.write_until_closed(writer, born_at, &self.path);
             _ = self.lock.unlock();
@@ -103,7 +107,7 @@ impl OpenFolder {
             theirs.changed.notify_all();
         };
         sys::spawn_without_signals("lineside-disk", write).doing("start a thread")?;
-        Ok(History { store, born_at, shared, service: None })
+        Ok(History { path, store, born_at, shared, service: None })
     }
 }
 
@@ -112,9 +116,12 @@ impl History {
     pub(crate) fn serve(
         &mut self,
         config: &Config,
+        keys: Option<KeysInUse>,
         addresses: impl Fn() -> Vec<SocketAddrV4> + Send + 'static,
     ) -> Result<()> {
-        self.service = Some(Service::start(config, Arc::clone(&self.store), self.born_at, addresses)?);
+        let (keys, dscp) = (Keys::new(&config.bus, keys), config.catch_up_dscp.unwrap_or(config.dscp));
+        let served = Served::new(Arc::clone(&self.store), self.path.clone(), self.born_at, keys, dscp);
+        self.service = Some(Service::start(served, addresses)?);
         Ok(())
     }
 

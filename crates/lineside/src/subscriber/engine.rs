@@ -276,6 +276,10 @@ impl Engine {
         }
     }
 
+    pub(super) fn keys_in_use(&self) -> Option<crate::envelope::KeysInUse> {
+        self.link.keys_in_use()
+    }
+
     /// Only the application's own calls do this, so the page's age shows for how long it has been away.
     pub(super) fn update_page(&mut self, now: Instant) {
         self.page.update(now, || self.protocol.reported_counters().entries().chain(self.link.counters().entries()));

@@ -293,6 +293,11 @@ impl Subscriber {
         move || shared.upgrade().map_or(Instant::default(), |it| it.last_poll())
     }
 
+    /// Absent on a bus with no key.
+    pub(crate) fn keys_in_use(&self) -> Result<Option<crate::envelope::KeysInUse>> {
+        Ok(self.standby.shared.lock()?.keys_in_use())
+    }
+
     /// For a recorder, too. It is `None` in the child of a fork.
     #[doc(hidden)]
     pub fn look<T>(&self, look: impl FnOnce(Instant, &proto::Subscriber) -> T) -> Option<T> {

@@ -12,6 +12,7 @@ mod options;
 pub(crate) mod process;
 mod shared_words;
 mod signals;
+mod tcp;
 mod threads;
 mod wall_clock;
 
@@ -27,7 +28,7 @@ pub(crate) use self::forks::Uninherited;
 pub use self::forks::{Birthplace, PerProcess};
 pub(crate) use self::heap::give_back_free_memory;
 pub(crate) use self::kernel::kernel_version;
-pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits};
+pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits, spare_address_bytes};
 pub(crate) use self::options::{
     NetworkNamespace, bound_interface, exclude_sources, interface_flags, interface_mtu, interface_name,
     is_interface_running, is_send_buffer_half_full, join_source, never_fragment, receive_buffer,
@@ -35,6 +36,7 @@ pub(crate) use self::options::{
 };
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::signals::{HeldSignals, wait_readable};
+pub(crate) use self::tcp::{defer_accept, round_trip};
 pub(crate) use self::threads::{ask_for_short_slices, spawn_without_signals, yield_to_other_threads};
 
 /// One descriptor that is readable whenever one of these is.
