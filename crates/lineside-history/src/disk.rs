@@ -4,7 +4,9 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+
+use nix::sys::stat::futimens;
+use nix::sys::time::TimeSpec;
 
 /// A folder's inode, and the time at which that last changed. No program can set those, so a copy has another stamp.
 pub type Stamp = (u64, i64, i64);
@@ -91,7 +93,8 @@ impl Disk for Folder {
     }
 
     fn touch(&self) -> io::Result<()> {
-        self.handle.set_modified(SystemTime::now())
+        // Only the owner may give a time, but anyone who may write there may ask for the present one.
+        Ok(futimens(&self.handle, &TimeSpec::UTIME_NOW, &TimeSpec::UTIME_NOW)?)
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 use crate::format::{Segment, Time};
 
 /// The running time since the end of each segment.
@@ -13,34 +15,34 @@ use crate::format::{Segment, Time};
 pub struct Ages {
     /// When this run began, by its own clock.
     born_at: Time,
-    /// For the segments of earlier runs, newest first: the number, and the age when this run began.
-    earlier: Vec<(u64, u64)>,
-    /// The process that wrote the last of those, when it began, and when that segment ended.
-    oldest: Option<(u64, Time, Time)>,
+    /// For the segments of earlier runs, by number: the age when this run began.
+    earlier: FxHashMap<u64, u64>,
+    /// For the oldest of those: the process that wrote it, when that began, when the segment ended, and its age.
+    oldest: Option<(u64, Time, Time, u64)>,
 }
 
 impl Ages {
     /// For a run whose clock showed `born_at` when it began.
     pub fn new(born_at: Time) -> Self {
-        Self { born_at, earlier: Vec::new(), oldest: None }
+        Self { born_at, earlier: FxHashMap::default(), oldest: None }
     }
 
     /// Takes the segments of earlier runs, newest first. Any may be left out.
     pub fn add_earlier(&mut self, segment: &Segment) {
         let (header, ended_at) = (&segment.header, segment.last_time());
-        let step = self.oldest.map_or(0, |(process, born_at, next_ended_at)| {
-            next_ended_at.saturating_sub(if process == header.process { ended_at } else { born_at })
+        let age = self.oldest.map_or(0, |(process, born_at, next_ended_at, age)| {
+            age.saturating_add(next_ended_at.saturating_sub(if process == header.process { ended_at } else { born_at }))
         });
-        self.earlier.push((segment.number, self.earlier.last().map_or(0, |it| it.1).saturating_add(step)));
-        self.oldest = Some((header.process, header.born_at, ended_at));
+        self.earlier.insert(segment.number, age);
+        self.oldest = Some((header.process, header.born_at, ended_at, age));
     }
 
     /// The age, when this run's clock shows `now`, of the segment with this number, whose last time is `ended_at`.
     /// It must be one of this run, or have been added.
     pub fn of(&self, number: u64, ended_at: Time, now: Time) -> Duration {
-        Duration::from_nanos(match self.earlier.binary_search_by(|it| number.cmp(&it.0)) {
-            Ok(index) => self.earlier[index].1.saturating_add(now.saturating_sub(self.born_at)),
-            Err(_) => now.saturating_sub(ended_at),
+        Duration::from_nanos(match self.earlier.get(&number) {
+            Some(age) => age.saturating_add(now.saturating_sub(self.born_at)),
+            None => now.saturating_sub(ended_at),
         })
     }
 }
@@ -66,7 +68,7 @@ mod tests {
             keep_bytes: 1 << 30,
             waiting_bytes: 1 << 20,
         };
-        let mut writer = Writer::new(Contents::open(disk.clone(), "box", false).unwrap(), options);
+        let mut writer = Writer::new(Contents::open(disk.clone(), "bus", "box", false).unwrap(), options);
         writer.write(Duration::ZERO).unwrap();
         writer.store().close(HOUR * hours);
         writer.finish(HOUR * hours).unwrap();

@@ -15,6 +15,7 @@ use lineside_recording::state_output::Patterns;
 use lineside_recording::timeline::read_clocks;
 use lineside_state::{Update, WatchId};
 
+use crate::disk_health::DiskHealth;
 use crate::error::Doing;
 use crate::sys::{self, Birthplace, Uninherited};
 use crate::{Config, Error, Result, Subscriber, clock, log};
@@ -52,12 +53,14 @@ impl Audit {
         let (shared, (running, ended)) = (Arc::<Mutex<Shared>>::default(), mpsc::channel());
         let (theirs, bus, (now, wall)) = (Arc::clone(&shared), config.bus.clone(), clocks());
         let (behind_after, polled_at) = (config.behind_after, subscriber.last_poll());
+        let health = subscriber.disk_health()?;
+        health.note_work(now);
         let thread = sys::spawn_without_signals("lineside-audit", move || {
             // A write may raise SIGXFSZ, so it is made here.
             if claim.metadata().is_ok_and(|it| it.len() == 0) {
                 _ = (&*claim).write_all(program.as_bytes());
             }
-            keep(Keeper::begin(path, (&bus, behind_after), keeping, now, wall), &theirs, polled_at);
+            keep(Keeper::begin(path, (&bus, behind_after), keeping, now, wall), &theirs, &health, polled_at);
             drop((claim, running));
         });
         let thread = thread.doing("start a thread")?.thread().clone();
@@ -128,7 +131,7 @@ impl Drop for Audit {
     }
 }
 
-fn keep(mut keeper: Keeper, shared: &Mutex<Shared>, polled_at: impl Fn() -> Instant) {
+fn keep(mut keeper: Keeper, shared: &Mutex<Shared>, health: &DiskHealth, polled_at: impl Fn() -> Instant) {
     let mut queue = Queue::default();
     loop {
         // A hole must not end before the last event that it stands for, so the time is read under the lock.
@@ -137,6 +140,8 @@ fn keep(mut keeper: Keeper, shared: &Mutex<Shared>, polled_at: impl Fn() -> Inst
         let is_closing = shared.is_closing;
         drop(shared);
         keeper.take(&mut queue, polled_at(), now, wall);
+        health.note_work(now);
+        health.note_failures(keeper.take_failures());
         if is_closing {
             return keeper.finish();
         }

@@ -123,7 +123,7 @@ impl Host {
         let Self { keep_for, keep_bytes, waiting_bytes, .. } = *self;
         let options = Options { epoch, run, born_at, keep_for, keep_bytes, waiting_bytes };
         let writer = self.keeps_history.then(|| {
-            Writer::new(Contents::open(Arc::new(self.disk.clone()), &name, self.disk.is_new()).unwrap(), options)
+            Writer::new(Contents::open(Arc::new(self.disk.clone()), "bus", &name, self.disk.is_new()).unwrap(), options)
         });
         let store = writer.as_ref().map(|it| Arc::clone(it.store()));
         store.iter().for_each(|store| protocol.set_tap(store.tap()));

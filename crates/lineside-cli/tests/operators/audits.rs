@@ -269,6 +269,27 @@ fn a_run_on_a_full_disk_is_a_hole_at_the_end_and_a_damaged_first_segment_one_at_
 }
 
 #[test]
+fn a_log_that_cannot_be_written_shows_in_the_counters() {
+    let centre = Centre::new();
+    let mut limited = mortal("prlimit");
+    limited.args([
+        "--fsize=65536",
+        LINESIDE,
+        "watch",
+        "signal",
+        "--set",
+        &format!("audit_dir={}", centre.path("audit")),
+    ]);
+    let desk = centre.network.host(DESK).spawn(limited.stdout(Stdio::null()).stderr(Stdio::null())).unwrap();
+    eventually("it is up", || crate::shell::reading(&desk));
+    let failures = || crate::shell::counter(&desk, "audit_failures");
+    assert_eq!(failures(), 0);
+    let mut keys = centre.start("put signal --follow");
+    feed(&mut keys, format!("N17={}\n", "x".repeat(100_000)));
+    eventually("it has failed", || (failures() > 0).then_some(()));
+}
+
+#[test]
 fn a_command_does_not_continue_the_log_of_another_program() {
     let centre = Centre::new();
     let mut keys = centre.start("put signal --follow");

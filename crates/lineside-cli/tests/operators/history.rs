@@ -9,7 +9,7 @@ use lineside_testnet::{Direction, Link, Namespace, Network, Process, address_of,
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::shell::{LINESIDE, eventually, feed, finish, follow, parse_lines, run, start};
+use crate::shell::{LINESIDE, counter, eventually, feed, finish, follow, parse_lines, run, start};
 
 /// Whatever comes to a desk that was off must come from the disk.
 const SHORT: &str = "--set window=300ms";
@@ -164,9 +164,50 @@ fn a_full_disk_holds_nothing_up_and_fails_the_close() {
     let mut publisher = yard.network.host(0).spawn(&mut command).unwrap();
     feed(&mut publisher, String::from_iter((1..=5000).map(|it| format!("<{it}>\n"))));
     yard.expect_whole(1..=5000);
+    for name in ["history_failures", "history_stalled_ms"] {
+        eventually("the counters show it", || (counter(&publisher, name) > 0).then_some(()));
+    }
     drop(publisher.stdin.take());
     let log = std::io::read_to_string(publisher.stderr.take().unwrap()).unwrap();
     assert!(finish(publisher).0 == 1 && log.contains("cannot write all of the history: No space left"), "{log}");
+}
+
+#[test]
+fn a_close_reports_the_historys_failure_even_if_the_address_has_gone() {
+    let yard = Yard::new("");
+    let line = format!("pub t.a --name box --history {}", yard.path("host0"));
+    let mut command = mortal(LINESIDE);
+    command.args(line.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut first = yard.network.host(0).spawn(&mut command).unwrap();
+    yard.publish(&mut first, 0, 1..=10);
+    std::fs::remove_dir_all(yard.path("host0/box")).unwrap();
+    feed(&mut first, "<11>\n");
+    eventually("its write fails", || (counter(&first, "history_failures") > 0).then_some(()));
+    let mut readdress = mortal("sh");
+    readdress.args(["-ec", "ip addr flush dev eth0; ip addr add 192.0.2.77/24 dev eth0"]);
+    assert!(yard.network.host(0).spawn(&mut readdress).unwrap().wait().unwrap().success());
+    eventually("it is displaced", || (counter(&first, "displaced") > 0).then_some(()));
+    drop(first.stdin.take());
+    let log = std::io::read_to_string(first.stderr.take().unwrap()).unwrap();
+    assert!(finish(first).0 == 1 && log.contains("cannot write all of the history"), "{log}");
+}
+
+#[test]
+fn a_folder_whose_attributes_have_changed_is_still_known_to_be_whole() {
+    let bug = lineside_seeds::KnownBug::new("A chmod or chown of a history's folder is told as a loss");
+    bug.breaks("a false notice", 1).in_script(|| {
+        let yard = Yard::new("");
+        let mut first = yard.publisher(0, "");
+        yard.publish(&mut first, 0, 1..=10);
+        yard.expect_whole(1..=5);
+        close(first);
+        assert!(Command::new("chmod").args(["u+w", &yard.path("host0/box")]).status().unwrap().success());
+        let mut second = yard.publisher(0, "");
+        yard.publish(&mut second, 0, 11..=20);
+        let (_, numbers, losses) = yard.resume(15);
+        assert_eq!(numbers, Vec::from_iter(6..=20));
+        assert!(losses.is_empty(), "a false notice: {losses:?}");
+    });
 }
 
 #[test]
@@ -305,10 +346,10 @@ fn a_history_keeps_the_rotated_key_when_the_key_file_goes_missing() {
 
     std::fs::remove_file(&key).unwrap();
     assert_eq!(run(yard.network.host(0), &format!("keygen {key}")).0, 0);
-    let sealing_key = |it: &Process| crate::shell::reading(it)?["sealing_key_id"].as_u64();
-    let first = sealing_key(&publisher).unwrap();
+    let sealing_key = || counter(&publisher, "sealing_key_id");
+    let first = sealing_key();
     copy(&key, &copied);
-    eventually("it takes the new key", || sealing_key(&publisher).filter(|it| *it != first));
+    eventually("it takes the new key", || (![0, first].contains(&sealing_key())).then_some(()));
     std::fs::remove_file(&copied).unwrap();
     yard.options += &format!(" --set key_file={key}");
     yard.expect_whole(1..=20);

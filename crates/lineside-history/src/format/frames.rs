@@ -43,11 +43,13 @@ pub struct FrameReader {
     buffer: Vec<u8>,
     buffered_from: u64,
     pub(super) read_ahead: usize,
+    /// What is added to the times of blocks.
+    pub(super) shift: u64,
 }
 
 impl FrameReader {
     pub(super) fn new(file: Box<dyn File>, salt: u64, offset: u64, end: u64) -> Self {
-        Self { file, salt, offset, end, buffer: Vec::new(), buffered_from: 0, read_ahead: READ_BYTES }
+        Self { file, salt, offset, end, buffer: Vec::new(), buffered_from: 0, read_ahead: READ_BYTES, shift: 0 }
     }
 
     /// Where the next frame is looked for.
@@ -58,7 +60,10 @@ impl FrameReader {
     /// The next block that is whole.
     pub fn next_block(&mut self) -> io::Result<Option<Block>> {
         while let Some((_, frame)) = self.next_frame()? {
-            if let Frame::Block(block) = frame {
+            if let Frame::Block(mut block) = frame {
+                [&mut block.after.time, &mut block.through.time]
+                    .into_iter()
+                    .for_each(|it| *it = it.saturating_add(self.shift));
                 return Ok(Some(block));
             }
         }

@@ -1,5 +1,5 @@
 //! Version 1 of the format on disk, which docs/protocol/history.md describes. Every later release must open it, so a
-//! type here may gain variants at its end, and may change in no other way.
+//! type here may gain variants at its end, and the header may gain optional fields at its end. Nothing else may change.
 
 mod block;
 mod frames;

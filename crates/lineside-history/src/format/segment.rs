@@ -46,6 +46,16 @@ pub struct Header {
     pub follows: Follows,
     /// It has no event up to here.
     pub after: Place,
+    /// The publisher's bus. An archive has none here, and the oldest histories end before this field.
+    #[serde(deserialize_with = "if_present")]
+    pub bus: Option<String>,
+    /// How far the wall clock had been put forward since its process began, in nanoseconds.
+    #[serde(deserialize_with = "if_present")]
+    pub clock_ahead: u64,
+}
+
+fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// Where a block begins.
@@ -88,6 +98,8 @@ pub struct Segment {
     pub size: u64,
     /// Whether its file has that footer.
     pub is_sealed: bool,
+    /// What has been added to the times here, and is added to those of its blocks as they are read.
+    pub(super) shift: u64,
 }
 
 /// Why a file is not a segment that can be read.
@@ -134,7 +146,7 @@ impl Segment {
         let Some(Frame::Header(header)) = frames.frame_here()? else { return Err(Unreadable::Damaged(size)) };
         let (first, footer) = (frames.offset, Footer { through: header.after, ..Footer::default() });
         frames.salt = header.salt;
-        let mut segment = Self { number, header, footer, size, is_sealed: false };
+        let mut segment = Self { number, header, footer, size, is_sealed: false, shift: 0 };
         frames.offset = u64::from_le_bytes(frames.bytes(size - 8, 8)?.try_into().expect("it has eight bytes"));
         if let Some(Frame::Footer(footer)) = frames.frame_here()? {
             return Ok(Self { footer, is_sealed: true, ..segment });
@@ -153,6 +165,15 @@ impl Segment {
     /// The time of its last event, or of its publisher's close.
     pub fn last_time(&self) -> Time {
         self.footer.ending.map_or(self.footer.through, |it| it.at).time
+    }
+
+    /// Makes all its times later, for a process that began with a slow clock. The file is not changed.
+    pub fn shift_times(&mut self, by: u64) {
+        let (header, footer) = (&mut self.header, &mut self.footer);
+        let places =
+            footer.landmarks.iter_mut().map(|it| &mut it.after).chain(footer.ending.as_mut().map(|it| &mut it.at));
+        let times = places.chain([&mut header.after, &mut footer.through]).map(|it| &mut it.time);
+        times.chain([&mut header.born_at, &mut self.shift]).for_each(|it| *it = it.saturating_add(by));
     }
 
     pub(super) fn note_block(&mut self, offset: u64, block: &Block) {
@@ -174,6 +195,8 @@ impl Segment {
     pub fn read_at(&self, disk: &dyn Disk, offset: u64) -> io::Result<FrameReader> {
         let file = disk.open(&Self::file_name(self.number))?;
         let end = self.size.min(file.size()?);
-        Ok(FrameReader::new(file, self.header.salt, offset.min(end), end))
+        let mut frames = FrameReader::new(file, self.header.salt, offset.min(end), end);
+        frames.shift = self.shift;
+        Ok(frames)
     }
 }

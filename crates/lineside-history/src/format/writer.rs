@@ -24,7 +24,7 @@ impl SegmentWriter {
         let (name, mut bytes) = (Segment::file_name(number), FIRST_LINE.to_vec());
         frames::write(&Frame::Header(header.clone()), 0, bytes.len() as u64, &mut bytes);
         let footer = Footer { through: header.after, ..Footer::default() };
-        let segment = Segment { number, header, footer, size: 0, is_sealed: false };
+        let segment = Segment { number, header, footer, size: 0, is_sealed: false, shift: 0 };
         let mut writer = Self { file: disk.edit(&name, true)?, segment };
         writer.append_after(bytes, blocks).and_then(|()| disk.sync()).inspect_err(|_| _ = disk.remove(&name))?;
         Ok(writer)

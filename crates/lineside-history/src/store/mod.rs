@@ -9,6 +9,8 @@ mod packer;
 mod patterns;
 mod session;
 mod shelf;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -77,6 +79,11 @@ impl Store {
     /// Makes blocks of all that has been published, and says how far that has got. Call it every few milliseconds.
     pub fn pack(&self) -> Progress {
         self.packed().progress()
+    }
+
+    /// Whether a member has finished its run, and that has yet to reach the disk.
+    pub fn is_finish_waiting(&self) -> bool {
+        self.packed().is_finish_waiting()
     }
 
     /// The publisher has closed, and accepts no more.

@@ -47,8 +47,8 @@ struct Known {
 
 pub(super) struct Packer {
     is_member: bool,
-    /// A member has none until it has given a number.
-    has_position: bool,
+    /// The position before its first event. A member has none until it has given a number.
+    pub began_after: Option<u64>,
     builder: BlockBuilder,
     blocks_cut: u64,
     topics: FxHashMap<u32, Known>,
@@ -64,7 +64,7 @@ impl Packer {
     pub fn new(born_at: Time, is_member: bool) -> Self {
         Self {
             is_member,
-            has_position: !is_member,
+            began_after: (!is_member).then_some(0),
             builder: BlockBuilder::new(Place { position: 0, time: born_at }),
             blocks_cut: 0,
             topics: FxHashMap::default(),
@@ -104,9 +104,9 @@ impl Packer {
                     self.add(time, id, number, None, take);
                     self.forget_later(time, id);
                 }
-                Call::SkipTo(position) if self.has_position => self.builder.reach(Place { position, time }),
+                Call::SkipTo(position) if self.began_after.is_some() => self.builder.reach(Place { position, time }),
                 Call::SkipTo(position) | Call::ResumeAfter(position) => self.jump(Place { position, time }, take),
-                Call::Finish => self.is_final = self.has_position,
+                Call::Finish => self.is_final = self.began_after.is_some(),
             }
             calls = rest;
         }
@@ -141,7 +141,7 @@ impl Packer {
     /// A member has missed any numbers up to this place, which leaves a hole.
     #[inline]
     fn jump(&mut self, to: Place, take: &mut impl FnMut(Block)) {
-        self.has_position = true;
+        self.began_after.get_or_insert(to.position);
         if to.position > self.head().position {
             self.cut(take);
             self.builder = BlockBuilder::new(Place { time: to.time.max(self.head().time), ..to });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::bad_sectors::{PassingOver, is_shortage};
 use super::patterns::Patterns;
-use super::{Store, lock};
+use super::{Options, Store, lock};
 use crate::Disk;
 use crate::format::{Block, FrameReader, Place, Segment, Time, Walk};
 use crate::wire::{Greeting, Reply, Request};
@@ -68,7 +68,7 @@ impl Session {
         let mut next = reading.source.as_mut().map_or(Ok(None), |it| self.next_block(it))?;
         if next.as_ref().is_none_or(|it| it.after.position != position) {
             reading.source = None;
-            let found = self.find(reading.epoch, |it| it.position <= position)?;
+            let found = self.find(reading.epoch, None, |it| it.position <= position)?;
             (next, reading.source) = found.map_or((None, None), |(block, source)| (Some(block), source));
         }
         let Some(block) = next else { return Ok(Some(Reply::Stop(None))) };
@@ -98,7 +98,7 @@ impl Session {
             (None, Some(reading)) => (reading.epoch, reading.position, 0),
         };
         let is_ahead = |end: Place| end.position > position && end.time >= time;
-        lock(&self.store.shelf).own_kind().any(|it| it.header.epoch == epoch && is_ahead(it.footer.through))
+        lock(&self.store.shelf).segments_of(epoch, None).any(|it| is_ahead(it.footer.through))
     }
 
     /// Closes its file and frees its buffer, until it goes on.
@@ -155,13 +155,27 @@ impl Session {
 
     /// The last position that is known to be older than this time. If a hole follows, that may be too early.
     fn locate(&self, epoch: u64, time: Time) -> io::Result<u64> {
+        let Options { epoch: process, run, .. } = self.store.options;
+        if run != Some(epoch) || time < self.store.born_at {
+            return self.locate_in(epoch, None, time);
+        }
+        // An earlier process in the same run may have had wrong numbers, and this one has taken its place.
+        let began_after = self.store.packed().packer.began_after.unwrap_or(u64::MAX);
+        match self.locate_in(epoch, Some(process), time)? {
+            0 => Ok(self.locate_in(epoch, None, time)?.min(began_after)),
+            position => Ok(position),
+        }
+    }
+
+    /// `process` limits it to what that has written.
+    fn locate_in(&self, epoch: u64, process: Option<u64>, time: Time) -> io::Result<u64> {
         let shelf = lock(&self.store.shelf);
         let own = Some(shelf.own_life()).filter(|it| it.epoch == epoch).map(|it| it.through);
-        let segments = shelf.own_kind().filter(|it| it.header.epoch == epoch);
+        let segments = shelf.segments_of(epoch, process);
         let ends = segments.flat_map(|it| [it.header.after, it.footer.through]).chain(own);
         let mut known = ends.filter(|it| it.time < time).map(|it| it.position).max().unwrap_or(0);
         drop(shelf);
-        if let Some((block, _)) = self.find(epoch, |it| it.time < time || it.position <= known)?
+        if let Some((block, _)) = self.find(epoch, process, |it| it.time < time || it.position <= known)?
             && block.after.time < time
         {
             let mut walk = Walk::new(&block);
@@ -176,11 +190,16 @@ impl Session {
 
     /// The earliest block whose end has not been passed, and the reader of those after it. Segments overlap if a member
     /// has published some numbers again.
-    fn find(&self, epoch: u64, is_passed: impl Fn(Place) -> bool) -> io::Result<Option<(Block, Option<Source>)>> {
+    fn find(
+        &self,
+        epoch: u64,
+        process: Option<u64>,
+        is_passed: impl Fn(Place) -> bool,
+    ) -> io::Result<Option<(Block, Option<Source>)>> {
         let shelf = lock(&self.store.shelf);
         let waiting = shelf.waiting.get(shelf.waiting.partition_point(|it| is_passed(it.through)));
         let waiting = waiting.filter(|_| shelf.own_life().epoch == epoch).cloned();
-        let segments = shelf.own_kind().filter(|it| it.header.epoch == epoch && !is_passed(it.footer.through));
+        let segments = shelf.segments_of(epoch, process).filter(|it| !is_passed(it.footer.through));
         let mut segments = Vec::from_iter(segments.cloned());
         drop(shelf);
         segments.sort_by_key(|it| it.header.after.position);

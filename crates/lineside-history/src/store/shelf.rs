@@ -28,6 +28,7 @@ pub(super) struct Shelf {
     dropped: u64,
     own: LifeSummary,
     is_member: bool,
+    pub is_finish_written: bool,
 }
 
 impl Shelf {
@@ -47,6 +48,7 @@ impl Shelf {
             dropped: 0,
             own: LifeSummary { epoch, born_at, follows, through, is_final: false },
             is_member: options.run.is_some(),
+            is_finish_written: false,
         }
     }
 
@@ -75,6 +77,11 @@ impl Shelf {
             waiting: span.map_or(0, |(first, last)| last.through.position - first.after.position),
             dropped: self.dropped,
         }
+    }
+
+    /// Whether a member that has not closed has finished its run, and the disk does not say so yet.
+    pub fn is_finish_waiting(&self) -> bool {
+        self.packer.is_final && self.packer.closed_at.is_none() && !self.is_finish_written
     }
 
     /// The oldest blocks that wait: one at least, and no more once they have so many bytes.
@@ -117,6 +124,11 @@ impl Shelf {
     /// A folder may also have segments from before its publisher became a member, or ceased to be one.
     pub fn own_kind(&self) -> impl Iterator<Item = &Arc<Segment>> {
         self.segments.iter().filter(|it| it.header.is_member == self.is_member)
+    }
+
+    /// Those of an epoch or run, and perhaps only those that one process wrote.
+    pub fn segments_of(&self, epoch: u64, process: Option<u64>) -> impl Iterator<Item = &Arc<Segment>> {
+        self.own_kind().filter(move |it| it.header.epoch == epoch && process.is_none_or(|own| it.header.process == own))
     }
 
     /// Oldest first. A member's run may have several entries, if it has gone back to that.

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use super::bad_sectors::PassingOver;
 use super::shelf::Shelf;
 use super::{Options, Store, lock};
 use crate::format::{Block, Ending, Follows, Header, Segment, SegmentWriter, Time, Unreadable};
@@ -19,6 +20,11 @@ const PARTS: u32 = 16;
 const USUAL_SEGMENT_BYTES: u64 = 64 << 20;
 const MAX_BATCH_BYTES: u64 = 4 << 20;
 
+/// A smaller step of the wall clock is not noted.
+const LEAST_STEP: Time = 1_000_000_000;
+/// Each step takes a segment, so a clock that keeps jumping is noted only this often, and at the close.
+const NOTE_STEP_EVERY: Time = 10_000_000_000;
+
 /// The only part of a history that writes. Its calls block for as long as the disk takes.
 pub struct Writer {
     store: Arc<Store>,
@@ -29,46 +35,72 @@ pub struct Writer {
     /// The numbers and sizes of files with no header that can be read. They go in their turn.
     damaged: VecDeque<(u64, u64)>,
     ages: Ages,
+    step_noted_at: Option<Time>,
+    /// The numbers of files that are due to go, and could not be deleted. They are tried again in turn.
+    undeleted: VecDeque<u64>,
+    /// What has gone wrong without keeping anything from being written.
+    fault: Option<io::Error>,
 }
 
 /// What a folder had when it was opened.
 pub struct Contents {
     disk: Arc<dyn Disk>,
+    bus: String,
     name: String,
     stamp: Stamp,
     is_new: bool,
     last_number: Option<u64>,
     segments: VecDeque<Arc<Segment>>,
     damaged: VecDeque<(u64, u64)>,
+    fault: Option<io::Error>,
 }
 
 impl Contents {
     /// Reads the folder of a publisher, and leaves a mark there, so that no later life can take it that this one never
     /// was. The caller must have the sole right to write, and says whether it has just made the folder.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, is_new: bool) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, bus: &str, name: &str, is_new: bool) -> io::Result<Self> {
         let (stamp, numbers) = (disk.stamp()?, Segment::numbers(&*disk)?);
-        let (mut segments, mut damaged) = (VecDeque::new(), VecDeque::new());
+        let (mut segments, mut damaged, mut fault) = (Vec::new(), VecDeque::new(), None);
         for &number in &numbers {
             let refusal = |why: String| io::Error::other(format!("{}: {why}", Segment::file_name(number)));
-            match Segment::load(&*disk, number) {
+            let (mut loaded, mut is_readable) = (Segment::load(&*disk, number), true);
+            if let Err(Unreadable::Io(error)) = loaded {
+                (fault, is_readable) = (Some(refusal(error.to_string())), false);
+                loaded = Segment::load(&PassingOver(&*disk), number);
+            }
+            match loaded {
                 Ok(it) if it.header.name != name => {
                     return Err(refusal(format!("it is the history of {:?}", it.header.name)));
                 }
-                Ok(segment) => segments.push_back(Arc::new(sealed(&*disk, segment))),
+                Ok(Segment { header: Header { bus: Some(other), .. }, .. }) if other != bus => {
+                    return Err(refusal(format!("it was written on the bus {other:?}; give each bus its own folder")));
+                }
+                Ok(segment) => segments.push((segment, is_readable)),
                 Err(Unreadable::Damaged(size)) => damaged.push_back((number, size)),
                 Err(error) => return Err(refusal(error.to_string())),
             }
         }
+        // Files that were restored or renamed may have any numbers.
+        segments.sort_by_key(|(it, _)| (it.header.born_at, it.header.after.position));
+        // A footer would make it last that a part was missed, though the fault may pass.
+        let seal = |(segment, is_readable)| if is_readable { sealed(&*disk, segment) } else { segment };
+        let mut segments = Vec::from_iter(segments.into_iter().map(seal));
+        for of_process in segments.chunk_by_mut(|one, next| one.header.process == next.header.process) {
+            let ahead = of_process.last().map_or(0, |it| it.header.clock_ahead);
+            of_process.iter_mut().for_each(|it| it.shift_times(ahead));
+        }
+        let segments = segments.into_iter().map(Arc::new).collect();
         disk.touch()?;
         disk.sync()?;
-        Ok(Self { disk, name: name.to_owned(), stamp, is_new, last_number: numbers.last().copied(), segments, damaged })
+        let (bus, name, last_number) = (bus.to_owned(), name.to_owned(), numbers.last().copied());
+        Ok(Self { disk, bus, name, stamp, is_new, last_number, segments, damaged, fault })
     }
 }
 
 impl Writer {
     /// Begins a life after those in the folder.
     pub fn new(contents: Contents, options: Options) -> Self {
-        let Contents { disk, name, stamp, is_new, last_number, segments, damaged } = contents;
+        let Contents { disk, bus, name, stamp, is_new, last_number, segments, damaged, fault } = contents;
         let (process, is_member) = (options.epoch, options.run.is_some());
         let last = segments.back().filter(|it| it.header.is_member == is_member);
         let follows = match last.and_then(|it| Some((it.header.epoch, it.footer.ending?))) {
@@ -81,15 +113,43 @@ impl Writer {
         segments.iter().rev().for_each(|it| ages.add_earlier(it));
         let shelf = Shelf::new(&options, born_at, follows, segments);
         let life = shelf.own_life();
-        let header =
-            Header { salt: 0, name, process, epoch: life.epoch, is_member, born_at, follows, after: life.through };
+        let (epoch, after, bus) = (life.epoch, life.through, Some(bus));
+        let header = Header { salt: 0, name, process, epoch, is_member, born_at, follows, after, bus, clock_ahead: 0 };
         let store = Arc::new(Store { disk, options, born_at, unpacked: Mutex::default(), shelf: Mutex::new(shelf) });
-        Self { store, header, current: None, next_number: last_number.unwrap_or(0) + 1, damaged, ages }
+        let next_number = last_number.unwrap_or(0) + 1;
+        Self {
+            store,
+            header,
+            current: None,
+            next_number,
+            damaged,
+            ages,
+            step_noted_at: None,
+            undeleted: VecDeque::new(),
+            fault,
+        }
     }
 
     /// What it shares with the publisher and the readers.
     pub fn store(&self) -> &Arc<Store> {
         &self.store
+    }
+
+    /// Takes a reading of the wall clock. If that has been put forward, the next write says so, and later lives then
+    /// correct this one's times. Times that are too late only make a desk read more, so a step back is left alone.
+    pub fn note_wall_clock(&mut self, uptime: Duration, wall: Time) {
+        let (now, has_closed) = (self.store.time_at(uptime), lock(&self.store.shelf).packer.closed_at.is_some());
+        let ahead = wall.saturating_sub(now);
+        if ahead.abs_diff(self.header.clock_ahead) > LEAST_STEP
+            && (has_closed || self.step_noted_at.is_none_or(|at| now.saturating_sub(at) >= NOTE_STEP_EVERY))
+        {
+            (self.header.clock_ahead, self.step_noted_at) = (ahead, Some(now));
+        }
+    }
+
+    /// The latest failure to read or delete an old file, if there has been one since the last call.
+    pub fn take_fault(&mut self) -> Option<io::Error> {
+        self.fault.take()
     }
 
     /// Writes and syncs one batch, and says whether more wait. After an error the batch waits for the next call.
@@ -99,30 +159,42 @@ impl Writer {
         let most_bytes = share.min(USUAL_SEGMENT_BYTES.max(store.options.keep_bytes / (MAX_SEGMENTS as u64 / 4)));
         let longest = (store.options.keep_for / PARTS).as_nanos();
         let is_over = |(writer, began_at): &mut (SegmentWriter, Time)| {
-            let Segment { size, footer, .. } = writer.segment();
-            !footer.landmarks.is_empty()
-                && (*size >= most_bytes || u128::from(now.saturating_sub(*began_at)) >= longest)
+            let Segment { size, header, footer, .. } = writer.segment();
+            let is_full = *size >= most_bytes || u128::from(now.saturating_sub(*began_at)) >= longest;
+            (is_full && !footer.landmarks.is_empty()) || header.clock_ahead != self.header.clock_ahead
         };
         // One that cannot be sealed is still read.
         if let Some(Ok(segment)) = self.current.take_if(is_over).map(|it| it.0.seal(None)) {
             lock(&store.shelf).put(segment);
         }
         // If the disk is full, this may be what makes room.
-        let expiry = self.expire(now);
+        self.expire(now);
         let batch = store.packed().lend(most_bytes.min(MAX_BATCH_BYTES) as usize);
         let outcome = self.append(now, &batch);
         let mut shelf = lock(&store.shelf);
         shelf.take_back(self.current.as_ref().map(|it| it.0.segment()));
-        outcome.and(expiry).map(|()| !shelf.waiting.is_empty())
+        outcome?;
+        let (has_more, life) = (!shelf.waiting.is_empty(), shelf.own_life());
+        if !has_more && shelf.is_finish_waiting() {
+            drop(shelf);
+            // The member may be killed before it closes. No folder has this stamp, since other runs may follow.
+            self.seal(Ending { at: life.through, is_final: true, stamp: Stamp::default() })?;
+            lock(&store.shelf).is_finish_written = true;
+        }
+        Ok(has_more)
     }
 
     /// Writes the rest of a store that has [closed](Store::close), and then says on disk that nothing followed.
+    /// After an error it may be called again.
     pub fn finish(&mut self, uptime: Duration) -> io::Result<()> {
         while self.write(uptime)? {}
-        self.expire(self.store.time_at(uptime))?;
+        self.expire(self.store.time_at(uptime));
         self.store.disk.sync()?;
         let life = lock(&self.store.shelf).own_life();
-        let ending = Ending { at: life.through, is_final: life.is_final, stamp: self.store.disk.stamp()? };
+        self.seal(Ending { at: life.through, is_final: life.is_final, stamp: self.store.disk.stamp()? })
+    }
+
+    fn seal(&mut self, ending: Ending) -> io::Result<()> {
         let segment = self.current.take().expect("a write that succeeds leaves a segment open").0.seal(Some(ending))?;
         lock(&self.store.shelf).put(segment);
         Ok(())
@@ -149,26 +221,35 @@ impl Writer {
     }
 
     /// The last segment always stays, since it says what the next life follows.
-    fn expire(&mut self, now: Time) -> io::Result<()> {
+    fn expire(&mut self, now: Time) {
+        self.undeleted.pop_front().into_iter().for_each(|number| self.delete(number));
         let Options { keep_for, keep_bytes, .. } = self.store.options;
         loop {
             let shelf = lock(&self.store.shelf);
-            let Some(oldest) = shelf.segments.front() else { return Ok(()) };
+            let Some(oldest) = shelf.segments.front() else { return };
             let bytes: u64 = shelf.segments.iter().map(|it| it.size).chain(self.damaged.iter().map(|it| it.1)).sum();
             let is_over = bytes > keep_bytes
                 || shelf.segments.len() + self.damaged.len() > MAX_SEGMENTS
                 || self.ages.of(oldest.number, oldest.last_time(), now) > keep_for;
             let damaged = self.damaged.front().map(|it| it.0).filter(|&it| it < oldest.number);
             if !is_over || (damaged.is_none() && shelf.segments.len() == 1) {
-                return Ok(());
+                return;
             }
             let number = damaged.unwrap_or(oldest.number);
             drop(shelf);
-            match self.store.disk.remove(&Segment::file_name(number)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ if damaged.is_some() => _ = self.damaged.pop_front(),
-                _ => _ = lock(&self.store.shelf).segments.pop_front(),
+            self.delete(number);
+            match damaged {
+                Some(_) => _ = self.damaged.pop_front(),
+                None => _ = lock(&self.store.shelf).segments.pop_front(),
             }
+        }
+    }
+
+    fn delete(&mut self, number: u64) {
+        let name = Segment::file_name(number);
+        if let Some(error) = self.store.disk.remove(&name).err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
+            self.fault = Some(io::Error::new(error.kind(), format!("{name} cannot be deleted: {error}")));
+            self.undeleted.push_back(number);
         }
     }
 }

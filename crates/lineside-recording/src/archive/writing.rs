@@ -93,6 +93,8 @@ impl Recorder {
             born_at,
             follows: Follows::Unknown,
             after,
+            bus: None,
+            clock_ahead: 0,
         };
         let (jobs, waiting) = mpsc::sync_channel(MOST_WAITING);
         standing.doubts.begin_run(&label.header, born_at);

@@ -35,6 +35,7 @@ pub struct Keeper {
     tried_at: Instant,
     synced_at: Instant,
     warned_at: Option<Instant>,
+    failures: u64,
     now: Instant,
 }
 
@@ -65,6 +66,7 @@ impl Keeper {
             tried_at,
             synced_at,
             warned_at,
+            failures: 0,
             now,
         };
         keeper.begin_recorder(wall);
@@ -108,6 +110,11 @@ impl Keeper {
             self.synced_at = now;
             self.with_recorder(now, |recorder, at| recorder.hand_over(at, wall));
         }
+    }
+
+    /// How often it has failed to write, or has left events out, since the last call.
+    pub fn take_failures(&mut self) -> u64 {
+        std::mem::take(&mut self.failures)
     }
 
     /// Says that the desk has closed, and waits for the disk.
@@ -191,6 +198,7 @@ impl Keeper {
     }
 
     fn warn(&mut self, why: &str) {
+        self.failures += 1;
         if self.warned_at.is_none_or(|at| self.now - at >= WARN_EVERY) {
             self.warned_at = Some(self.now);
             (self.keeping.warn)(format!("the audit log in {} has a HOLE: {why}", self.path.display()));

@@ -13,6 +13,7 @@ use lineside_proto::{self as proto, Instant};
 
 use super::keys::Keys;
 use super::serving::{Served, Service};
+use crate::disk_health::DiskHealth;
 use crate::envelope::KeysInUse;
 use crate::error::Doing;
 use crate::sys::{self, Uninherited};
@@ -26,6 +27,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const WAITING_BYTES: usize = 64 << 20;
 /// How long an open waits for a predecessor's last writes, and a close for its own.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A close tries its last writes again for this long. A successor is still waiting then.
+const RETRY_CLOSE_FOR: Duration = Duration::from_secs(5);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// A folder that has been read, and that this process alone may write in.
@@ -53,6 +56,7 @@ pub struct HistoryHandle {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    health: Arc<DiskHealth>,
 }
 
 #[derive(Default)]
@@ -60,6 +64,7 @@ struct State {
     /// Somebody is waiting for the next write.
     is_hurried: bool,
     is_closing: bool,
+    /// The rest is to be written, with no word of how the epoch ended.
     is_abandoned: bool,
     /// How the last write of all went.
     finish: Option<io::Result<()>>,
@@ -70,10 +75,11 @@ impl OpenFolder {
     pub(crate) fn of(config: &Config, name: &str) -> Result<Option<Self>> {
         proto::topic::check_name(name)?;
         let Some(path) = config.history_dir.as_ref().map(|it| it.join(folder_name(name))) else { return Ok(None) };
-        Self::open(&path, name).map(Some).map_err(|problem| Error::bad_setting("history_dir", path.display(), problem))
+        let opened = Self::open(&path, &config.bus, name);
+        opened.map(Some).map_err(|problem| Error::bad_setting("history_dir", path.display(), problem))
     }
 
-    fn open(path: &Path, name: &str) -> io::Result<Self> {
+    fn open(path: &Path, bus: &str, name: &str) -> io::Result<Self> {
         let is_new = !path.exists();
         let (folder, lock, began_at) = (Folder::create(path)?, Uninherited::new(File::open(path)?), clock::now());
         while let Err(error) = lock.try_lock() {
@@ -83,7 +89,7 @@ impl OpenFolder {
                 _ => return Err(io::Error::other("another live publisher of this name keeps its history there")),
             }
         }
-        Ok(Self { path: path.to_owned(), contents: Contents::open(Arc::new(folder), name, is_new)?, lock })
+        Ok(Self { path: path.to_owned(), contents: Contents::open(Arc::new(folder), bus, name, is_new)?, lock })
     }
 
     /// From here on the history has all that the protocol accepts.
@@ -99,10 +105,13 @@ impl OpenFolder {
         let (writer, shared) = (Writer::new(self.contents, options), Arc::<Shared>::default());
         let (store, theirs) = (Arc::clone(writer.store()), Arc::clone(&shared));
         protocol.set_tap(store.tap());
+        shared.health.note_work(clock::now());
         let path = self.path.clone();
         let write = move || {
             let finish = theirs.write_until_closed(writer, born_at, &self.path);
             _ = self.lock.unlock();
+            theirs.health.note_failures(finish.is_err().into());
+            theirs.health.note_end();
             theirs.lock().finish = Some(finish);
             theirs.changed.notify_all();
         };
@@ -120,9 +129,13 @@ impl History {
         addresses: impl Fn() -> Vec<SocketAddrV4> + Send + 'static,
     ) -> Result<()> {
         let (keys, dscp) = (Keys::new(&config.bus, keys), config.catch_up_dscp.unwrap_or(config.dscp));
-        let served = Served::new(Arc::clone(&self.store), self.path.clone(), self.born_at, keys, dscp);
+        let served = Served::new(Arc::clone(&self.store), self.path.clone(), self.born_at, keys, dscp, self.health());
         self.service = Some(Service::start(served, addresses)?);
         Ok(())
+    }
+
+    pub(crate) fn health(&self) -> Arc<DiskHealth> {
+        Arc::clone(&self.shared.health)
     }
 
     pub(crate) fn handle(&self) -> HistoryHandle {
@@ -136,9 +149,9 @@ impl History {
         self.shared.changed.notify_all();
     }
 
-    /// Fails unless all that the epoch has published is on disk.
+    /// Fails unless all that the epoch has published is on disk. Unless it has been closed, it ends there as after a crash.
     pub(crate) fn finish(&self) -> Result<()> {
-        self.close();
+        self.shared.abandon();
         let waited = self.shared.changed.wait_timeout_while(self.shared.lock(), PATIENCE, |it| it.finish.is_none());
         let finish = waited.unwrap_or_else(PoisonError::into_inner).0.finish.replace(Ok(()));
         let Progress { dropped, .. } = self.store.pack();
@@ -164,7 +177,8 @@ impl HistoryHandle {
         let (target, deadline) = (self.store.pack().published, clock::now() + timeout);
         loop {
             let (progress, left) = (self.store.pack(), deadline - clock::now());
-            let is_done = progress.published - progress.waiting >= target || self.shared.lock().finish.is_some();
+            let is_written = progress.published - progress.waiting >= target && !self.store.is_finish_waiting();
+            let is_done = is_written || self.shared.lock().finish.is_some();
             if is_done || left.is_zero() || is_interrupted() {
                 return progress;
             }
@@ -178,10 +192,9 @@ impl HistoryHandle {
 }
 
 impl Drop for History {
-    /// The publisher has failed to open or to close, so the history says nothing of how it ended.
+    /// The publisher may have failed to open, in which case the history says nothing of how it ended.
     fn drop(&mut self) {
-        self.shared.lock().is_abandoned = true;
-        self.shared.changed.notify_all();
+        self.shared.abandon();
     }
 }
 
@@ -190,19 +203,32 @@ impl Shared {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn abandon(&self) {
+        self.lock().is_abandoned = true;
+        self.changed.notify_all();
+    }
+
     fn write_until_closed(&self, mut writer: Writer, born_at: Instant, path: &Path) -> io::Result<()> {
-        let (mut warned_at, mut dropped) = (None, 0);
+        let (mut warned_at, mut dropped) = ([None; 2], 0);
         loop {
+            writer.note_wall_clock(clock::now() - born_at, super::wall_clock());
             let outcome = writer.write(clock::now() - born_at);
             self.changed.notify_all();
-            let lost = writer.store().pack().dropped - dropped;
-            if (outcome.is_err() || lost > 0) && warned_at.is_none_or(|at| clock::now() - at >= WARN_EVERY) {
-                let why = outcome.as_ref().err().map_or("the disk is too slow".to_owned(), io::Error::to_string);
-                (warned_at, dropped) = (Some(clock::now()), dropped + lost);
-                log::warn(format!(
-                    "cannot write the history in {}: {why}; {dropped} messages are dropped from it so far",
-                    path.display()
-                ));
+            let (now, before) = (clock::now(), std::mem::replace(&mut dropped, writer.store().pack().dropped));
+            outcome.iter().for_each(|_| self.health.note_work(now));
+            let slowness = || (dropped > before).then(|| "the disk is too slow".to_owned());
+            let unwritten = outcome.as_ref().err().map(io::Error::to_string).or_else(slowness).map(|why| {
+                let path = path.display();
+                format!("cannot write the history in {path}: {why}; {dropped} messages are dropped from it so far")
+            });
+            let other = writer.take_fault().map(|why| format!("the history in {} has a fault: {why}", path.display()));
+            for (warning, warned_at) in [unwritten, other].into_iter().zip(&mut warned_at) {
+                let Some(warning) = warning else { continue };
+                self.health.note_failures(1);
+                if warned_at.is_none_or(|at| now - at >= WARN_EVERY) {
+                    *warned_at = Some(now);
+                    log::warn(warning);
+                }
             }
             let wait = match outcome {
                 Ok(true) => Duration::ZERO,
@@ -216,8 +242,22 @@ impl Shared {
             if state.is_closing || state.is_abandoned {
                 let is_closing = state.is_closing;
                 drop(state);
-                return if is_closing { writer.finish(clock::now() - born_at) } else { Ok(()) };
+                return write_the_rest(writer, born_at, is_closing);
             }
+        }
+    }
+}
+
+fn write_the_rest(mut writer: Writer, born_at: Instant, has_closed: bool) -> io::Result<()> {
+    let began_at = clock::now();
+    loop {
+        let uptime = clock::now() - born_at;
+        writer.note_wall_clock(uptime, super::wall_clock());
+        match if has_closed { writer.finish(uptime).map(|()| false) } else { writer.write(uptime) } {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) if clock::now() - began_at >= RETRY_CLOSE_FOR => return Err(error),
+            Err(_) => std::thread::sleep(RETRY_AFTER),
         }
     }
 }

@@ -259,8 +259,10 @@ impl Engine {
         if self.link.tend(now) {
             self.protocol.note_own_move(now);
             let counters = self.protocol.reported_counters().entries().chain(self.link.counters().entries());
+            let disk = self.disk_health();
             self.page =
                 CounterPage::new(&self.bus, Owner::Desk(self.desk_name.as_deref()), self.link.identity(), counters);
+            self.page.disk = disk;
         }
         Ok(now)
     }
@@ -274,6 +276,10 @@ impl Engine {
                 "`{name}` speaks wire format {format}, so nothing of it is delivered; finish the upgrade"
             ));
         }
+    }
+
+    pub(super) fn disk_health(&self) -> std::sync::Arc<crate::disk_health::DiskHealth> {
+        self.page.disk.clone()
     }
 
     pub(super) fn keys_in_use(&self) -> Option<crate::envelope::KeysInUse> {

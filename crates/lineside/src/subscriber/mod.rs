@@ -293,6 +293,11 @@ impl Subscriber {
         move || shared.upgrade().map_or(Instant::default(), |it| it.last_poll())
     }
 
+    /// For its audit log.
+    pub(crate) fn disk_health(&self) -> Result<std::sync::Arc<crate::disk_health::DiskHealth>> {
+        Ok(self.standby.shared.lock()?.disk_health())
+    }
+
     /// Absent on a bus with no key.
     pub(crate) fn keys_in_use(&self) -> Result<Option<crate::envelope::KeysInUse>> {
         Ok(self.standby.shared.lock()?.keys_in_use())

@@ -25,6 +25,7 @@ use lineside_proto::Instant;
 use self::gate::Gate;
 use self::readers::Readers;
 use super::keys::Keys;
+use crate::disk_health::DiskHealth;
 use crate::error::Doing;
 use crate::link::TEND_INTERVAL;
 use crate::sync::Mutex;
@@ -52,6 +53,7 @@ pub(super) struct Served {
     born_at: Instant,
     keys: Keys,
     dscp: u8,
+    health: Arc<DiskHealth>,
     read_failed_at: Mutex<Option<Instant>>,
     is_stopped: AtomicBool,
 }
@@ -91,8 +93,15 @@ impl Drop for Service {
 }
 
 impl Served {
-    pub(super) fn new(store: Arc<Store>, path: PathBuf, born_at: Instant, keys: Keys, dscp: u8) -> Self {
-        Self { store, path, born_at, keys, dscp, read_failed_at: None.into(), is_stopped: false.into() }
+    pub(super) fn new(
+        store: Arc<Store>,
+        path: PathBuf,
+        born_at: Instant,
+        keys: Keys,
+        dscp: u8,
+        health: Arc<DiskHealth>,
+    ) -> Self {
+        Self { store, path, born_at, keys, dscp, health, read_failed_at: None.into(), is_stopped: false.into() }
     }
 
     fn serve(&self, mut gate: Gate, mut listeners: Listeners, addresses: impl Fn() -> Vec<SocketAddrV4>) {
@@ -116,6 +125,7 @@ impl Served {
     }
 
     fn note_failed_read(&self, now: Instant, error: &io::Error) {
+        self.health.note_failures(1);
         let mut failed_at = self.read_failed_at.lock();
         if failed_at.is_none_or(|at| now - at >= FAULT_REMEMBERED_FOR) {
             *failed_at = Some(now);

@@ -56,7 +56,7 @@ impl Yard {
             keep_bytes: 1 << 30,
             waiting_bytes: 64 << 20,
         };
-        let writer = Writer::new(Contents::open(disk, "box", true).unwrap(), options);
+        let writer = Writer::new(Contents::open(disk, "bus", "box", true).unwrap(), options);
         let mut tap = writer.store().tap();
         tap.note(Duration::ZERO, Accepted::Topic { topic: TopicId(0), name: "a", stream: "a", kind: TopicKind::Plain });
 
@@ -65,7 +65,14 @@ impl Yard {
         let [.., high, low] = std::process::id().to_be_bytes();
         let host = Ipv4Addr::new(127, high | 0x80, low, HOSTS.fetch_add(1, Relaxed) as u8);
         let address = SocketAddrV4::new(host, TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().port());
-        let served = Served::new(Arc::clone(writer.store()), "box".into(), clock::now(), Keys::new("bus", None), 0);
+        let served = Served::new(
+            Arc::clone(writer.store()),
+            "box".into(),
+            clock::now(),
+            Keys::new("bus", None),
+            0,
+            Arc::default(),
+        );
         let shared = Readers::start(budget).unwrap();
         let readers = Arc::downgrade(&shared);
         let _service = Service::start_among(shared, served, move || vec![address]).unwrap();
