@@ -64,6 +64,21 @@ tests:
           - { labels: '{alertname="PublisherRepairingHeavily"}', value: 1 }
           - { labels: '{alertname="ProcessesDisagree"}', value: 1 }
 
+  # One disk fails and another hangs, under a history and under an audit log.
+  - interval: 30s
+    input_series:
+      - { series: 'lineside_publisher_history_failures_total{name="full"}', values: 0x20 60+60x20 }
+      - { series: 'lineside_publisher_history_stalled_ms{name="hung"}', values: 0x20 30000+30000x20 }
+      - { series: 'lineside_subscriber_audit_failures_total{name="full"}', values: 0x20 30+30x20 }
+      - { series: 'lineside_subscriber_audit_stalled_ms{name="hung"}', values: 0x20 30000+30000x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - { labels: '{alertname="HistoryFailing"}', value: 2 }
+          - { labels: '{alertname="AuditLogFailing"}', value: 2 }
+
   # A publisher whose host has a new address still sends heartbeats.
   - interval: 30s
     input_series:

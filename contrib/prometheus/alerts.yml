@@ -195,6 +195,20 @@ groups:
 
   - name: lineside-settings
     rules:
+      - alert: HistoryFailing
+        expr: >
+          increase(lineside_publisher_history_failures_total[5m]) > 0
+          or (lineside_publisher_history_failures_total > 0 unless last_over_time(lineside_publisher_history_failures_total[1d] offset 5m))
+          or lineside_publisher_history_stalled_ms > 10000
+        labels: { severity: page }
+        annotations: { summary: "the disk under the history of {{ $labels.name }} is full, failing or hung" }
+      - alert: AuditLogFailing
+        expr: >
+          increase(lineside_subscriber_audit_failures_total[5m]) > 0
+          or (lineside_subscriber_audit_failures_total > 0 unless last_over_time(lineside_subscriber_audit_failures_total[1d] offset 5m))
+          or lineside_subscriber_audit_stalled_ms > 10000
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.name }} on {{ $labels.instance }} cannot write its audit log" }
       - alert: BadKeyFile
         expr: >
           rate(lineside_subscriber_key_file_errors_total[2m]) > 0 or rate(lineside_publisher_key_file_errors_total[2m]) > 0
