@@ -28,6 +28,8 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 pub struct Channel<S> {
     stream: BufReader<S>,
     pieces: Pieces,
+    /// A late reply would pass for that to the next request.
+    has_failed: bool,
 }
 
 /// The first message of a handshake, which a holder of the key made at some time. It may be a replay.
@@ -59,7 +61,14 @@ impl<S: Read + Write> Channel<S> {
         stream.write_all(&message[..HANDSHAKE_BYTES])?;
         stream.read_exact(&mut message[..HANDSHAKE_BYTES])?;
         noise.read_message(&message[..HANDSHAKE_BYTES], &mut []).map_err(io::Error::other)?;
-        Ok(Self { stream: BufReader::new(stream), pieces: Pieces::new(noise)? })
+        Ok(Self { stream: BufReader::new(stream), pieces: Pieces::new(noise)?, has_failed: false })
+    }
+
+    fn unless_failed<T>(&mut self, call: impl FnOnce(&mut Self) -> io::Result<T>) -> io::Result<T> {
+        if self.has_failed {
+            return Err(io::ErrorKind::NotConnected.into());
+        }
+        call(self).inspect_err(|_| self.has_failed = true)
     }
 }
 
@@ -67,12 +76,12 @@ impl<S: Read + Write + Send> Connection for Channel<S> {
     fn ask(&mut self, request: &Request) -> io::Result<()> {
         let (mut sealed, takes_signs_of_life) = (Vec::new(), true);
         self.pieces.seal(&(request, takes_signs_of_life), &mut sealed)?;
-        self.stream.get_mut().write_all(&sealed)
+        self.unless_failed(|it| it.stream.get_mut().write_all(&sealed))
     }
 
     fn reply(&mut self) -> io::Result<Reply> {
         loop {
-            let value = self.pieces.receive(&mut self.stream, MAX_REPLY_BYTES)?;
+            let value = self.unless_failed(|it| it.pieces.receive(&mut it.stream, MAX_REPLY_BYTES))?;
             if !value.is_empty() {
                 return postcard::from_bytes(&value).map_err(io::Error::other);
             }

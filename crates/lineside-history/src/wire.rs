@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{Block, Follows, Place, Time, Topic};
 
-/// One connection, as the subscriber sees it. Each call may block for a short time.
+/// One connection, as the subscriber sees it. A call blocks for as long as the publisher shows that it is working.
+/// Once one has failed, so does every later one.
 pub trait Connection: Send {
     /// Sends a request.
     fn ask(&mut self, request: &Request) -> io::Result<()>;

@@ -246,6 +246,17 @@ fn a_hole_in_a_feed_waits_for_a_member_that_is_restarting() {
     assert_eq!(Vec::from_iter(parse_lines(&finish(desk).1).iter().filter_map(number)), Vec::from_iter(11..=110));
 }
 
+#[test]
+fn a_member_that_greets_and_then_sends_nothing_is_left_for_another() {
+    let yard = Yard::new("");
+    let mut members = [0, 1].map(|host| member(&yard, host, 0));
+    members.iter_mut().zip(0..).for_each(|(it, host)| give(&yard, it, host, 1..=6000));
+    let large = format!("ip saddr {} ip protocol tcp ip length > 600", address_of(0));
+    yard.network.drop_matching(Link::Host(2), Direction::Down, &large).unwrap();
+    // Each start picks its first member at random.
+    (0..6).for_each(|part| yard.expect_whole(part * 500 + 1..=part * 500 + 500));
+}
+
 fn member(yard: &Yard, host: usize, after: u32) -> Process {
     yard.publisher(host, &format!("--member m{host} --run 1 --alive-within 60s --after {after}"))
 }

@@ -187,8 +187,8 @@ pub struct Visit {
 struct Reading {
     leg: Leg,
     position: u64,
-    /// The host whose blocks are coming.
-    current: Option<usize>,
+    /// The host whose blocks are coming, and the position after which they were asked for.
+    current: Option<(usize, u64)>,
     /// For each of the leg's hosts, the position after which it may have more.
     resumes_after: Vec<u64>,
 }
@@ -346,7 +346,7 @@ impl Visit {
     fn read(&mut self, mut reading: Reading) -> Result<Found, Failure> {
         let found = loop {
             let Reading { leg, position, current, resumes_after } = &mut reading;
-            let Some(turn) = *current else {
+            let Some((turn, asked_after)) = *current else {
                 let may_have = |&turn: &usize| resumes_after[turn] <= *position && *position < leg.hosts[turn].1;
                 let Some(turn) = (0..leg.hosts.len()).find(may_have) else {
                     let through = leg.hosts.iter().map(|it| it.1).max().unwrap_or(0);
@@ -378,12 +378,20 @@ impl Visit {
                     break Found::Hole { through: *position, is_shown_by_topics };
                 };
                 let (host, through) = leg.hosts[turn];
-                self.hosts[host].connection.ask(&Request::Read { epoch: leg.epoch, after: *position, through })?;
-                *current = Some(turn);
+                // If that fails, so does the reply.
+                _ = self.hosts[host].connection.ask(&Request::Read { epoch: leg.epoch, after: *position, through });
+                *current = Some((turn, *position));
                 continue;
             };
             let host = &mut self.hosts[leg.hosts[turn].0];
-            match host.connection.reply()? {
+            let reply = host.connection.reply();
+            let is_spare = |it: usize| it != turn && resumes_after[it] <= *position && *position < leg.hosts[it].1;
+            // A member that gave nothing is not likely to at the next visit, which would begin with it again.
+            if reply.is_err() && self.plan.is_feed && *position == asked_after && (0..leg.hosts.len()).any(is_spare) {
+                (*current, resumes_after[turn], self.has_missed_a_peer) = (None, u64::MAX, true);
+                continue;
+            }
+            match reply? {
                 Reply::Block(block) if (block.after.position..block.through.position).contains(position) => {
                     *position = block.through.position;
                     break Found::Block(block, Witness { is_present: host.lives_in(leg.epoch), ..host.witness });
