@@ -6,7 +6,7 @@
 **The design.** A connection has no thread. A gate for each history takes it through the handshake, one thread watches the sockets of the whole process, and a few workers take turns from one queue.
 [The protocol's page](../docs/protocol/history.md#the-readers-queue) has the limits.
 
-None of the alternatives below was built. They were set aside by reasoning.
+Only the first window was built and measured. The other alternatives were set aside by reasoning.
 
 | Question | Chosen | Set aside |
 |---|---|---|
@@ -14,11 +14,11 @@ None of the alternatives below was built. They were set aside by reasoning.
 | Signs of life | An empty value, for desks that ask by a byte after their request, which 51845137 ignores | A new kind of reply, which 51845137 takes for a failure. `Busy` for all: a desk loses its place, and never gets a read that takes over 2 s |
 | Replay | Remember openings that no request has followed | A time or the publisher's epoch in the opening: 51845137 could not read that, so desks would need a fallback, which could itself be replayed. Remembering every opening: desks' own surveys would flush the table in minutes |
 | A full gate | Displace, and never stop accepting | A least stay for each stranger: the kernel's queue then fills, and desks wait in it behind the attacker |
-| The window | The rate times the least round trip, plus a share | The kernel's own tuning, which fills a narrow link's queue in front of live messages. BBR, which a host may lack |
+| The window | A share, which grows until the round trip shows a queue | The share plus 0.75 times the rate times the least round trip: that counted on the kernel's doubling, but its records took 40% of the buffer, and a desk 20 ms away read only 1.2 MB a second (real, two runs). The kernel's own tuning, which fills a narrow link's queue in front of live messages. BBR, which a host may lack |
 | The LAN | Measure the connection, and try the other if it crawls | The live subscriber's `PathDown`: it comes after the visit has begun, and says nothing of a small MTU |
 | A failed read | `Busy` for 3 s, and then a hole | A hole at once: a disk that fails for a moment would cost a desk its whole backlog |
 
 Patterns are matched by a tree of tokens. Before, each block's topics were tried against each pattern, which made one desk with 300 patterns take 5 s for 400,000 messages.
 
 **What it costs.** A process with a history has one more thread. A turn opens its file again, and reads up to 128 KiB twice. Packets are 15% smaller than Ethernet allows.
-A reader that connects while a queue stands takes the queue for distance, and adds to it, by up to about 100 ms of the link.
+A reader that connects while a queue stands takes the queue for distance, and adds to it, by up to about 125 ms of the link.

@@ -29,9 +29,10 @@ pub(super) struct Line {
     window: Window,
 }
 
-/// Sizes the send buffer, as TCP Vegas does its window: the rate times the shortest round trip, and a little for queues.
+/// Sizes the send buffer as TCP Vegas does its window: it grows until the round trip shows a queue.
 struct Window {
     share_bytes: usize,
+    /// What it has beyond its share, to fill its path.
     path_bytes: usize,
     /// What the socket was last given.
     buffer_bytes: usize,
@@ -104,9 +105,12 @@ impl Window {
         self.least_round_trip = self.least_round_trip.min(round_trip.unwrap_or(Duration::MAX));
         let elapsed = now - self.measured_from;
         if elapsed >= MEASURE_FOR.max(self.least_round_trip * 2) {
-            let in_flight = std::mem::take(&mut self.written) as f64 * self.least_round_trip.div_duration_f64(elapsed);
-            // The kernel doubles what it is given, which leaves room for the rate to grow.
-            (self.path_bytes, self.measured_from) = ((in_flight * 0.75) as usize, now);
+            let on_the_way = std::mem::take(&mut self.written) as f64 * self.least_round_trip.div_duration_f64(elapsed);
+            // A quarter allows for jitter.
+            let has_queue = round_trip.is_none_or(|it| it > self.least_round_trip * 5 / 4);
+            let wanted = if has_queue { self.path_bytes * 3 / 4 } else { (self.path_bytes + self.share_bytes) * 5 / 4 };
+            // The kernel doubles what it is given, and may spend over half of that on its own records.
+            (self.path_bytes, self.measured_from) = (wanted.min(2 * on_the_way as usize), now);
         }
         let bytes = self.share_bytes + self.path_bytes;
         (bytes.abs_diff(self.buffer_bytes) > self.buffer_bytes / 16).then(|| {
@@ -120,25 +124,29 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Sends for two seconds with the least share, and gives the last rate and what then stands in the link's queue.
-    fn rate_and_queue(round_trip: Duration, link_bytes_a_second: f64) -> (f64, f64) {
+    /// Sends for four seconds with the least share, and gives the last rate and the longest queue at the link.
+    /// The kernel lets `usable` times the size that it is given be in flight.
+    fn rate_and_queue(round_trip: Duration, link_bytes_a_second: f64, usable: f64) -> (f64, f64) {
         let (mut now, step) = (Instant::default(), Duration::from_millis(1));
-        let (mut window, mut rate, mut queue) = (Window::new(now), 0.0, 0.0);
-        for _ in 0..2000 {
+        let (mut window, mut rate, mut queue, mut longest) = (Window::new(now), 0.0, 0.0, 0.0);
+        for _ in 0..4000 {
             window.resize(now, Some(round_trip + Duration::from_secs_f64(queue / link_bytes_a_second)));
-            let in_flight = 2.0 * window.buffer_bytes as f64;
+            let in_flight = usable * window.buffer_bytes as f64;
             rate = (in_flight / round_trip.as_secs_f64()).min(link_bytes_a_second);
             queue = (in_flight - rate * round_trip.as_secs_f64()).max(0.0);
             window.written += (rate * step.as_secs_f64()) as usize;
-            now += step;
+            (now, longest) = (now + step, queue.max(longest));
         }
-        (rate, queue)
+        (rate, longest)
     }
 
     #[test]
     fn the_window_fills_a_long_path_and_not_the_queue_of_a_narrow_one() {
-        assert_eq!(rate_and_queue(Duration::from_millis(20), 10e6).0, 10e6);
-        let (rate, queue) = rate_and_queue(Duration::from_micros(200), 1e6);
-        assert!(rate == 1e6 && queue < 2.2 * LEAST_SHARE_BYTES as f64, "{rate} {queue}");
+        for usable in [0.8, 2.0] {
+            let (rate, queue) = rate_and_queue(Duration::from_millis(20), 10e6, usable);
+            assert!(rate > 9e6 && queue < 10e6 * 0.015, "{rate} {queue}");
+            let (rate, queue) = rate_and_queue(Duration::from_micros(200), 1e6, usable);
+            assert!(rate == 1e6 && queue < 2.2 * LEAST_SHARE_BYTES as f64, "{rate} {queue}");
+        }
     }
 }
