@@ -7,7 +7,7 @@ A screen that greys one topic at a time would have shown such a topic as live, a
 
 ## Allowances that are gone
 
-Each has a test with a spoilt record. The tests are in `lab/lineside-check/tests/promises`, `outside/test_judge.py` and `outside/finds/stress/lib/test_check.py`.
+Each has a test with a spoilt record, which was seen to fail with the earlier judge. Only the lab's rules on `TooOld`, on retired names and on `Overdue` for `>` have none of their own, nor have the stress checker's on the last two and on feeds. The tests are in `lab/lineside-check/tests/promises`, `outside/test_judge.py` and `outside/finds/stress/lib/test_check.py`.
 
 | Judge | What passed | The rule now |
 |---|---|---|
@@ -37,10 +37,11 @@ It also still cannot see whether the desk's reorder buffer or core was full befo
 Nothing so far, on few runs.
 
 - Real, at 51845137, one run each: the stress checker's random faults (seed 11, 4,000 messages a second, 63 faults), and the scenes `selftest`, `seldom-polls`, `lives-in-cut` and `pubs-past-the-window`. The last two missed the p99.9 of 50 ms, by 9 and 4 ms, on full cores.
-- Simulated: the simulator's own tests.
+- Simulated: the tests in 13 of the 18 test programs of the simulator, with the swarm's among them.
 
 ## Expected failures
 
 A ceiling on seeds cannot see a bug grow once every seed shows it. `KnownBug::loses_at_most` now bounds the messages that all cases lose together.
 A total was chosen over a bound for each seed because it varies less between draws. The simulator's `rules` count every report's losses, and each expected failure prints its total, so a ceiling takes one line.
+Two tests have one, each from nine draws on the fake clock: a publisher that takes 6 s to answer lost 25 to 27 messages (ceiling 40), and a sudden queue of 6 s lost 100 to 103 (ceiling 150).
 [The list of work](to-do.md) has the tests that still lack one.

@@ -15,8 +15,8 @@ One pass of the real-process tests [proves little](unsteady-tests.md).
 
 ## Expected failures with no ceiling on their losses
 
-Each needs `loses_at_most`, at about twice the greatest total of several draws. [The mechanism](stricter-judges.md#expected-failures) is there. The totals were not measured, because recovery was being changed, and each change gives new draws.
+Each needs `loses_at_most`, at up to twice the greatest total of several draws. [The mechanism](stricter-judges.md#expected-failures) is there. The totals were not measured, because recovery was being changed, and each change gives new draws.
 
 - In `lab/lineside-sim/tests`: every `KnownBug` whose rule is a loss, in `bystanders.rs`, `crowds.rs`, `draws.rs`, `retiring.rs`, `strained.rs`, `swarm.rs` and `unsaved.rs`. Start with those whose ceiling covers every seed. Those that assert through `rules` already count their losses.
-- In `crates/lineside-proto/tests/scenarios`: `desks_that_cannot_stay_for_an_answer_lose_nothing`, `a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing` and `a_queue_that_is_suddenly_over_half_a_window_long_loses_nothing`.
+- In `crates/lineside-proto/tests/scenarios`: `desks_that_cannot_stay_for_an_answer_lose_nothing`. It lost 80,000 to 148,000 messages in eight draws, which leaves little to bound.
 - Expected freezes have no bound on their length either.

@@ -82,4 +82,4 @@ That test and `every_promise_is_kept_under_every_fault` must get work done withi
 | `a_desk_that_follows_one_publisher_of_many_…` | 32 of 32 passed under the first load above. Its one failure was a notice for `>`, when a live publisher that had not answered in 2 s still got one. [That rule has gone](overdue-notices.md). The cause is from reading |
 | `sixteen_publishers_…` | 120 of 120 passed under the same load |
 | `forgeries_cannot_grow_…` | It uses a fake clock and fixed input, so it does not fail by chance. It still takes 255 MiB of 256, so a change that adds a few bytes to each topic will turn it red |
-| The C test | One alarm of 60 s covered all its cases, and so tightened with each new one. Each case now has its own |
+| The C test | One alarm of 60 s covered all its cases, and under valgrind, with eight copies on four cores, they took 44 to 58 s. Each case now has its own. All 24 such runs passed. It still accepts only the topic's own `Behind`, and not one on `>`, which is the stricter reading |

@@ -7,7 +7,7 @@ use lineside_proto::{Loss, MAX_TOPICS, Purpose};
 use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Fate, NOW, Node, ms};
+use crate::harness::{Bus, Fate, NOW, Node, count_expired, ms};
 
 /// Heartbeats wait behind a slow application's other feeds, and answers have a socket of their own.
 #[test]
@@ -161,9 +161,10 @@ fn a_publisher_that_takes_six_seconds_to_answer_costs_only_what_expires_in_two_r
 #[test]
 fn a_publisher_that_takes_six_seconds_to_answer_costs_a_new_desk_nothing() {
     let bug = KnownBug::new("A new desk loses the first messages of a publisher that takes 6 s to answer");
-    bug.breaks("its first messages expired", 1).in_script(|| {
+    bug.breaks("its first messages expired", 1).loses_at_most(40).in_script(|| {
         let (bus, feed, desk) = joining_one_that_answers_after(ms(6_000));
         let account = bus.account_beside_overdue(desk, feed, "a");
+        count_expired(&account);
         assert_eq!(account, [Got(feed, 4..=203)], "its first messages expired");
     });
 }

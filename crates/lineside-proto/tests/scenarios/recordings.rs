@@ -7,7 +7,7 @@ use lineside_proto::wire::Body;
 use lineside_seeds::KnownBug;
 
 use crate::harness::Told::*;
-use crate::harness::{Bus, Datagram, Fate, Node, ms, unnamed};
+use crate::harness::{Bus, Datagram, Fate, Node, count_expired, ms, unnamed};
 
 /// Plays a tape to one process, at a believable pace, and lets the bus run on.
 fn play(bus: &mut Bus, tape: &[Datagram], to: Node) {
@@ -500,6 +500,7 @@ fn assert_nothing_is_lost_behind_a_sudden_queue(delay: Duration) {
         [Got(..), OverdueFrom(..), Got(..)] => delay >= ms(4000),
         _ => false,
     };
+    count_expired(&account);
     assert!(is_whole, "what came before the first late answer was lost: {account:?}");
 }
 
@@ -511,7 +512,7 @@ fn a_publisher_behind_a_queue_that_is_suddenly_seconds_long_is_not_mistaken_for_
 #[test]
 fn a_queue_that_is_suddenly_over_half_a_window_long_loses_nothing() {
     let bug = KnownBug::new("A path that is suddenly over half a window long loses messages");
-    bug.breaks("what came before the first late answer was lost", 1).in_script(|| {
+    bug.breaks("what came before the first late answer was lost", 1).loses_at_most(150).in_script(|| {
         assert_nothing_is_lost_behind_a_sudden_queue(ms(6000));
     });
 }

@@ -21,7 +21,7 @@ use self::process::{Process, Role};
 pub use self::router::{FAR, Router};
 pub use self::screen::{Screen, Sign};
 use self::story::Ledger;
-pub use self::story::Told;
+pub use self::story::{Told, count_expired};
 
 pub const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)

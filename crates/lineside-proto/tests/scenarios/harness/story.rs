@@ -37,6 +37,15 @@ pub enum Told {
     Multicast(Node),
 }
 
+/// Counts the expired messages of an account towards a known bug's ceiling.
+pub fn count_expired(account: &[Told]) {
+    for told in account {
+        if let Told::Expired(_, numbers) = told {
+            lineside_seeds::count_lost(numbers.end() - numbers.start() + 1);
+        }
+    }
+}
+
 struct Published {
     topic: String,
     bytes: usize,
