@@ -13,7 +13,6 @@ use crate::Instant;
 pub(super) struct Sent {
     pub message_bytes: u64,
     /// The rest are packets. The last has those too that were dropped, or still wait.
-    pub all: u64,
     pub data: u64,
     pub copies: u64,
     pub copies_due: u64,
@@ -55,13 +54,13 @@ impl Arrears {
         let (feed, elapsed) = (self.feeds[0].min(self.feeds[1]), now - self.on_time_at);
         let (bytes, running) = (since(|it| it.message_bytes), elapsed.saturating_sub(self.stop.unwrap_or_default().0));
         // Whether the turns that lanes and copies have had would keep up with the feed, if these bytes took so many.
-        let fits = |packets| bytes * since(|it| if crate::on!(fits) { it.all } else { it.data + it.copies }) >= feed * running.as_secs_f64() * packets;
+        let fits = |packets| bytes * since(|it| it.data + it.copies) >= feed * running.as_secs_f64() * packets;
         let (fits_alone, fits_with_copies) = (fits(since(|it| it.data)), fits(since(|it| it.data + it.copies_due)));
         let is_paid = bytes >= feed * elapsed.as_secs_f64();
         let has_gained = is_paid && lag + LONGEST_BURST < *self.least_lag.get_or_insert(lag);
         if has_gained || !is_paid {
             self.least_lag = is_paid.then_some(lag);
         }
-        Claim { is_owed: (fits_alone || crate::on!(owed)) && !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
+        Claim { is_owed: fits_alone && !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
     }
 }

@@ -52,19 +52,6 @@ impl Publisher {
         }
     }
 
-    /// The driver has just handed over a batch of datagrams. It `took` this long to read and handle them.
-    pub fn note_read(&mut self, now: Instant, took: Duration) {
-        self.reading.note_read(now, took, self.counters.packets_received);
-    }
-
-    /// Whether the driver should read before it next sends. While live data is late for want of the thread, requests get only
-    /// a small share of that, so that no number of them can make the application wait.
-    pub fn may_read(&self, now: Instant) -> bool {
-        !crate::on!(read) || !self.scheduler.are_lanes_late()
-            || self.lanes.playhead.pacer.is_paced_by_link(now)
-            || self.reading.is_within_share(now)
-    }
-
     /// How long datagrams to [the publishers' group](crate::Settings::publishers_group) may wait to be read. Unless that is zero,
     /// they need not wake the driver.
     pub fn heartbeats_may_wait(&self) -> Duration {
@@ -199,9 +186,9 @@ impl Publisher {
                     return self.counters.naks_refused += 1;
                 }
                 // Unicast is the ruin of a shared link, but the cure for a desk's own port.
-                let is_clear = (nak.is_clear && !(crate::on!(once) && self.lanes.is_cheapest() && self.audience.size() >= 8)) || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
+                let is_clear = nak.is_clear || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
                 let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from, token));
-                self.lanes.handle_nak((now, waited, self.reading.cost()), from, &nak, asker, &mut self.counters);
+                self.lanes.handle_nak((now, waited), from, &nak, asker, &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {
@@ -211,9 +198,7 @@ impl Publisher {
                     self.replies.push(now, from, Reply::Snapshots(withdrawals));
                 }
                 let is_link_full = self.lanes.playhead.pacer.is_paced_by_link(now);
-                let wants = fetch.wants.clone();
-                let is_far_behind = || self.lanes.is_cheapest() && wants.filter(|it| it.stream.index() < self.window.stream_count()).any(|it| { let it = self.window.unexpired(it); self.window.published_at(it.stream, it.from.seq).is_some_and(|at| now - at > ms(1000)) });
-                let (mut fetch, most) = self.roster.restrict(now, from, fetch, is_link_full, is_far_behind);
+                let (mut fetch, most) = self.roster.restrict(now, from, fetch, is_link_full);
                 fetch.can_share &= self.quiet_start.is_none();
                 if self.settings.is_routed() {
                     let price = mapping::tree_bytes(now - self.born_at, self.map.group_range.publishers());

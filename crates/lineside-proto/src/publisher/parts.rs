@@ -6,7 +6,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
 use super::arrears::Arrears;
-use super::reading::Reading;
 use super::audience::Audience;
 use super::catch_up::CatchUp;
 use super::live::Lanes;
@@ -81,7 +80,6 @@ pub struct Publisher {
     pub(super) copies: Copies,
     pub(super) scheduler: Scheduler,
     pub(super) arrears: Arrears,
-    pub(super) reading: Reading,
     /// Whether every listener was sent copies, at the last heartbeat.
     pub(super) is_all_unicast: bool,
     /// One of its two LANs has ceased to reach any desk.
@@ -161,7 +159,6 @@ impl Publisher {
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::new(settings.window),
             arrears: Arrears::default(),
-            reading: Reading::new(),
             is_all_unicast: true,
             has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),

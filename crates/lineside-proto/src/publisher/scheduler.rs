@@ -72,8 +72,6 @@ pub(super) struct Scheduler {
     next_in_rota: usize,
     lanes_since_fetched: usize,
     lanes_since_copied: usize,
-    lanes_since_repaired: usize,
-    lanes_since_replied: usize,
     /// For how long lanes have been busy, and late. A stop of the process does not count.
     busy_for: Duration,
     late_for: Duration,
@@ -107,11 +105,6 @@ impl Scheduler {
 
     pub fn are_lanes_busy(&self) -> bool {
         self.lanes_run >= LONGEST_RUN
-    }
-
-    /// Whether lanes are late, and have had something to send at every turn.
-    pub fn are_lanes_late(&self) -> bool {
-        self.lanes.are_late && self.are_lanes_busy()
     }
 
     /// Whether it has not been idle for longer than any burst explains, and lanes have had most of the turns.
@@ -164,7 +157,7 @@ impl Scheduler {
 
     #[inline]
     fn is_outrun(&self) -> bool {
-        self.late_for > self.window / PART_OF_WINDOW && !(self.claim.is_owed && crate::on!(fits))
+        self.late_for > self.window / PART_OF_WINDOW
     }
 
     #[inline]
@@ -184,8 +177,6 @@ impl Scheduler {
             Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[1] && self.lanes.are_late => {
                 (self.late_for <= LONGEST_BURST).then_some(Turn::SmallDebt)
             }
-            Turn::Repair if crate::on!(prio) && self.late_for > LONGEST_BURST && self.lanes_since_repaired < LANES_PER_FETCHED[1] => None,
-            Turn::Reply if crate::on!(prio) && self.late_for > LONGEST_BURST && self.lanes_since_replied < LANES_PER_FETCHED[1] => None,
             _ => Some(turn),
         }
     }
@@ -198,14 +189,10 @@ impl Scheduler {
                 self.lanes_in_run += 1;
                 self.lanes_since_fetched += 1;
                 self.lanes_since_copied += 1;
-                self.lanes_since_repaired += 1;
-                self.lanes_since_replied += 1;
             }
             Turn::Lanes => (self.lanes_run, self.busy_for) = (0, Duration::ZERO),
             Turn::CatchUp if is_taken => self.lanes_since_fetched = 0,
             Turn::Copy if is_taken => self.lanes_since_copied = 0,
-            Turn::Repair if is_taken => self.lanes_since_repaired = 0,
-            Turn::Reply if is_taken => self.lanes_since_replied = 0,
             _ => {}
         }
     }

@@ -119,7 +119,7 @@ impl Publisher {
 
     pub(super) fn review_arrears(&mut self, now: Instant) {
         let (pacer, data, copies) = (&self.lanes.playhead.pacer, self.counters.data_sent, self.counters.copies_sent);
-        let sent = Sent { message_bytes: pacer.sent(), all: self.counters.packets_sent, data, copies, copies_due: self.copies.due };
+        let sent = Sent { message_bytes: pacer.sent(), data, copies, copies_due: self.copies.due };
         let lag = now - self.lanes.unsent_from(&self.window).unwrap_or(now);
         if lag > CHEAPEST_ROUND || self.lanes.are_late(now) {
             if !self.lanes.may_hold_publish() {
