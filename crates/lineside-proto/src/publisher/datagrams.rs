@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use super::parts::Publisher;
 use super::presence::Reply;
+use super::window::Window;
 use super::{mapping, presence};
 use crate::lans::Lans;
 use crate::settings::{EARLY_TOPICS, HEARTBEAT_INTERVAL, MANY_PUBLISHERS, NEWCOMER, SHORT_LIST};
 use crate::time::ms;
-use crate::wire::{self, Body, Heartbeat, Knock, Layout, Packet, Tag, Welcome};
+use crate::wire::{self, Body, Fetch, Heartbeat, Knock, Layout, Packet, Tag, Welcome};
 use crate::{Epoch, Instant, Membership};
 
 /// A neighbour that disagrees about `groups` is counted until this long after its last heartbeat.
@@ -17,6 +18,15 @@ const DISAGREEMENT_LASTS: Duration = ms(1000);
 
 /// Among many publishers, the others' heartbeats are read about so many at a time.
 const HEARTBEATS_IN_A_BATCH: u32 = 48;
+
+/// A desk is far behind if it lacks a message that is older than this.
+const FAR_BEHIND: Duration = ms(1000);
+
+fn is_far_behind(now: Instant, fetch: &Fetch<'_>, window: &Window) -> bool {
+    let holes =
+        fetch.wants.clone().filter(|it| it.stream.index() < window.stream_count()).map(|it| window.unexpired(it));
+    holes.filter_map(|it| window.published_at(it.stream, it.from.seq)).any(|at| now - at > FAR_BEHIND)
+}
 
 impl Publisher {
     /// Takes in a datagram from the control group or from a subscriber.
@@ -198,6 +208,8 @@ impl Publisher {
                     self.replies.push(now, from, Reply::Snapshots(withdrawals));
                 }
                 let is_link_full = self.lanes.playhead.pacer.is_paced_by_link(now);
+                let is_link_short = self.lanes.is_cheapest() && !is_link_full;
+                self.roster.note_backlog(now, from, || is_link_short && is_far_behind(now, &fetch, &self.window));
                 let (mut fetch, most) = self.roster.restrict(now, from, fetch, is_link_full);
                 fetch.can_share &= self.quiet_start.is_none();
                 if self.settings.is_routed() {
