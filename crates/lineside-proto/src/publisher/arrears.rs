@@ -1,7 +1,7 @@
 //! Tells a feed that has fallen behind from an application that outruns its link. Both keep lanes late for long.
 //!
-//! The feed is owed the rate that it had when lanes were last on time, for all the time since, unless the link could
-//! never pay that. A file had no such rate.
+//! The feed is owed the rate that it had when lanes were last on time, for all the time since. A file had no such rate.
+//! Whether the link or the thread still has room for that rate cannot be told while recovery takes a part of them.
 
 use std::time::Duration;
 
@@ -61,6 +61,6 @@ impl Arrears {
         if has_gained || !is_paid {
             self.least_lag = is_paid.then_some(lag);
         }
-        Claim { is_owed: fits_alone && !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
+        Claim { is_owed: !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
     }
 }

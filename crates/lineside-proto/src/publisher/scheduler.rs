@@ -3,7 +3,7 @@
 //! Once it is never idle, everything takes turns, and lanes make room by filling their packets. If they are late even so,
 //! they go first again, so a feed that fits its link waits for no desk. If they stay late, the application is *outrunning*
 //! the link, and waits for it anyway. All then share: a message's window begins only when it is sent, and sent ones expire.
-//! The time that a feed spends on its `arrears` does not count towards that.
+//! A feed that has `arrears` is not outrunning anything, so no recovery can hold an application below the rate that it had.
 
 use std::time::Duration;
 
@@ -15,7 +15,8 @@ const LONGEST_RUN: usize = 256;
 pub(super) const LONGEST_BURST: Duration = Duration::from_millis(100);
 
 /// How many of the lanes' packets go before one that is fetched: while they are on time, and while they are late.
-/// Copies that wait for late lanes get the first share, so that the heartbeats among them come often enough.
+/// Copies that wait for late lanes get the first share, so that the heartbeats among them come often enough. Repairs and
+/// replies each get the second, once lanes have been late for longer than a burst explains.
 const LANES_PER_FETCHED: [usize; 2] = [3, 15];
 
 /// Late lanes have this part of a window to catch up in, which leaves time to pay those who went without.
@@ -53,7 +54,7 @@ pub(super) struct LaneState {
 /// What a feed that has fallen behind may ask for.
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Claim {
-    /// It fits its link, and has not made up for the time that it lost.
+    /// It has not made up for the time that it lost.
     pub is_owed: bool,
     /// It has just been seen to be catching up.
     pub has_gained: bool,
@@ -72,6 +73,8 @@ pub(super) struct Scheduler {
     next_in_rota: usize,
     lanes_since_fetched: usize,
     lanes_since_copied: usize,
+    lanes_since_repaired: usize,
+    lanes_since_replied: usize,
     /// For how long lanes have been busy, and late. A stop of the process does not count.
     busy_for: Duration,
     late_for: Duration,
@@ -157,7 +160,7 @@ impl Scheduler {
 
     #[inline]
     fn is_outrun(&self) -> bool {
-        self.late_for > self.window / PART_OF_WINDOW
+        self.late_for > self.window / PART_OF_WINDOW && !self.claim.is_owed
     }
 
     #[inline]
@@ -177,6 +180,9 @@ impl Scheduler {
             Turn::CatchUp if self.lanes_since_fetched < LANES_PER_FETCHED[1] && self.lanes.are_late => {
                 (self.late_for <= LONGEST_BURST).then_some(Turn::SmallDebt)
             }
+            Turn::Repair | Turn::Reply if self.late_for <= LONGEST_BURST => Some(turn),
+            Turn::Repair if self.lanes_since_repaired < LANES_PER_FETCHED[1] => None,
+            Turn::Reply if self.lanes_since_replied < LANES_PER_FETCHED[1] => None,
             _ => Some(turn),
         }
     }
@@ -189,10 +195,14 @@ impl Scheduler {
                 self.lanes_in_run += 1;
                 self.lanes_since_fetched += 1;
                 self.lanes_since_copied += 1;
+                self.lanes_since_repaired += 1;
+                self.lanes_since_replied += 1;
             }
             Turn::Lanes => (self.lanes_run, self.busy_for) = (0, Duration::ZERO),
             Turn::CatchUp if is_taken => self.lanes_since_fetched = 0,
             Turn::Copy if is_taken => self.lanes_since_copied = 0,
+            Turn::Repair if is_taken => self.lanes_since_repaired = 0,
+            Turn::Reply if is_taken => self.lanes_since_replied = 0,
             _ => {}
         }
     }
@@ -225,6 +235,22 @@ mod tests {
             scheduler.offer(Instant::default(), LaneState::default(), |turn| is_due(turn).then_some(turn))
         });
         assert!(sent.skip(LONGEST_RUN).take(1200).filter(|&it| it == Turn::CatchUp).count() >= 300);
+    }
+
+    /// The feed has first passed for a file, as it may while its thread is slow.
+    #[test]
+    fn a_feed_that_is_owed_its_rate_keeps_four_packets_in_five_whatever_else_is_asked_for() {
+        let (mut scheduler, lanes) =
+            (Scheduler::new(Duration::from_secs(10)), LaneState { are_late: true, are_unheard: false });
+        let sent = (0..10_000).filter_map(|millis| {
+            scheduler.note_claim(Claim { is_owed: millis >= 5000, ..Claim::default() });
+            let is_due = |turn| [Turn::Lanes, Turn::Repair, Turn::Reply, Turn::CatchUp].contains(&turn);
+            scheduler.offer(Instant::default() + Duration::from_millis(millis), lanes, |it| is_due(it).then_some(it))
+        });
+        let sent = Vec::from_iter(sent.skip(5000));
+        let count = |turn| sent.iter().filter(|&&it| it == turn).count();
+        assert!(count(Turn::Lanes) >= 4000, "lanes had {} turns of 5,000", count(Turn::Lanes));
+        assert!([Turn::Repair, Turn::Reply, Turn::CatchUp].into_iter().all(|it| count(it) >= 250));
     }
 
     #[test]
