@@ -9,6 +9,8 @@ use lineside_check::CpuCosts;
 pub struct Charges {
     /// For each packet read from a socket.
     pub receive_ns: f64,
+    /// What a NAK costs a publisher on top of that.
+    pub nak_ns: f64,
     /// For each packet sent.
     pub send_ns: f64,
     /// For each message published or delivered.
@@ -25,7 +27,7 @@ impl Default for Charges {
         // A `wake_ns` shows what it costs a process to be woken often. The gain in accuracy was not measured. Off so
         // that figures stay comparable with those recorded. Set it to study desks that are short of CPU. See
         // journal/simulator.md.
-        Self { receive_ns: 2000.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
+        Self { receive_ns: 2000.0, nak_ns: 0.0, send_ns: 3000.0, message_ns: 100.0, coded_byte_ns: 0.04, wake_ns: 0.0 }
     }
 }
 
@@ -43,6 +45,9 @@ impl fmt::Display for Charges {
             f,
             "{receive} µs a packet received, {send} µs a packet sent, {message} µs a message, {coded} ns a byte coded"
         )?;
+        if self.nak_ns > 0.0 {
+            write!(f, ", {} µs more for a NAK", self.nak_ns / 1e3)?;
+        }
         if self.wake_ns > 0.0 {
             write!(f, ", {} µs to wake", self.wake_ns / 1e3)?;
         }

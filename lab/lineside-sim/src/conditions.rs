@@ -44,6 +44,7 @@ impl Conditions {
         Options {
             charges: Charges {
                 receive_ns: stated.receive_ns * self.packet_cost,
+                nak_ns: stated.nak_ns,
                 send_ns: stated.send_ns * self.packet_cost,
                 message_ns: stated.message_ns * self.message_cost,
                 coded_byte_ns: stated.coded_byte_ns * self.coding_cost,

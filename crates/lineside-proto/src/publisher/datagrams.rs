@@ -62,6 +62,19 @@ impl Publisher {
         }
     }
 
+    /// The driver has just handed over a batch of datagrams, and it `took` this long to read and handle them.
+    pub fn note_read(&mut self, now: Instant, took: Duration) {
+        self.reading.note_read(now, took, self.counters.packets_received);
+    }
+
+    /// Whether the driver should read before it next sends. While live data is late for want of the thread, requests get only
+    /// a small share of the thread, so that no number of them can make the application wait.
+    pub fn may_read(&self, now: Instant) -> bool {
+        !self.scheduler.are_lanes_late()
+            || self.lanes.playhead.pacer.is_paced_by_link(now)
+            || self.reading.is_within_share(now)
+    }
+
     /// How long datagrams to [the publishers' group](crate::Settings::publishers_group) may wait to be read. Unless that is zero,
     /// they need not wake the driver.
     pub fn heartbeats_may_wait(&self) -> Duration {
@@ -198,7 +211,8 @@ impl Publisher {
                 // Unicast is the ruin of a shared link, but the cure for a desk's own port.
                 let is_clear = nak.is_clear || (self.lanes.is_cheapest() && self.audience.fills_own_port(now, from));
                 let (nak, asker) = (wire::Nak { is_clear, ..nak }, self.audience.charge_nak(from, token));
-                self.lanes.handle_nak((now, waited), from, &nak, asker, &mut self.counters);
+                self.lanes.count_nak(now, waited, self.reading.cost());
+                self.lanes.handle_nak(now, from, &nak, asker, &mut self.counters);
                 true
             }
             Body::Fetch(fetch) if fetch.token == token => {

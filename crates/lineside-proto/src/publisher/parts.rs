@@ -17,6 +17,7 @@ use super::presence::{
     StatusCache, Witness,
 };
 use super::quiet_start::QuietStart;
+use super::reading::Reading;
 use super::receipts::Receipts;
 use super::scheduler::Scheduler;
 use super::snapshots::Snapshots;
@@ -80,6 +81,7 @@ pub struct Publisher {
     pub(super) copies: Copies,
     pub(super) scheduler: Scheduler,
     pub(super) arrears: Arrears,
+    pub(super) reading: Reading,
     /// Whether every listener was sent copies, at the last heartbeat.
     pub(super) is_all_unicast: bool,
     /// One of its two LANs has ceased to reach any desk.
@@ -159,6 +161,7 @@ impl Publisher {
             copies: Copies::new(settings.unicast_budget),
             scheduler: Scheduler::new(settings.window),
             arrears: Arrears::default(),
+            reading: Reading::new(),
             is_all_unicast: true,
             has_lost_a_lan: false,
             max_rate: MaxRate::new(settings.max_rate),

@@ -110,6 +110,11 @@ impl Scheduler {
         self.lanes_run >= LONGEST_RUN
     }
 
+    /// Whether lanes are late, and have had something to send at every turn.
+    pub fn are_lanes_late(&self) -> bool {
+        self.lanes.are_late && self.are_lanes_busy()
+    }
+
     /// Whether it has not been idle for longer than any burst explains, and lanes have had most of the turns.
     pub fn is_filled_by_lanes(&self) -> bool {
         self.run_for > LONGEST_BURST && self.lanes_in_run * 2 > self.run

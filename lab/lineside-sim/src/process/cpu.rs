@@ -18,6 +18,7 @@ pub(super) struct Cpu {
     pub receive: Nanos,
     /// The part of that which is the kernel's, and is paid when a packet is read ahead.
     pub read: Nanos,
+    pub nak: Nanos,
     pub send: Nanos,
     pub message: Nanos,
     pub wake: Nanos,
@@ -38,6 +39,7 @@ impl Cpu {
             timer_tick,
             receive,
             read,
+            nak: charges.nak_ns as Nanos,
             send,
             message,
             wake,

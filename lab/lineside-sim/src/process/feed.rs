@@ -79,7 +79,11 @@ impl Feed {
         if !std::mem::replace(&mut self.has_joined, true) {
             io.change_membership(Membership::Join(Group::CONTROL));
         }
-        io.receive(&mut self.publisher, |nak| shared_losses.count_nak(nak));
+        let began_at = io.cpu.instant();
+        if self.publisher.may_read(began_at) {
+            io.receive(&mut self.publisher, |nak| shared_losses.count_nak(nak));
+            self.publisher.note_read(io.cpu.instant(), io.cpu.instant() - began_at);
+        }
         let copied = if io.may_go_on() { self.keeper.tend(io.cpu.instant(), &mut self.publisher) } else { 0 };
         io.cpu.charge(copied as Nanos * io.cpu.message);
         for _ in 0..BATCH {

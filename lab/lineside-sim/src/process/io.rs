@@ -146,12 +146,13 @@ impl Io<'_> {
         on_nak: &mut impl FnMut(&[u8]),
     ) {
         let datagram = self.store.get(copy);
-        self.cpu.charge(cost);
+        let is_nak = copy.purpose == Purpose::Nak;
+        self.cpu.charge(if is_nak { cost + self.cpu.nak } else { cost });
         let mut hear_nak = |nak| {
             self.usage.heard_naks(self.cpu.now, 1);
             on_nak(nak);
         };
-        let (now, is_nak) = (self.cpu.instant(), copy.purpose == Purpose::Nak);
+        let now = self.cpu.instant();
         let waited = Duration::from_nanos((self.cpu.now - came_at) as u64);
         // The library tells the protocol of every wait. Here only a process that is behind is told.
         let told_wait = if self.sockets.spool.is_behind { waited } else { Duration::ZERO };
