@@ -7,7 +7,7 @@ use super::recovery::Recovery;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
-use crate::subscriber::live::{Backoff, Calm, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lanes, LossMeter, Symptoms, Vote, Workbench};
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
@@ -77,6 +77,7 @@ pub(in crate::subscriber) struct LiveReception {
     last_gap_at: Duration,
     silent_until: Duration,
     pub(super) loss: LossMeter,
+    heavy_loss: HeavyLoss,
 }
 
 impl LiveReception {
@@ -104,6 +105,7 @@ impl LiveReception {
             last_gap_at: Duration::ZERO,
             silent_until: Duration::ZERO,
             loss: LossMeter::default(),
+            heavy_loss: HeavyLoss::default(),
         }
     }
 
@@ -148,6 +150,7 @@ impl LiveReception {
             self.waits_for_itself_until = if is_own { now + CURED_WITHIN } else { now };
         }
         self.is_mild = self.is_trouble_mild(now, recovery, desk);
+        self.heavy_loss.review(now);
         let controller = &desk.controller;
         if self.is_being_heard(now) && (recovery.has_queue() || controller.loss.is_proven_heavy()) {
             self.calm.note_full(now);
@@ -209,6 +212,7 @@ impl LiveReception {
         self.lanes.hear_on(data.lane.group).into_iter().for_each(|lane| _ = lane.hear_data(now, data, bench));
         controller.loss.count(0);
         self.loss.count(false);
+        self.heavy_loss.count(0);
         LaneNews { wake_at: Instant::NEVER, recovered: Vec::new() }
     }
 
@@ -224,6 +228,7 @@ impl LiveReception {
         if lanes.0 + shadows.0 > 0 {
             controller.loss.count(lanes.0 + shadows.0);
             self.loss.count(true);
+            self.heavy_loss.count(lanes.0 + shadows.0);
         }
         lanes.1.min(shadows.1)
     }
@@ -335,6 +340,12 @@ impl LiveReception {
                 self.backoff.caution =
                     self.backoff.caution.min(if is_repair_slight { Duration::ZERO } else { MILD_BACKOFF });
             }
+            if matches!(body, Body::Data(data) if !data.patience.is_zero()) {
+                self.heavy_loss.note_parity_ahead(now);
+            }
+            if self.heavy_loss.must_back_off(now) {
+                self.backoff.caution = CAUTIOUS_BACKOFF;
+            }
         }
         if let Some(missed) = missed.filter(|_| !was_away) {
             // A shadow whose data does not reach this desk at all says nothing of congestion.
@@ -342,6 +353,7 @@ impl LiveReception {
             controller.loss.count(if is_telling { missed } else { 0 });
             catch_up.delay.count(if is_telling { missed } else { 0 });
             self.loss.count(missed > 0);
+            self.heavy_loss.count(missed);
         }
         if let Body::Parity(parity) = body {
             lane.hear_parity(parity, bench);
