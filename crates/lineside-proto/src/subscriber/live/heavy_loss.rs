@@ -11,8 +11,8 @@ use std::time::Duration;
 use crate::Instant;
 use crate::tuning::{EXCESS_LOSSES, HEAVY_LOSS, USUAL_AFTER};
 
-/// The publisher stops sending parity soon after the desks have backed off, so they must go on for longer.
-const BACKS_OFF_FOR: Duration = Duration::from_secs(10);
+/// Heavy loss, and the publisher's want of time, stop showing once the desks have backed off. So each counts for this long.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub struct HeavyLoss {
@@ -22,6 +22,7 @@ pub struct HeavyLoss {
     period_ends_at: Instant,
     /// Whether each of the last periods lost heavily.
     periods: [bool; 4],
+    remembered_until: Instant,
     backs_off_until: Instant,
 }
 
@@ -37,6 +38,9 @@ impl HeavyLoss {
         if now >= self.period_ends_at {
             self.periods.rotate_right(1);
             self.periods[0] = self.lost > ((self.received + self.lost) * HEAVY_LOSS / 2.0).max(EXCESS_LOSSES);
+            if self.periods[0] {
+                self.remembered_until = now + REMEMBERED_FOR;
+            }
             (self.received, self.lost, self.period_ends_at) = (0.0, 0.0, now + USUAL_AFTER);
         }
     }
@@ -44,13 +48,19 @@ impl HeavyLoss {
     /// A packet has asked desks to wait for parity.
     pub fn note_parity_ahead(&mut self, now: Instant) {
         if self.is_lasting() {
-            self.backs_off_until = now + BACKS_OFF_FOR;
+            self.backs_off_until = now + REMEMBERED_FOR;
         }
     }
 
     #[inline]
     pub fn must_back_off(&self, now: Instant) -> bool {
         now < self.backs_off_until && self.is_lasting()
+    }
+
+    /// Whether a period has lately lost heavily, if only in one run.
+    #[inline]
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now < self.remembered_until
     }
 
     /// One period alone may have held a single outage.

@@ -317,9 +317,9 @@ impl LiveReception {
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
             (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
-            // A path that only stalls has room for unicast repair, unless it has put its publisher into congestion mode. The
-            // stalls then overflow a queue, and a copy for each desk would only fill it sooner.
-            if catch_up.has_room && !self.step.is_longest() {
+            // A path that only stalls has room for unicast repair, unless it loses runs of packets even in congestion mode.
+            // The stalls then overflow a queue, and a copy for each desk would only fill it sooner.
+            if catch_up.has_room && !(self.step.is_longest() && self.heavy_loss.is_recent(now)) {
                 (self.backoff.caution, self.backoff.delay) = (Duration::ZERO, Duration::ZERO);
             } else if catch_up.must_spare_others(controller) {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
