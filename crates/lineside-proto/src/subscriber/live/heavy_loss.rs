@@ -79,7 +79,7 @@ mod tests {
         for &run in runs {
             loss.count(run);
             (1..500).for_each(|_| loss.count(0));
-            now = now + USUAL_AFTER;
+            now += USUAL_AFTER;
             loss.review(now);
             has_parity_ahead.then(|| loss.note_parity_ahead(now));
         }
