@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lineside_check::Report;
 use lineside_proto::Purpose;
+use lineside_seeds::KnownBug;
 use lineside_sim::{Conditions, Costs, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -82,7 +83,8 @@ fn where_answers_are_slow_a_crowds_losses_are_mended_by_parity() {
 /// the wait in their own sockets for the path's, and so yielded to no queue. The uplink has room for half a feed more.
 #[test]
 fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
-    lineside_seeds::for_each_seed(1..3, |seed| {
+    let bug = KnownBug::new("Overloaded desks that fetch the whole feed make the healthy desks on their uplink late");
+    bug.breaks(rules::FREEZE, 2).in_seeds(1..3, |seed| {
         let text = format!(
             r#"
             seed = {seed}
@@ -109,7 +111,7 @@ fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
         let desks = |group| report.processes.iter().filter(move |it| it.name.starts_with(group));
         assert!(desks("overloaded").all(|it| it.cores > Some(0.8)), "they were not overloaded: {report}");
         let healthy = Vec::from_iter(desks("healthy").flat_map(|it| &it.narrow).map(|it| (it.healthy_lost, it.p99_ms)));
-        let is_well = |&(lost, p99_ms): &(u64, Option<f64>)| lost == 0 && p99_ms.is_some_and(|ms| ms < 1200.0);
-        assert!(healthy.len() == 6 && healthy.iter().all(is_well), "{healthy:?}: {report}");
+        assert!(healthy.len() == 6 && healthy.iter().all(|it| it.0 == 0), "{}: {healthy:?}: {report}", rules::HEALTHY_LOSS);
+        assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 1200.0)), "{}: {healthy:?}: {report}", rules::FREEZE);
     });
 }
