@@ -34,7 +34,9 @@ fn of_two_contents_at_one_position_the_first_stands() {
 #[test]
 fn an_event_that_one_member_left_out_is_delivered_or_disputed() {
     let in_time = give(&[(B, 0, 1, 10), (A, 0, 2, 20)]);
-    assert_eq!((in_time.delivered, in_time.disputed), (vec![(1, 10), (2, 20)], vec![]));
+    assert_eq!((in_time.delivered, in_time.disputed), (vec![(1, 10), (2, 20)], vec![(A, 1)]));
+    let trailing = give(&[(B, 0, 1, 10), (B, 1, 2, 20), (A, 0, 2, 20)]);
+    assert_eq!(trailing.disputed, [(A, 1)]);
     let held = give(&[(B, 1, 2, 20), (A, 0, 3, 30)]);
     assert_eq!(held.delivered, [(2, 20), (3, 30)]);
     let too_late = give(&[(A, 0, 2, 20), (B, 0, 1, 10)]);

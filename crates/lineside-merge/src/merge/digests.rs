@@ -7,7 +7,8 @@ use crate::{Position, Record};
 /// A table of fixed size, in which an event displaces only an earlier one.
 #[derive(Debug, Clone, Hash)]
 pub(super) struct Digests {
-    slots: Box<[(Position, u64)]>,
+    /// Each event's position and digest, and the number of the event that its topic was delivered before it, or 0.
+    slots: Box<[(Position, u64, u64)]>,
 }
 
 /// The digest of an event on the topic whose name has this hash.
@@ -18,15 +19,15 @@ pub(super) fn digest(name_hash: u64, payload: Option<&[u8]>) -> u64 {
 
 impl Digests {
     pub fn new(events: usize) -> Self {
-        Self { slots: vec![(Position::ORIGIN, 0); events.max(1).next_power_of_two()].into() }
+        Self { slots: vec![(Position::ORIGIN, 0, 0); events.max(1).next_power_of_two()].into() }
     }
 
     /// Remembers a delivered event. Says whether another with a different digest was delivered at its position.
     #[inline]
-    pub fn note(&mut self, position: Position, digest: u64) -> bool {
+    pub fn note(&mut self, position: Position, digest: u64, previous: u64) -> bool {
         let slot = &mut self.slots[self.index_of(position)];
         if slot.0 < position {
-            *slot = (position, digest);
+            *slot = (position, digest, previous);
         }
         slot.0 == position && slot.1 != digest
     }
@@ -35,6 +36,13 @@ impl Digests {
     #[inline]
     pub fn lacks(&self, position: Position, digest: u64) -> bool {
         self.slots[self.index_of(position)].0 < position || self.contradicts(position, digest)
+    }
+
+    /// The number of the event that came before this one on its topic, or 0 if that is not known.
+    #[inline]
+    pub fn previous(&self, position: Position) -> u64 {
+        let slot = self.slots[self.index_of(position)];
+        if slot.0 == position { slot.2 } else { 0 }
     }
 
     /// Whether a later event has displaced whatever was delivered at this position.

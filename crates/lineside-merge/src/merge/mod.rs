@@ -52,7 +52,7 @@ pub struct Config {
     pub max_unlisted: usize,
     /// The most members' epochs that may be known at once.
     pub max_members: usize,
-    /// About how many of the latest events are remembered, at 24 bytes each, to compare later copies with.
+    /// About how many of the latest events are remembered, at 32 bytes each, to compare later copies with.
     pub compared_events: usize,
     /// The most heartbeats and announced positions that are remembered in full. Beyond it, old ones are dated less exactly.
     pub max_history: usize,

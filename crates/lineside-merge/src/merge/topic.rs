@@ -160,6 +160,7 @@ impl Topic {
         if let Some(copies) = self.track_mut(member).and_then(|it| it.copies.as_mut()) {
             copies.note_record(record, is_copy && delivery.digests.has_forgotten(position));
         }
+        let previous = if is_copy { delivery.digests.previous(position) } else { self.last_delivered(run) };
         let differs = if is_copy {
             let digest = digest(self.name_hash, record.payload);
             if position > self.cursor.unbroken_from {
@@ -176,7 +177,17 @@ impl Topic {
         };
         if differs {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });
+        } else if record.after < previous {
+            // The member says that the topic had no event where one has been delivered.
+            sink.push(Event::Disagreement { member, topic: Some(self.key), position: Position::new(run, previous) });
         }
+    }
+
+    /// The number of the last event that was delivered, if that was in this run and there has been no break since. Otherwise 0.
+    #[inline]
+    fn last_delivered(&self, run: u64) -> u64 {
+        let is_delivery = self.last_told.run == run && self.last_told > self.cursor.unbroken_from;
+        if is_delivery { self.last_told.number } else { 0 }
     }
 
     /// Moves the cursor as far as held records and members' ranges take it.
@@ -409,10 +420,11 @@ impl Topic {
         delivery: &mut Delivery,
         sink: &mut impl Sink,
     ) {
+        let previous = self.last_delivered(position.run);
         (self.cursor.at, self.last_told, self.is_live) = (position, position, payload.is_some());
         (self.is_untold, self.is_retired) = (false, payload.is_none());
         sink.push(Event::Delivered { topic: self.key, position, payload, member, published_at });
-        if delivery.digests.note(position, digest(self.name_hash, payload)) {
+        if delivery.digests.note(position, digest(self.name_hash, payload), previous) {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });
         }
     }
