@@ -41,6 +41,7 @@ impl Subscriber {
     /// Puts any `Behind` or `Current` that is due before the events that are waiting. Timers do this too. Call it
     /// every few milliseconds while the application works through events, after consuming those that it has seen.
     pub fn check_freshness(&mut self, now: Instant) {
+        self.monitor.note_time(now);
         // A `Behind` that has not been told may be of events that have been taken since.
         let is_in_doubt = self.has_moved_on && self.desk.inbox.notices.has_warning();
         if self.desk.merger.take_old_news()

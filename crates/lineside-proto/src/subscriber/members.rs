@@ -33,7 +33,7 @@ impl Subscriber {
         self.enrol(slot);
         let Some(member) = self.desk.merger.member(slot) else { return };
         let Some(feed) = member.feed.and_then(|it| self.desk.merger.feed(it)) else { return };
-        if member.id.is_none() || !feed.has_started_all() {
+        if (member.id.is_none() && self.is_judged(slot)) || !feed.has_started_all() {
             self.review_feed(now, feed.slot());
         } else {
             self.with_epoch(slot, |epoch, desk| epoch.declare_to_merge(now, desk));
