@@ -38,7 +38,7 @@ const REINDEX_BYTES: usize = 24;
 
 /// A topic's remembered deletes take a sixteenth of what its keys do, within these bounds. Each counts its key and 32 bytes.
 const DELETES_BYTES: (usize, usize) = (512, SLICE_BYTES);
-const DELETE_OVERHEAD_BYTES: usize = 32;
+pub(crate) const DELETE_OVERHEAD_BYTES: usize = 32;
 
 /// Where a change is in a feed's source.
 #[derive(Debug, Clone, Copy)]

@@ -110,6 +110,11 @@ impl Subscriber {
             match feed.life.standing {
                 Standing::Current if !feed.liveness.is_silent() && !feed.may_lack_wanted_names() => {
                     self.orphans.release(feed.name_hash, now);
+                    // Members speak for the topics of a plain publisher that had their feed's name.
+                    if self.desk.merger.member(feed.streams().slot).is_some_and(|it| it.is_live) {
+                        let name = crate::member::feed_of(&feed.name).unwrap_or_default();
+                        self.orphans.release(xxhash_rust::xxh3::xxh3_128(name.as_bytes()), now);
+                    }
                 }
                 Standing::Closed if feed.contact.token().is_some() => {
                     self.orphans.release(feed.name_hash, feed.liveness.open_until(&feed.contact));

@@ -210,15 +210,15 @@ impl Arbiter {
             contest.given.digest != Put::of(value).digest
                 && agreeing.clone().all(|it| it.date.precedes(contest.given.date))
         };
-        let may_have_moved_on = |other: Word<'_>| {
-            let it = &streams[other.slot];
+        let may_have_moved_on = |it: &Stream, until: Option<Instant>| {
             let mut live = agreeing.clone().filter(|it| is_live(&streams[it.slot])).peekable();
-            it.lacks_until.is_some_and(|at| live.peek().is_some() && live.all(|it| it.date.until < at))
+            until.is_some_and(|at| live.peek().is_some() && live.all(|it| it.date.until < at))
                 && !it.is_owed
                 && !is_live(it)
         };
         contest.is_some_and(is_overtaken)
-            || words.clone().any(may_have_moved_on)
+            || words.clone().any(|it| may_have_moved_on(&streams[it.slot], streams[it.slot].lacks_until))
+            || self.members.all.iter().any(|&it| may_have_moved_on(&streams[it], streams[it].unseen_until))
             || words.filter(|it| it.bytes() != Some(&value.bytes)).any(|other| {
                 let it = &streams[other.slot];
                 let is_there = !self.members.gone.contains(&other.slot) || it.is_owed || is_live(it);
@@ -253,7 +253,8 @@ impl Members {
         let changes = contest.map_or(&[][..], |it| &it.changes);
         self.all.iter().filter_map(move |&slot| {
             let (value, turn) = (streams[slot].replica.values().get(key), changes.iter().position(|it| it.0 == slot));
-            let date = value.map(|it| it.date).or(turn.map(|turn| changes[turn].1.date))?;
+            let date = value.map(|it| it.date).or(turn.map(|turn| changes[turn].1.date));
+            let date = date.or_else(|| streams[slot].replica.deleted_at(key))?;
             Some(Word { slot, value, date, turn })
         })
     }

@@ -37,7 +37,9 @@ impl Watches {
             .fold(self.listed_at, Instant::min);
         let unlisted = now - if watch.covers.is_some() { listed_at } else { listed_at.max(watch.began_at) };
         // One that has hung may have had any topic to declare since.
-        let is_listed = unlisted < subscriber.behind_after() && publishers.iter().all(|it| self.roster.is_live(it));
+        let suppliers = watch.suppliers.iter().filter(|it| is_open && self.roster.vouches_for(it));
+        let is_listed = unlisted < subscriber.behind_after()
+            && publishers.iter().chain(suppliers).all(|it| self.roster.is_live(it));
         // A poll may end before a topic begins, and until the next the application can be told nothing of its age.
         let is_withheld = self.outbox.withheld_since().is_some_and(|it| now - it >= subscriber.behind_after());
         Some(Status {
@@ -124,6 +126,8 @@ impl Watches {
             let is_held = is_new && (self.is_discovering || watch.held_since.is_some() || is_unlisted || is_comparing);
             watch.covers = covers.filter(|_| !is_held);
             watch.was_ever_complete |= watch.covers.is_some();
+            watch.suppliers.extend(watch.covers.iter().flatten().cloned());
+            watch.suppliers.retain(|name| self.roster.has_life_of(name));
             self.is_holding |= is_held;
         }
         if self.pace == Pace::Every {

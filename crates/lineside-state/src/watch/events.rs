@@ -4,7 +4,7 @@ use lineside_proto::{Cause, Event, Instant, Loss, Message, Path, PathFault, Subs
 
 use super::alarms::Alarm;
 use super::dates::Span;
-use super::parts::{Watch, Watches};
+use super::parts::Watches;
 use super::update::{Hearing, Lapse, WatchId};
 use super::view::Standing;
 use crate::change::{Change, split_age};
@@ -44,14 +44,12 @@ impl Watches {
                     let is_chosen = matches!(loss.cause, Cause::TooOld | Cause::Unsubscribed);
                     let is_excused = is_chosen || (is_end && closed_first());
                     self.losses += u64::from(!is_excused);
+                } else {
+                    self.count_loss_of_unshown(now, subscriber, &loss);
                 }
             }
-            // A whole topic may have come and gone, which no snapshot makes up for.
-            Event::Loss(Loss { source, cause, .. }) if self.feeds.contains_key(source.publisher) => {
-                let is_of_concern =
-                    |(&id, watch): (_, &Watch)| watch.was_ever_complete && self.patterns.admits(id, source.publisher);
-                let is_chosen = matches!(cause, Cause::TooOld | Cause::Unsubscribed);
-                self.losses += u64::from(!is_chosen && self.watches.iter().any(is_of_concern));
+            Event::Loss(loss) => {
+                self.count_loss_of_unshown(now, subscriber, &loss);
                 self.has_news = true;
             }
             Event::Retired(it) => match self.table.fed_by(it.source.epoch, it.topic_id) {
@@ -95,8 +93,12 @@ impl Watches {
         let Some(slot) =
             self.table.fed_by(epoch, message.topic_id).or_else(|| self.begin_new_topic(now, subscriber, message))
         else {
+            self.note_passed_over(message.source, message.topic, published_at);
             return self.handle_feeds_change(now, subscriber, message, change);
         };
+        if self.table.streams[slot].origin.is_none_or(|it| it.0 != epoch) {
+            self.note_passed_over(message.source, message.topic, published_at);
+        }
         let stream = &mut self.table.streams[slot];
         let (standing, end) = (stream.standing, self.outbox.end());
         let version = (epoch, message.seq.0);

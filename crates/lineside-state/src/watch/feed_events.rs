@@ -79,7 +79,7 @@ impl Watches {
             if let Progress::Joining(join) = &mut topic.progress {
                 let (before, date) = (join.bytes(), Span::at(published_at));
                 let is_dated = slot.is_some_and(|slot| this.table.streams[slot].needs_date_of(change));
-                join.changes.deleted_at.extend(is_dated.then(|| (change.key.into(), date)));
+                join.changes.date_delete(change, date, is_dated);
                 join.last = version.1;
                 let can_go_on = join.changes.change(change, date);
                 return this.charge_join(now, topic, before, can_go_on);
@@ -156,9 +156,7 @@ impl Watches {
                 let age = split_age(message.payload).map(|it| it.0.age);
                 let date = Span::in_snapshot(age, stream.map(|it| it.born_at).unwrap_or_default(), now - message.age);
                 change.value.into_iter().for_each(|value| join.snapshot.fill(change.key, value, date));
-                if stream.is_some_and(|it| it.needs_date_of(change)) {
-                    join.snapshot.deleted_at.insert(change.key.into(), date);
-                }
+                join.snapshot.date_delete(change, date, stream.is_some_and(|it| it.needs_date_of(change)));
                 this.charge_join(now, topic, before, true);
             }
         });

@@ -45,6 +45,8 @@ pub(super) struct Watch {
     pub unnamed: BTreeSet<String>,
     /// So it has met every publisher that it expects.
     pub was_ever_complete: bool,
+    /// The publishers that it has covered and that have not ended. Any may declare a topic for it, though it has none now.
+    pub suppliers: BTreeSet<String>,
     pub feeds: FeedsOfWatch,
     /// The members of which it has been told that they are lost.
     pub lost_members: BTreeSet<String>,
@@ -141,6 +143,8 @@ pub struct Watches {
     pub(super) has_news: bool,
     /// The loss notices that have left a stream out of date.
     pub(super) losses: u64,
+    /// The lives whose changes have come, though no state of theirs has been shown.
+    pub(super) passed_lives: BTreeSet<Epoch>,
     pub(super) hearing: Hearing,
     /// Some watch may become complete with no news, as time passes.
     pub(super) is_holding: bool,

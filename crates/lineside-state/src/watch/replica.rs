@@ -9,10 +9,16 @@ use lineside_proto::Epoch;
 
 use super::dates::Span;
 use crate::change::{Change, overwrite};
-use crate::keeper::Keeper;
+use crate::keeper::{DELETE_OVERHEAD_BYTES, Keeper};
 
 /// A join that has had to remember this many deletes is begun again.
 const MOST_DELETES: usize = 1 << 20;
+
+/// A snapshot gives fewer deletes than this. Beyond it, a join dates only those of keys that the desk has.
+const MOST_DATED_DELETES: usize = 4096;
+
+/// A replica remembers deletes for this many bytes, or for an eighth of what its keys take. That is twice what a snapshot gives.
+const LEAST_DELETES_BYTES: usize = 1024;
 
 /// An epoch, and the number of a change in it.
 pub(super) type Version = (Epoch, u64);
@@ -58,8 +64,8 @@ pub(super) struct Join {
     pub through: Option<u64>,
     /// `None` keeps the snapshot from bringing back a deleted key.
     values: IndexMap<CompactString, Option<Value>>,
-    /// When keys of the state that it is to replace were deleted, as far as that is known.
-    pub deleted_at: IndexMap<CompactString, Span>,
+    /// When keys were deleted, as far as that is known.
+    deleted_at: IndexMap<CompactString, Span>,
     /// The snapshot shows changes from after its publisher became complete, or may.
     pub has_moved_on: bool,
     deletes: usize,
@@ -105,6 +111,14 @@ impl Join {
         });
     }
 
+    /// Takes the date of a change, if that is a delete. `is_needed` says that an arbiter will be told of it.
+    pub fn date_delete(&mut self, Change { key, value }: Change<'_>, date: Span, is_needed: bool) {
+        if value.is_none() && (is_needed || self.deleted_at.len() < MOST_DATED_DELETES) {
+            let known = self.deleted_at.entry(key.into()).or_insert(date);
+            *known = if date.until > known.until && date.from > known.from { date } else { *known };
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -145,11 +159,17 @@ pub(super) struct Replica {
     values: IndexMap<CompactString, Value>,
     version: Option<Version>,
     bytes: usize,
+    /// When the keys were deleted that the last snapshot showed as such. Another publisher of the topic may still have them.
+    deleted_at: IndexMap<CompactString, Span>,
 }
 
 impl Replica {
     pub fn values(&self) -> &IndexMap<CompactString, Value> {
         &self.values
+    }
+
+    pub fn deleted_at(&self, key: &str) -> Option<Span> {
+        self.deleted_at.get(key).copied()
     }
 
     pub fn version(&self) -> Option<Version> {
@@ -223,5 +243,12 @@ impl Replica {
         }
         let added = self.values.iter().filter(|&(key, _)| !before.contains_key(key));
         added.for_each(|(key, new)| changed(key, (None, Some(new)), new.date));
+        let mut room = Some(LEAST_DELETES_BYTES.max(self.bytes / 8));
+        let deletes = join.deleted_at.into_iter().filter(|(key, _)| !self.values.contains_key(key));
+        let fitting = deletes.take_while(|(key, _)| {
+            room = room.and_then(|it| it.checked_sub(key.len() + DELETE_OVERHEAD_BYTES));
+            room.is_some()
+        });
+        self.deleted_at = fitting.collect();
     }
 }

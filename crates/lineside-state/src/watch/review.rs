@@ -81,12 +81,20 @@ impl Watches {
         let remembered = remembered.filter(speaks_alone);
         let unheard = subscriber.missing_since().into_iter().chain(subscriber.cut_off_since(now));
         let unheard = unheard.chain(is_short.then(|| now - subscriber.listened())).chain(uncounted_since);
-        self.doubted = remembered.filter_map(|it| Some((it.source().epoch, it.in_doubt_since(now)?))).collect();
+        // Nothing shows which topics a publisher would have, if it has none and its source has gone.
+        let is_blank = |it: StateSource<'_>| {
+            let has_lapsed = is_running(it) && it.complete_topics().is_some() && !it.is_live(now);
+            has_lapsed && !it.lacks_names() && it.topic_count() == 0
+        };
+        let doubt =
+            |it: StateSource<'_>| it.in_doubt_since(now).or(is_blank(it).then(|| now - subscriber.behind_after()));
+        self.doubted = remembered.filter_map(|it| Some((it.source().epoch, doubt(it)?))).collect();
         self.in_doubt_since = unheard.min();
         self.has_heard_anybody |=
             subscriber.counters().publishers > 0 || !self.roster.lives.is_empty() || !self.roster.feeds.is_empty();
         let waiting = self.waiting_streams(subscriber);
         self.review_streams(now, subscriber, &waiting);
+        self.review_passed_lives(subscriber);
         self.review_feeds(now, subscriber, &waiting);
         self.review_shared_topics(now, subscriber);
         self.await_standbys(now, subscriber);

@@ -24,6 +24,7 @@ mod shared_histories;
 mod shared_topics;
 mod snapshots;
 mod storms;
+mod unseen_words;
 
 use lineside_proto::Error;
 use lineside_state::{Pace, WatchId};

@@ -23,6 +23,29 @@ fn say_alive(bus: &mut Bus, feed: usize) {
     bus.feed(feed).publisher.note_alive(now);
 }
 
+#[test]
+fn an_open_watch_is_not_fresh_while_a_publisher_with_no_topic_has_lost_its_source() {
+    for had_topic in [true, false] {
+        let mut bus = Bus::new(0);
+        let (feed, desk) = (bus.start_feed("trains"), bus.start_desk(Pace::Every));
+        bus.feed(feed).publisher.pledge(Duration::from_secs(60)).unwrap();
+        let (topic, watch) = (had_topic.then(|| bus.declare(feed, TOPIC)), bus.watch(desk, "signal.>", &[]));
+        bus.complete(feed);
+        bus.run(1000);
+        let (now, publisher) = (bus.now(), bus.feed(feed));
+        topic.into_iter().for_each(|topic| publisher.keeper.retire(now, &mut publisher.publisher, topic).unwrap());
+        bus.run(1000);
+        assert!(bus.status(desk, watch).is_fresh);
+        let now = bus.now();
+        bus.feed(feed).publisher.note_source_gone(now).unwrap();
+        bus.run(300);
+        assert!(!bus.status(desk, watch).is_fresh);
+        say_alive(&mut bus, feed);
+        bus.run(300);
+        assert!(bus.status(desk, watch).is_fresh);
+    }
+}
+
 /// For how many of so many milliseconds a lookup is live.
 fn live_for(bus: &mut Bus, desk: usize, millis: u64) -> u64 {
     (0..millis).map(|_| (bus.run(1), u64::from(bus.get(desk, TOPIC, "N17").unwrap().1)).1).sum()

@@ -156,3 +156,22 @@ fn a_partly_refused_namesake_does_not_take_over_a_dead_publishers_keys() {
     bus.run(6000);
     assert_eq!(bus.get(desk, "free", "K"), Some(("rightful".into(), false)));
 }
+
+#[test]
+fn a_stray_does_not_replace_a_namesake_that_has_a_refused_topic_of_its_own() {
+    let mut bus = Bus::new(0);
+    let (rightful, desk) = (start(&mut bus, "box", 0, "clear"), bus.start_desk(Pace::Every));
+    bus.put(rightful, "test.x", "T1", "free");
+    let (mut rights, now) = (Rights::default(), bus.now());
+    rights.add("signal.>", Grant { names: None, addresses: Some(vec![Ipv4Addr::new(192, 0, 2, 1).into()]) }).unwrap();
+    rights.add("test.>", Grant { names: Some(Vec::new()), addresses: None }).unwrap();
+    bus.desk(desk).subscriber.set_rights(now, Arc::new(rights));
+    bus.watch(desk, ">", &[]);
+    bus.run(1000);
+    let stray = start(&mut bus, "box", 1, "clear");
+    bus.put(stray, "chat.x", "note", "hello");
+    bus.run(1000);
+    bus.put(rightful, TOPIC, "N17", "danger");
+    bus.run(300);
+    assert_danger_for(&mut bus, desk, 1000, true);
+}

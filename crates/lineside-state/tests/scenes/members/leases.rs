@@ -134,3 +134,19 @@ fn max_age_lets_through_no_backlog_of_a_member_that_is_not_level() {
     it.send(b, "position", 2);
     assert_eq!(it.told(desk, 100), ["lost position 2..2 TooOld"]);
 }
+
+#[test]
+fn a_member_ends_the_warning_for_a_plain_publisher_of_its_feeds_name_that_closed_without_its_source() {
+    let mut it = Signals::new(0);
+    let (plain, desk) = (it.start_feed("feed"), it.subscriber(None));
+    let (now, publisher) = (it.now(), &mut it.feed(plain).publisher);
+    publisher.pledge(std::time::Duration::from_millis(500)).unwrap();
+    publisher.declare(now, "alarm").unwrap();
+    assert!(it.told(desk, 1500).contains(&"behind alarm".into()));
+    it.close(plain);
+    it.told(desk, 500);
+    let a = it.bare_member("a", (1, 0));
+    it.send(a, "alarm", 1);
+    it.told(desk, 1500);
+    assert_eq!(it.desk(desk).subscriber.counters().topics_behind, 0);
+}

@@ -1,0 +1,15 @@
+# A delete from before the desk began is ignored
+
+Status: fixed
+
+**Found by:** an outside test of the core.
+
+**How it showed.** Two publishers had a key, and one deleted it. `get` printed the other's value and exited with 0.
+
+**Cause.** A snapshot's deletes were kept only for keys that the desk already had.
+
+**Fix.** A replica keeps them, and a lookup counts them.
+
+**Test.** `a_key_that_one_publisher_deleted_before_the_desk_began_is_disputed_until_it_is_put_again`.
+
+**Cost.** Up to 1 KiB for each stream, or an eighth of its keys' size, outside the cap on keys.
