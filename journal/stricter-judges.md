@@ -7,7 +7,7 @@ A screen that greys one topic at a time would have shown such a topic as live, a
 
 ## Allowances that are gone
 
-Each has a test with a spoilt record, which was seen to fail with the earlier judge. Only the lab's rules on `TooOld`, on retired names and on `Overdue` for `>` have none of their own, nor have the stress checker's on the last two and on feeds. The tests are in `lab/lineside-check/tests/promises`, `outside/test_judge.py` and `outside/finds/stress/lib/test_check.py`.
+Each has a test with a spoilt record, which was seen to fail with the earlier judge. The made-up records have no retirements, and the stress checker's have no feeds. The tests are in `lab/lineside-check/tests/promises`, `outside/test_judge.py` and `outside/finds/stress/lib/test_check.py`.
 
 | Judge | What passed | The rule now |
 |---|---|---|
@@ -37,7 +37,7 @@ It also still cannot see whether the desk's reorder buffer or core was full befo
 Nothing so far, on few runs.
 
 - Real, at 51845137, one run each: the stress checker's random faults (seed 11, 4,000 messages a second, 63 faults), and the scenes `selftest`, `seldom-polls`, `lives-in-cut` and `pubs-past-the-window`. The last two missed the p99.9 of 50 ms, by 9 and 4 ms, on full cores.
-- Simulated: the tests in 13 of the 18 test programs of the simulator, with the swarm's among them.
+- Simulated: the tests in 14 of the 18 test programs of the simulator, with the swarm's among them.
 
 ## Expected failures
 

@@ -39,6 +39,8 @@ pub enum Event {
     },
     /// The notice for stream 0, in its first epoch, when it lags by over a window from this message on.
     Overdue(u64),
+    /// The same for `>`.
+    OverdueUnnamed,
     Blackout(Nanos),
     /// The first topic of stream 0, in its first epoch, ends after this message.
     Retired(u64),
@@ -265,6 +267,10 @@ impl Bus {
                 Event::Overdue(first) => {
                     let (publisher, stream) = names(0);
                     checker.overdue(now, Notice { publisher, epoch: epoch_of(0, 0), stream, first, last: None });
+                }
+                Event::OverdueUnnamed => {
+                    let (publisher, epoch) = (names(0).0, epoch_of(0, 0));
+                    checker.overdue(now, Notice { publisher, epoch, stream: ">", first: 1, last: None });
                 }
                 Event::Refused => checker.refused(now, names(0).0, epoch_of(0, 0)),
                 Event::Back => checker.back(now, epoch_of(0, 0)),

@@ -100,8 +100,10 @@ fn the_notice_of_a_maps_backlog_must_come_in_time_and_name_only_what_was_publish
 
 #[test]
 fn a_backlog_may_be_given_up_only_after_a_whole_window_of_notices() {
-    for (first_s, is_overloaded, is_allowed) in [(2, true, true), (6, true, false), (2, false, false)] {
+    let cases = [(2, false, true, true), (6, false, true, false), (2, false, false, false), (2, true, true, false)];
+    for (first_s, were_too_old, is_overloaded, is_allowed) in cases {
         let mut bus = choosing("refuses = []");
+        bus.are_losses_too_old = were_too_old;
         let expired = (first_s..7).map(f64::from).map(|second| (second, second + 1.0, second + 3.0));
         for (from_s, until_s, noticed_s) in expired.chain([(7.0, 9.4, 9.5)]) {
             let lost = bus.withhold(0, from_s, until_s);

@@ -573,3 +573,20 @@ fn short_outages_excuse_only_a_short_backlog_when_a_topic_is_dropped() {
         assert_eq!(bus.report().healthy_lost > 0, is_lost, "{}", bus.report());
     }
 }
+
+#[test]
+fn an_overdue_notice_for_the_wildcard_gives_way_to_the_streams_own() {
+    for has_its_own in [true, false] {
+        let mut bus = Bus::with(&[]);
+        let late = bus.withhold(0, 0.0, 9.0);
+        let comes_at = |it: &Message| nanos(if it.seq == 1 { 3.0 } else { 9.0 });
+        bus.events.splice(..0, late.into_iter().map(|it| (comes_at(&it), Event::Message(it))));
+        bus.add(0.1, Event::ToldOfAll { is_behind: true });
+        bus.add(2.5, Event::OverdueUnnamed);
+        if has_its_own {
+            bus.add(3.5, Event::Overdue(2));
+        }
+        let report = bus.report();
+        assert_eq!(report.violations_by_kind.contains_key(&Late), !has_its_own, "{report}");
+    }
+}

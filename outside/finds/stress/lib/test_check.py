@@ -150,3 +150,11 @@ def test_a_fault_does_not_let_a_rewind_fall_short_silently(s: Story, falls_short
     s.skip(0, 4 if falls_short else 2.95)
     s.delay(0, 5.7)
     assert ("silent-gap-in-a-rewind" in s.broken()) == falls_short
+
+
+@pytest.mark.parametrize(("topic", "is_wrong"), [(0, False), (STAR, True)])
+def test_overdue_for_the_wildcard_names_no_topic_that_the_desk_has_had(s: Story, topic: int, is_wrong: bool) -> None:
+    s.cuts.append((2, 15))
+    s.delay(2, 15)
+    s.tell(12.5, LOSS, topic, a=10, b=NO_END, c=NONE, flag=OVERDUE)
+    assert ("overdue-untold" in s.broken()) == is_wrong
