@@ -1,6 +1,6 @@
 # A bad line of JSON made `pub` drop the lines after it
 
-Status: fixed
+Status: fixed, except for plain lines of `pub`
 
 **Found by:** an outside test of clients and connectors.
 
@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** `pub` took up to 64 KiB from the pipe before it parsed any.
 
-**Fix.** It takes JSON from a pipe one line at a time, and the bad line reaches desks as a `Loss`.
+**Fix.** It takes JSON from a pipe one line at a time, and the bad line reaches desks as a `Loss`. A plain `put --follow` reads one line at a time too.
 
-**Test.** `a_bad_line_is_a_loss_at_desks_and_later_lines_stay_in_the_pipe`.
+**Test.** `a_bad_line_is_a_loss_at_desks_and_later_lines_stay_in_the_pipe` and `put_leaves_the_changes_after_a_bad_line_in_its_pipe`. `pub_leaves_the_lines_after_one_that_is_too_long_in_its_pipe` is expected to fail.
 
-**Cost.** One system call for each line of JSON.
+**Cost.** One system call for each line. A million short JSON lines from a pipe took 1.2 to 1.4 s, against 0.3 to 0.6 s for 51845137 (real, three runs each on four cores of a busy machine; this build had assertions on, and that one had not).

@@ -95,6 +95,8 @@ fn keep(
             arguments.role.note_event();
         }
         let input = Input::standard(&interrupt, &on_drained)?.after_other_input().checking(&check);
+        // After a bad line, a successor must find the later changes. A member's would notice from their numbers.
+        let input = if arguments.role.is_member() { input } else { input.line_by_line() };
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, input), MAX_MESSAGE_BYTES);
         while let Some(line) = lines.next().context("cannot follow standard input")? {
             let number = line.number;

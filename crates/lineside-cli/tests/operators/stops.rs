@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
+use lineside_seeds::KnownBug;
 use lineside_testnet::{Namespace, mortal};
 
 use crate::shell::{LINESIDE, eventually, feed, follow, parse_lines, run, start};
@@ -61,6 +62,31 @@ fn put_and_pub_fail_if_they_are_stopped_with_half_a_line_from_a_socket() {
         let (reading, writing) = UnixStream::pair().unwrap();
         assert_eq!(stop_in_mid_line(command, "TERM", reading.into(), writing).0, Some(1), "{command}");
     }
+}
+
+/// What the command leaves in its pipe of a bad line and a good one.
+fn left_after_a_bad_line(command: &str, bad_line: String) -> String {
+    let (host, (reading, mut writing)) = (Namespace::new().unwrap(), std::io::pipe().unwrap());
+    std::thread::spawn(move || writing.write_all(format!("{bad_line}\nN17=danger\n").as_bytes()));
+    let mut publisher = mortal(LINESIDE);
+    publisher.args(command.split(' ')).args(["--interface", "lo", "--set", "close_linger=500ms"]);
+    let code = host.spawn(publisher.stdin(reading.try_clone().unwrap())).unwrap().wait().unwrap().code();
+    assert_eq!(code, Some(1));
+    std::io::read_to_string(reading).unwrap()
+}
+
+#[test]
+fn put_leaves_the_changes_after_a_bad_line_in_its_pipe() {
+    assert_eq!(left_after_a_bad_line("put a --follow", "=no key".into()), "N17=danger\n");
+}
+
+#[test]
+fn pub_leaves_the_lines_after_one_that_is_too_long_in_its_pipe() {
+    let bug = KnownBug::new("pub drops the plain lines that it has read past one that it cannot publish");
+    bug.breaks("the good line was dropped", 1).in_script(|| {
+        let left = left_after_a_bad_line("pub a", "x".repeat(lineside::MAX_MESSAGE_BYTES + 100));
+        assert!(left.ends_with("N17=danger\n"), "the good line was dropped");
+    });
 }
 
 #[test]
