@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Both ends of a history's connection had their own copy of the keys, which was read only when a connection came.
 
-**Fix.** They take the keys that the same handle's datagrams are using.
+**Fix.** They take the keys that the same handle's datagrams are using. A connection that is open ends when its key is retired.
 
-**Test.** `a_history_keeps_the_rotated_key_when_the_key_file_goes_missing`.
+**Test.** `a_history_keeps_the_rotated_key_when_the_key_file_goes_missing` and `a_connection_ends_when_its_key_is_retired`.
 
 **Cost.** None.

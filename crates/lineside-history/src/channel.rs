@@ -90,12 +90,10 @@ impl<S: Read + Write + Send> Connection for Channel<S> {
 }
 
 impl Opening {
-    /// Tries each key. That costs only some hashes.
-    pub fn check(message: &[u8; HANDSHAKE_BYTES], bus: &str, keys: &[[u8; 32]]) -> Option<Self> {
-        keys.iter().find_map(|key| {
-            let mut noise = handshake(bus, key, false).ok()?;
-            noise.read_message(message, &mut []).ok().map(|_| Self(noise))
-        })
+    /// Tries a key. That costs only some hashes.
+    pub fn check(message: &[u8; HANDSHAKE_BYTES], bus: &str, key: &[u8; 32]) -> Option<Self> {
+        let mut noise = handshake(bus, key, false).ok()?;
+        noise.read_message(message, &mut []).ok().map(|_| Self(noise))
     }
 
     /// Does the key exchange, and queues the answer. Only a request that follows shows that the peer has the key.

@@ -1,5 +1,7 @@
 //! What the readers of all the histories in a process may take, as shares of the process's own limits.
 
+use std::time::Duration;
+
 use nix::sys::resource::{Resource, getrlimit};
 
 use crate::sys;
@@ -9,6 +11,8 @@ const MAX_STRANGERS: usize = 256;
 const MAX_CORES: usize = 4;
 const MAX_THREADS: usize = 8;
 const MAX_BYTES: usize = 64 << 20;
+/// As long as Linux waits for a SCSI command.
+const DISK_HANGS_AFTER: Duration = Duration::from_secs(30);
 
 /// glibc sets aside this much address space for each thread.
 const ARENA_BYTES: usize = 64 << 20;
@@ -26,6 +30,8 @@ pub(super) struct Budget {
     pub threads: usize,
     /// No turn begins while readers hold more memory than this.
     pub bytes: usize,
+    /// A disk that has not answered a read in this time has failed, and nobody is kept waiting for it.
+    pub disk_hangs_after: Duration,
 }
 
 impl Budget {
@@ -38,6 +44,7 @@ impl Budget {
             cores: std::thread::available_parallelism().map_or(1, |it| (it.get() / 2).clamp(1, MAX_CORES)),
             threads: sys::spare_address_bytes().map_or(MAX_THREADS, |it| (it / 4 / ARENA_BYTES).clamp(2, MAX_THREADS)),
             bytes: (free_bytes / 16).clamp(1 << 20, MAX_BYTES),
+            disk_hangs_after: DISK_HANGS_AFTER,
         }
     }
 }

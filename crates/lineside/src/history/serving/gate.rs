@@ -122,12 +122,13 @@ impl Gate {
         if self.spent.contains(&id) {
             return Ok(());
         }
-        let Some(opening) = Opening::check(message, &keys.bus, &keys.current()) else { return Ok(()) };
+        let opens = |key| Some((Opening::check(message, &keys.bus, &key)?, key));
+        let Some((opening, key)) = keys.current().into_iter().find_map(opens) else { return Ok(()) };
         if self.spent.len() >= MAX_SPENT {
             self.spent.clear();
         }
         self.spent.insert(id);
-        let mut line = Line::new(stranger.step.socket, opening.answer()?, self.served.dscp)?;
+        let mut line = Line::new(stranger.step.socket, opening.answer()?, key, self.served.dscp)?;
         line.flush()?;
         let step = Answered { line, opening: id };
         self.wait_for_request(Stranger { host: stranger.host, since: clock::now(), step });

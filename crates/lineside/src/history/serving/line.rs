@@ -26,6 +26,8 @@ const MEASURE_FOR: Duration = Duration::from_millis(20);
 pub(super) struct Line {
     socket: Uninherited<TcpStream>,
     pub end: PublisherEnd,
+    /// The one that its handshake used.
+    pub key: [u8; 32],
     window: Window,
 }
 
@@ -42,12 +44,12 @@ struct Window {
 }
 
 impl Line {
-    pub fn new(socket: Uninherited<TcpStream>, end: PublisherEnd, dscp: u8) -> io::Result<Self> {
+    pub fn new(socket: Uninherited<TcpStream>, end: PublisherEnd, key: [u8; 32], dscp: u8) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         _ = SockRef::from(&*socket).set_tos_v4(u32::from(dscp) << 2);
         // The last band of the host's own queue, if that has bands.
         _ = nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::Priority, &1);
-        Ok(Self { socket, end, window: Window::new(clock::now()) })
+        Ok(Self { socket, end, key, window: Window::new(clock::now()) })
     }
 
     pub fn request(&mut self) -> io::Result<Option<Request>> {

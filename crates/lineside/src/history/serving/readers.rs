@@ -30,8 +30,6 @@ const TEND_EVERY: Duration = Duration::from_millis(100);
 const SIGN_OF_LIFE_EVERY: Duration = Duration::from_millis(500);
 /// A desk takes 3 s of silence for a failure. One that understands no signs of life is told to try again before that.
 const LONGEST_SILENCE: Duration = Duration::from_secs(2);
-/// A disk that has not answered a read in this time has failed, and nobody is kept waiting for it.
-const DISK_HANGS_AFTER: Duration = Duration::from_secs(30);
 /// A reader that neither asks nor takes anything for this long is dropped.
 const IDLE_FOR: Duration = Duration::from_secs(30);
 /// While places or memory are short, a reader is sure of its place for this long. It then asks again like any other.
@@ -66,6 +64,7 @@ struct Queue {
 struct Reader {
     served: Arc<Served>,
     line: Arc<Mutex<Line>>,
+    key: [u8; 32],
     state: State,
     /// When its socket last took something.
     moved_at: Instant,
@@ -168,7 +167,10 @@ impl Queue {
 
     fn admit(&mut self, now: Instant, (served, line, request): Newcomer) {
         let has_place = match request {
-            Request::Hello { changed_after: Some(_), .. } => self.readers.len() < self.budget.readers + SPARE_PLACES,
+            // A desk that has given a history up takes an answer to this as a sign that it can be read again.
+            Request::Hello { changed_after: Some(_), .. } => {
+                self.readers.len() < self.budget.readers + SPARE_PLACES && !self.workers.is_disk_hung(now, &served)
+            }
             _ => self.readers.len() < self.budget.readers || self.displace(now, |it| now - it.settled_at()),
         };
         self.last_id += 1;
@@ -177,7 +179,15 @@ impl Queue {
             return line.dismiss();
         }
         let state = State::AwaitsDesk(Box::new(Session::new(Arc::clone(&served.store))));
-        let reader = Reader { served, line: Arc::new(line.into()), state, moved_at: now, greeted_at: None, bytes: 0 };
+        let reader = Reader {
+            served,
+            key: line.key,
+            line: Arc::new(line.into()),
+            state,
+            moved_at: now,
+            greeted_at: None,
+            bytes: 0,
+        };
         self.readers.insert(self.last_id, reader);
         self.advance(now, self.last_id, Some(request));
     }
@@ -220,11 +230,10 @@ impl Queue {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         let silence = now - reader.moved_at;
         let is_over = match reader.state {
-            _ if reader.served.is_stopped.load(Relaxed) => true,
+            _ if reader.served.is_stopped.load(Relaxed) || !reader.served.keys.current().contains(&reader.key) => true,
             State::AwaitsDesk(_) => silence >= IDLE_FOR,
             State::AwaitsTurn { since, needs_disk: true }
-                if now - since >= LONGEST_SILENCE
-                    && self.workers.on_disk_of(&reader.served).any(|at| now - at >= DISK_HANGS_AFTER) =>
+                if now - since >= LONGEST_SILENCE && self.workers.is_disk_hung(now, &reader.served) =>
             {
                 reader.served.note_failed_read(now, &io::Error::other("the disk does not answer"));
                 return self.remove(id);

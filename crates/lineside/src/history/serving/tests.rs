@@ -19,7 +19,8 @@ const KEY: [u8; 32] = [0; 32];
 const EPOCH: u64 = 7;
 /// Only a test that fails waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
-const BUDGET: Budget = Budget { readers: 8, strangers: 16, cores: 1, threads: 3, bytes: 64 << 20 };
+const BUDGET: Budget =
+    Budget { readers: 8, strangers: 16, cores: 1, threads: 3, bytes: 64 << 20, disk_hangs_after: PATIENCE };
 
 #[derive(Default)]
 struct Faults {
@@ -46,6 +47,10 @@ struct Yard {
 impl Yard {
     /// Has so many messages of 10 KB on its disk.
     fn new(budget: Budget, messages: u64) -> Self {
+        Self::with_keys(budget, messages, Keys::new("bus", None))
+    }
+
+    fn with_keys(budget: Budget, messages: u64, keys: Keys) -> Self {
         let (folder, faults) = (TempDir::new().unwrap(), Arc::<Faults>::default());
         let disk = Arc::new(Faulty(Folder::open(folder.path()).unwrap(), Arc::clone(&faults)));
         let options = Options {
@@ -65,14 +70,7 @@ impl Yard {
         let [.., high, low] = std::process::id().to_be_bytes();
         let host = Ipv4Addr::new(127, high | 0x80, low, HOSTS.fetch_add(1, Relaxed) as u8);
         let address = SocketAddrV4::new(host, TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().port());
-        let served = Served::new(
-            Arc::clone(writer.store()),
-            "box".into(),
-            clock::now(),
-            Keys::new("bus", None),
-            0,
-            Arc::default(),
-        );
+        let served = Served::new(Arc::clone(writer.store()), "box".into(), clock::now(), keys, 0, Arc::default());
         let shared = Readers::start(budget).unwrap();
         let readers = Arc::downgrade(&shared);
         let _service = Service::start_among(shared, served, move || vec![address]).unwrap();
@@ -234,6 +232,35 @@ fn a_hung_disk_holds_up_only_its_readers_and_they_get_signs_of_life() {
     drop(hang);
     assert!(matches!(reading.join().unwrap(), (25, Reply::Stop(None))));
     others.into_iter().for_each(|mut it| assert_eq!(read_on(&mut it, 0).0, 25));
+}
+
+#[test]
+fn a_disk_that_stays_hung_ends_its_readers_and_is_not_said_to_be_back() {
+    let yard = Yard::new(Budget { disk_hangs_after: Duration::from_secs(1), ..BUDGET }, 20);
+    let is_surveyed = || {
+        let mut desk = yard.desk();
+        desk.ask(&Request::Hello { patterns: Vec::new(), changed_after: Some(0) }).unwrap();
+        matches!(desk.reply().unwrap(), Reply::Greeting(_))
+    };
+    let hang = yard.faults.hang.write().unwrap();
+    assert!(yard.reader(0).reply().is_err());
+    assert!(!is_surveyed());
+    drop(hang);
+    eventually(|| is_surveyed().then_some(()));
+}
+
+#[test]
+fn a_connection_ends_when_its_key_is_retired() {
+    let in_use = Arc::new(Mutex::new(lineside_seal::Keyring::generate()));
+    let keys = Keys::new("bus", Some(Arc::clone(&in_use)));
+    let yard = Yard::with_keys(BUDGET, 0, keys.clone());
+    let mut desk = Channel::connect(yard.connect_from(1), "bus", &keys.current()[0]).unwrap();
+    assert!(matches!(greet(&mut desk), Reply::Greeting(_)));
+    *in_use.lock() = lineside_seal::Keyring::generate();
+    eventually(|| {
+        let reply = desk.ask(&Request::Locate { epoch: EPOCH, time: 0 }).and_then(|()| desk.reply());
+        (!matches!(reply, Ok(Reply::Position(_)))).then_some(())
+    });
 }
 
 #[test]

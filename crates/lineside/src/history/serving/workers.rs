@@ -98,8 +98,12 @@ impl Workers {
         Some(finished)
     }
 
+    pub fn is_disk_hung(&self, now: Instant, served: &Arc<Served>) -> bool {
+        self.on_disk_of(served).any(|since| now - since >= self.budget.disk_hangs_after)
+    }
+
     /// When each turn that is reading this history's disk began.
-    pub fn on_disk_of(&self, served: &Arc<Served>) -> impl Iterator<Item = Instant> {
+    fn on_disk_of(&self, served: &Arc<Served>) -> impl Iterator<Item = Instant> {
         let is_on_it = |it: &&Running| it.disk.as_ref().is_some_and(|disk| Arc::ptr_eq(disk, served));
         self.running.iter().filter(is_on_it).map(|it| it.since)
     }
