@@ -20,5 +20,16 @@ Only the first window was built and measured. The other alternatives were set as
 
 Patterns are matched by a tree of tokens. Before, each block's topics were tried against each pattern, which made one desk with 300 patterns take 5 s for 400,000 messages.
 
+**Measured** on real processes in network namespaces, with the dev build, on four cores of a busy machine. Each is one run.
+
+| Scene | Result |
+|---|---|
+| 300 desks with 300 patterns each resume from 94 MB, with the publisher on two cores | All had everything in 35 s. The publisher grew by 4 MiB, and had 6 threads. A live desk was never `Behind` |
+| A desk 20 ms away, beside 33 slow ones | It caught up with 10 s of a feed of 2 MB a second in 1.6 s |
+| 25,000 silent or one-byte connections a second, from 200 addresses | 15 of 15 resumes were whole, each within 0.15 s |
+| This release and 51845137 write one folder in turn, under a key | Either's desk read all of it from either's publisher |
+
+The benchmark behind the figures in [history.md](../docs/history.md#speed) has not been run again.
+
 **What it costs.** A process with a history has one more thread. A turn opens its file again, and reads up to 128 KiB twice. Packets are 15% smaller than Ethernet allows.
 A reader that connects while a queue stands takes the queue for distance, and adds to it, by up to about 125 ms of the link.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** One queue for the process, with a budget and signs of life. See [the decision](../one-queue-for-readers.md).
 
-**Test.** `readers_that_take_nothing_hold_no_thread_and_give_way_when_places_or_memory_run_out` and `a_hung_disk_holds_up_only_its_readers_and_they_get_signs_of_life`.
+**Test.** `readers_that_take_nothing_hold_no_thread_and_give_way_when_places_or_memory_run_out` and `a_hung_disk_holds_up_only_its_readers_and_they_get_signs_of_life`, and `a_disk_that_stays_hung_ends_its_readers_and_is_not_said_to_be_back`.
 
-**Cost.** A desk that needs a hung disk now stays `Behind` for about 45 s before it gives that part up, and not 10 s.
+**Cost.** A desk that needs a hung disk now stays `Behind` for about 42 s before it gives that part up, and not 10 s.
