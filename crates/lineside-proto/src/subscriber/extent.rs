@@ -1,10 +1,12 @@
 //! Which topics a notice may concern, where it names only a stream or `>`. A recorder writes that down, so that a doubt about
 //! one publisher does not spoil a replay of another's topics.
 
-use super::members;
+use std::time::Duration;
+
 use super::parts::Subscriber;
 use super::presence::Standing;
 use super::remote_epoch::RemoteEpoch;
+use crate::member::feed_of;
 use crate::{Instant, Loss};
 
 /// The patterns within which there may be topics whose names have not come.
@@ -21,8 +23,9 @@ impl Subscriber {
     pub fn topics_of_loss(&self, loss: &Loss<'_>) -> Option<Vec<String>> {
         let Some(&slot) = self.slots.get(&loss.source.epoch) else {
             // Each topic of a feed with members is a stream of its own.
-            let is_feed = self.desk.merger.feed_named(loss.source.publisher).is_some();
-            return is_feed.then(|| vec![loss.stream.to_owned()]);
+            let feed = self.desk.merger.feed_named(loss.source.publisher)?;
+            let is_named = loss.stream != Loss::UNNAMED;
+            return Some(if is_named { vec![loss.stream.to_owned()] } else { self.scope_of_members(&feed.members) });
         };
         let epoch = self.feeds[slot].as_ref()?;
         if loss.stream == Loss::UNNAMED {
@@ -46,15 +49,16 @@ impl Subscriber {
                 topics.late.extend(scope_of(epoch));
             }
             let is_unheard = epoch.liveness.is_silent() && epoch.life.standing == Standing::Current;
-            if is_unheard && epoch.has_told_of_unnamed() && !epoch.is_member() && !epoch.is_of_no_concern() {
+            if is_unheard && epoch.has_told_of_unnamed() && !epoch.is_of_no_concern() && !self.has_stand_in(epoch) {
                 topics.lost.extend(scope_of(epoch));
             }
         }
-        let others = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
-        let mut others = others.chain(members::lags(now, &self.desk.merger, &self.feeds));
-        if others.any(|(topic, lag)| topic == Loss::UNNAMED && self.monitor.is_too_much(lag))
-            || self.lag_of_unheard(now).is_some()
-        {
+        let is_late = |(topic, lag): (&str, Duration)| topic == Loss::UNNAMED && self.monitor.is_too_much(lag);
+        for feed in self.desk.merger.feeds().filter(|it| it.lags(now).any(is_late)) {
+            topics.late.extend(self.scope_of_members(&feed.members));
+        }
+        let mut others = self.orphans.lags(now).chain(self.desk.guard.lags(now, self.monitor.limit()));
+        if others.any(is_late) || self.lag_of_unheard(now).is_some() {
             topics.late.push(Loss::UNNAMED.to_owned());
         }
         for patterns in [&mut topics.late, &mut topics.lost] {
@@ -62,6 +66,18 @@ impl Subscriber {
             patterns.dedup();
         }
         topics
+    }
+
+    /// Whether it is a member of a feed for which another speaks, or has spoken to the end.
+    fn has_stand_in(&self, epoch: &RemoteEpoch) -> bool {
+        let is_fellow = |it: &&RemoteEpoch| it.is_member() && feed_of(&it.name) == feed_of(&epoch.name);
+        let mut fellows = self.feeds.iter().flatten().map(|it| -> &RemoteEpoch { it }).filter(is_fellow);
+        epoch.is_member() && fellows.any(|it| !it.liveness.is_silent() || it.liveness.has_closed())
+    }
+
+    fn scope_of_members(&self, slots: &[usize]) -> Vec<String> {
+        let scope = Vec::from_iter(slots.iter().filter_map(|&it| self.feeds[it].as_ref()).flat_map(|it| scope_of(it)));
+        if scope.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { scope }
     }
 }
 

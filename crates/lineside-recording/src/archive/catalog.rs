@@ -19,6 +19,8 @@ const HELD_OPEN: usize = 64;
 
 /// A recorder that is running writes five times a second. It is taken for stopped once it has written nothing for this long.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A file's time may be by another host's clock.
+const LEAST_PATIENCE: Duration = Duration::from_millis(600);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// An archive as it was when it was opened, though a recorder may go on writing.
@@ -76,7 +78,7 @@ impl Archive {
     pub fn await_growth(self) -> Result<Self> {
         let file = self.files.path.join(Segment::file_name(self.last.number));
         let idle = file.metadata().and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok());
-        let give_up_at = Instant::now() + PATIENCE.saturating_sub(idle.unwrap_or_default());
+        let give_up_at = Instant::now() + PATIENCE.saturating_sub(idle.unwrap_or_default()).max(LEAST_PATIENCE);
         let mut seen = (self.numbers.last().copied(), self.last.size);
         while !self.has_last_line() && Instant::now() < give_up_at {
             std::thread::sleep(LOOK_INTERVAL);

@@ -19,6 +19,9 @@ const BLACKOUT_WITHIN: Duration = Duration::from_secs(5);
 /// The notice for an epoch that only other publishers have heard does not say when that lived. They tell of it within this time.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
+/// Beyond so many, the last silence is taken to go on.
+const MAX_SILENCES: usize = 16;
+
 /// What the recorder's host and its watcher have shown so far.
 #[derive(Default)]
 pub struct Surroundings {
@@ -37,12 +40,14 @@ pub struct Lookout {
     standing: BTreeSet<(Cause, String)>,
     /// While `>` is behind: the patterns that it has been said to stand for.
     unnamed: Option<Vec<String>>,
+    /// `OtherFormat` has come, and `Current` for `>` has not. A long pause can withdraw that with its `Behind`.
+    has_other_format: bool,
     under_other_keys: u64,
     other_key_heard_at: Option<Duration>,
     /// The patterns that have yet to have all of their state for the first time. It is absent before the first look.
     loading: Option<Vec<String>>,
-    /// The latest time in which nothing was heard.
-    silence: Option<Silence>,
+    /// The times in which nothing was heard, since the recorder last heard for a while.
+    silences: Vec<Silence>,
     /// How many blackouts the subscriber has put down to a cut.
     cuts: u32,
 }
@@ -60,8 +65,9 @@ impl Lookout {
     pub fn begin_turn(&mut self, at: Duration) -> Option<Note> {
         let from = std::mem::replace(&mut self.last_turn, at);
         (at - from > LONGEST_TURN).then(|| {
-            let silence = self.silence.get_or_insert(Silence { from, until: Some(at), has_fault: true });
-            (silence.until, silence.has_fault) = (silence.until.map(|_| at), true);
+            let is_deaf = self.silences.last().is_some_and(|it| it.until.is_none());
+            let silence = self.begin_silence(from);
+            (silence.until, silence.has_fault) = ((!is_deaf).then_some(at), true);
             Note::past(Cause::Paused, at - from)
         })
     }
@@ -70,56 +76,58 @@ impl Lookout {
     #[inline]
     pub fn minds(event: &Event<'_>) -> bool {
         match event {
-            Event::Loss(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_) => true,
+            Event::Loss(_) | Event::Deaf(_) | Event::Hearing | Event::Blackout(_) | Event::OtherFormat(_) => true,
             Event::Behind(it) => it.topic == Loss::UNNAMED,
             Event::Current(it) => it.topic == Loss::UNNAMED,
             _ => false,
         }
     }
 
-    /// The note to write before this event, if any.
-    pub fn explain(&mut self, event: Event<'_>, now: Instant, subscriber: &Subscriber) -> Option<Note> {
+    /// The notes to write before this event.
+    pub fn explain(&mut self, event: Event<'_>, now: Instant, subscriber: &Subscriber) -> Vec<Note> {
         let at = self.last_turn;
         match event {
-            Event::Loss(loss) => {
-                let topics = subscriber.topics_of_loss(&loss).map(|topics| Note::LossTopics { topics });
-                let ago = self.silence.as_ref().map_or(MISSED_WITHIN, |it| at - it.from);
-                return topics.or((loss.stream == Loss::UNNAMED).then(|| Note::past(Cause::Lost, ago)));
-            }
+            Event::Loss(loss) => match subscriber.topics_of_loss(&loss) {
+                Some(topics) => return vec![Note::LossTopics { topics }],
+                None if loss.stream != Loss::UNNAMED => {}
+                None if self.silences.is_empty() => return vec![Note::past(Cause::Lost, MISSED_WITHIN)],
+                None => return self.doubt_silences(Cause::Lost, Duration::ZERO),
+            },
             Event::Behind(_) => {
                 // If its cause has gone already, it may have been any publisher.
                 let late = subscriber.unnamed_topics(now).late;
                 self.unnamed = Some(Vec::new());
-                return self.widen_unnamed(if late.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { late });
+                let topics = if late.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { late };
+                return Vec::from_iter(self.widen_unnamed(topics));
             }
-            Event::Current(_) => self.unnamed = None,
-            Event::Deaf(_) => {
-                let from = at.saturating_sub(DEAF_AFTER);
-                self.silence.get_or_insert(Silence { from, until: None, has_fault: false }).until = None;
-            }
-            Event::Hearing => self.silence.iter_mut().for_each(|it| it.until = Some(at)),
+            Event::Current(_) => (self.unnamed, self.has_other_format) = (None, false),
+            Event::OtherFormat(_) => self.has_other_format = true,
+            Event::Deaf(_) => self.begin_silence(at.saturating_sub(DEAF_AFTER)).until = None,
+            Event::Hearing => self.silences.last_mut().into_iter().for_each(|it| it.until = Some(at)),
             Event::Blackout(length) => {
                 let cuts = subscriber.cuts().blackouts;
                 let is_cut = std::mem::replace(&mut self.cuts, cuts) < cuts;
-                let from = self.silence.as_ref().map_or(at, |it| it.from);
-                return (is_cut || self.silence.as_ref().is_some_and(|it| it.has_fault))
-                    .then(|| Note::past(Cause::CutOff, length.max(at - from)));
+                if is_cut || self.silences.iter().any(|it| it.has_fault) {
+                    return self.doubt_silences(Cause::CutOff, length);
+                }
             }
             _ => {}
         }
-        None
+        Vec::new()
     }
 
     /// The host was off the network in the latest time for which the recorder has been deaf.
     pub fn note_cut(&mut self) {
-        self.silence.iter_mut().for_each(|it| it.has_fault = true);
+        self.silences.last_mut().into_iter().for_each(|it| it.has_fault = true);
     }
 
     /// Call it five times a second, after a turn's events.
     pub fn look(&mut self, now: Instant, subscriber: &Subscriber, around: &Surroundings) -> Vec<Note> {
         let (at, unnamed) = (self.last_turn, subscriber.unnamed_topics(now));
         let since_last = at - std::mem::replace(&mut self.looked_at, at);
-        self.silence.take_if(|it| it.until.is_some_and(|until| at - until > BLACKOUT_WITHIN));
+        if self.silences.last().and_then(|it| it.until).is_some_and(|until| at - until > BLACKOUT_WITHIN) {
+            self.silences.clear();
+        }
         if std::mem::replace(&mut self.under_other_keys, around.under_other_keys) < around.under_other_keys {
             self.other_key_heard_at = Some(at);
         }
@@ -136,6 +144,10 @@ impl Lookout {
 
         let stood = std::mem::take(&mut self.standing);
         let mut notes = Vec::from_iter(self.widen_unnamed(unnamed.late));
+        if self.has_other_format && self.unnamed.is_none() && subscriber.other_formats().next().is_none() {
+            self.has_other_format = false;
+            notes.push(Note::ended(Cause::Behind, Loss::UNNAMED));
+        }
         for (cause, pattern, ago) in doubts {
             let key = (cause, pattern);
             notes.extend((!stood.contains(&key)).then(|| Note::standing(cause, &key.1, ago)));
@@ -147,7 +159,7 @@ impl Lookout {
 
     /// The notes to write before the last line, for what can no longer turn out well.
     pub fn finish(&self, around: &Surroundings) -> Vec<Note> {
-        let cut = self.silence.as_ref().filter(|it| it.has_fault && it.until.is_none());
+        let cut = self.silences.last().filter(|it| it.has_fault && it.until.is_none());
         let cut = cut.map(|it| Note::past(Cause::CutOff, self.last_turn - it.from));
         let peer = around.has_unanswered_peer.then(|| Note::Doubt {
             cause: Cause::UnansweredPeer,
@@ -158,6 +170,24 @@ impl Lookout {
             length_us: None,
         });
         cut.into_iter().chain(peer).collect()
+    }
+
+    /// Or goes on with the last.
+    fn begin_silence(&mut self, from: Duration) -> &mut Silence {
+        let has_ended = self.silences.last().is_none_or(|it| it.until.is_some_and(|until| until < from));
+        if has_ended && self.silences.len() < MAX_SILENCES {
+            self.silences.push(Silence { from, until: None, has_fault: false });
+        }
+        self.silences.last_mut().expect("there is one by now")
+    }
+
+    /// Something was missed in one of the silences. The last doubt lasts until now, and for `least` at least.
+    fn doubt_silences(&self, cause: Cause, least: Duration) -> Vec<Note> {
+        let at = self.last_turn;
+        let (last, earlier) = self.silences.split_last().map_or((at, &[][..]), |(last, earlier)| (last.from, earlier));
+        let earlier =
+            earlier.iter().map(|it| Note::past(cause, at - it.from).ended_before(at - it.until.unwrap_or(at)));
+        earlier.chain([Note::past(cause, least.max(at - last))]).collect()
     }
 
     fn widen_unnamed(&mut self, mut topics: Vec<String>) -> Option<Note> {

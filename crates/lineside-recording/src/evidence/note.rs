@@ -72,11 +72,15 @@ impl Note {
 
     /// A doubt about all topics, which began so long ago and has just ended.
     pub fn past(cause: Cause, ago: Duration) -> Self {
-        let mut note = Self::standing(cause, Loss::UNNAMED, ago);
-        if let Self::Doubt { ago_us, length_us, .. } = &mut note {
-            *length_us = Some(*ago_us);
+        Self::standing(cause, Loss::UNNAMED, ago).ended_before(Duration::ZERO)
+    }
+
+    /// The same doubt, if it ended so long ago.
+    pub(super) fn ended_before(mut self, ago: Duration) -> Self {
+        if let Self::Doubt { ago_us, length_us, .. } = &mut self {
+            *length_us = Some(ago_us.saturating_sub(ago.as_micros() as u64));
         }
-        note
+        self
     }
 
     pub fn ended(cause: Cause, pattern: &str) -> Self {

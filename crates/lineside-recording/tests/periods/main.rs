@@ -6,7 +6,7 @@ mod recorder;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
@@ -40,6 +40,8 @@ struct World {
     faults: Vec<(Range<Duration>, String)>,
     /// When the recorder last started.
     started: Duration,
+    /// The last segment of each run. Without it a run is as if it had crashed sooner, and never learnt what that one says.
+    last_segments: Vec<PathBuf>,
 }
 
 fn true_wall(time: Duration) -> SystemTime {
@@ -56,9 +58,20 @@ impl World {
         let mut dice = fastrand::Rng::with_seed(lineside_seeds::drawn(seed));
         let age = Duration::from_secs(dice.choice([25, 3600]).unwrap());
         let keeping = Keeping { rotate_after: Duration::from_secs(dice.u64(1..8)), age, bytes: u64::MAX, warn: drop };
-        let (recorder, clock_ahead_s, is_busy, is_suspended, faults, started) = Default::default();
+        let (recorder, clock_ahead_s, is_busy, is_suspended, faults, started, last_segments) = Default::default();
         let (bus, folder) = (Bus::new(dice), tempfile::TempDir::new().unwrap());
-        let mut world = Self { bus, recorder, folder, keeping, clock_ahead_s, is_busy, is_suspended, faults, started };
+        let mut world = Self {
+            bus,
+            recorder,
+            folder,
+            keeping,
+            clock_ahead_s,
+            is_busy,
+            is_suspended,
+            faults,
+            started,
+            last_segments,
+        };
         world.restart_recorder(Duration::ZERO);
         for _ in 0..world.bus.dice.usize(2..6) {
             let calm = world.length(500..12_000);
@@ -67,7 +80,15 @@ impl World {
         }
         world.run(2 * AFTERMATH);
         world.recorder.take().unwrap().stop(world.bus.now());
+        world.last_segments.extend(world.segments().pop());
         world
+    }
+
+    fn segments(&self) -> Vec<PathBuf> {
+        let entries = self.folder.path().join("archive").read_dir().into_iter().flatten();
+        let mut segments = Vec::from_iter(entries.map(|it| it.unwrap().path()));
+        segments.sort();
+        segments
     }
 
     fn length(&mut self, milliseconds: Range<u64>) -> Duration {
@@ -101,6 +122,7 @@ impl World {
     fn restart_recorder(&mut self, pause: Duration) {
         let from = self.bus.time.saturating_sub(Duration::from_millis(300));
         self.recorder = None;
+        self.last_segments.extend(self.segments().pop());
         self.run(pause);
         let subscriber = self.bus.start_subscriber();
         self.recorder =
@@ -232,11 +254,11 @@ fn a_replay_with_no_flaw_has_exactly_what_was_published_and_a_sound_period_has_n
         let (end, [archive, file]) = (world.bus.time, ["archive", "file"].map(|it| world.folder.path().join(it)));
         let mut kept_from = Some(end.saturating_sub(world.keeping.age));
         for round in 0..REPLAYS {
-            // At last a segment is deleted by hand, and any period may lack it. The last would make each replay wait.
+            // At last a segment is deleted by hand, and any period may lack it.
             if round == REPLAYS * 3 / 4 {
-                let mut segments = Vec::from_iter(archive.read_dir().unwrap().map(|it| it.unwrap().path()));
-                segments.sort();
-                std::fs::remove_file(&segments[world.bus.dice.usize(..segments.len() - 1)]).unwrap();
+                let others =
+                    Vec::from_iter(world.segments().into_iter().filter(|it| !world.last_segments.contains(it)));
+                world.bus.dice.choice(others).into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
                 kept_from = None;
             }
             let from = world.length(0..end.as_millis() as u64);

@@ -135,7 +135,7 @@ impl Feed {
     }
 
     /// The lag of each wanted topic, and of `>`.
-    pub(super) fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
+    pub fn lags(&self, now: Instant) -> impl Iterator<Item = (&str, Duration)> {
         let (voice, now) = (&self.voice, desk_time(now));
         let topics = voice.topics.iter().flatten().filter(|it| self.merge.position(it.key).is_some());
         let topics = topics.chain(voice.lingering.iter().map(|it| &it.1));
