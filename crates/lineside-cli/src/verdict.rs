@@ -1,10 +1,7 @@
 //! Tells an operator why a replay may be incomplete.
 
-use std::time::Duration;
-
 use lineside_recording::evidence::{Cause, Doubt, Flaw};
 use lineside_recording::excerpt::Excerpt;
-use lineside_recording::show;
 use lineside_recording::state_output::harmless;
 
 use crate::stopping::STOPPED_BEHIND;
@@ -47,13 +44,11 @@ fn describe_doubt(doubt: &Doubt, excerpt: &Excerpt) -> String {
         Cause::OtherKey => "heard publishers under ANOTHER KEY",
         Cause::CutOff => "was CUT OFF while it heard no publisher",
     };
-    let time = |at: Duration| excerpt.wall_time(at).map_or_else(|| format!("{at:.1?}"), show);
-    let until =
-        if doubt.until == u64::MAX { "on".to_owned() } else { format!("until {}", time(excerpt.cue(doubt.until))) };
+    let until = if doubt.until == u64::MAX { "on".to_owned() } else { format!("until {}", excerpt.show(doubt.until)) };
     let name = |it: &String| if it == ">" { "any topic".to_owned() } else { harmless(it.as_bytes()) };
     let topics = Vec::from_iter(doubt.topics.iter().take(MOST_TOPICS).map(name)).join(", ");
     let more = if doubt.topics.len() > MOST_TOPICS { " and more" } else { "" };
     let effect = if doubt.is_loss { "missing" } else { "missing or lie later" };
-    let from = time(excerpt.cue(doubt.from));
+    let from = excerpt.show(doubt.from);
     format!("{what} from {from} {until}, so messages of {topics}{more} may be {effect}")
 }

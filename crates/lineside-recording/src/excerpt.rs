@@ -155,8 +155,12 @@ impl Excerpt {
         self.is_timed.then(|| self.timeline.wall_at(self.origin.saturating_add(nanos(at))))
     }
 
-    /// The cue of a time in a [`Flaw`].
-    pub fn cue(&self, time: Time) -> Duration {
+    /// A time in a [`Flaw`], in the way in which the operator gives times.
+    pub fn show(&self, time: Time) -> String {
+        if self.is_timed { crate::show(self.timeline.wall_at(time)) } else { format!("{:.1?}", self.cue(time)) }
+    }
+
+    fn cue(&self, time: Time) -> Duration {
         Duration::from_nanos(time.saturating_sub(self.origin))
     }
 

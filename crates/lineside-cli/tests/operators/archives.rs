@@ -181,6 +181,21 @@ fn a_time_at_which_the_recorder_was_stopped_gives_3() {
 }
 
 #[test]
+fn a_time_with_a_publisher_under_another_key_gives_3_while_the_recorder_runs() {
+    let office = Office::new();
+    let (_recorder, mut log) = (office.recorder("--keep 1h --rotate 1s"), office.start("pub log --name log"));
+    office.record(&mut log, "<1>");
+    let key = office.folder.path().join("key").display().to_string();
+    assert_eq!(run(&office.host, &format!("keygen {key}")).0, 0);
+    let from = mark();
+    finish(office.start(&format!("pub alarm fire --count 5 --rate 5 --set key_file={key} --set close_linger=1s")));
+    office.record(&mut log, "<2>");
+    let until = mark();
+    office.await_rotation();
+    assert_eq!(office.replay(&format!("--from {from} --until {until}")), holed(["<2>"]));
+}
+
+#[test]
 fn a_slow_feed_fills_segments_too() {
     let office = Office::new();
     let _recorder = office.recorder("--max-size 1MiB");

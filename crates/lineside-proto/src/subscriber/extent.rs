@@ -1,6 +1,7 @@
 //! Which topics a notice may concern, where it names only a stream or `>`. A recorder writes that down, so that a doubt about
 //! one publisher does not spoil a replay of another's topics.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::parts::Subscriber;
@@ -76,8 +77,9 @@ impl Subscriber {
     }
 
     fn scope_of_members(&self, slots: &[usize]) -> Vec<String> {
-        let scope = Vec::from_iter(slots.iter().filter_map(|&it| self.feeds[it].as_ref()).flat_map(|it| scope_of(it)));
-        if scope.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { scope }
+        let scope =
+            BTreeSet::from_iter(slots.iter().filter_map(|&it| self.feeds[it].as_ref()).flat_map(|it| scope_of(it)));
+        if scope.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { scope.into_iter().collect() }
     }
 }
 

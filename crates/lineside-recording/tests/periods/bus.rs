@@ -12,8 +12,8 @@ use lineside_proto::{
 pub const WINDOW: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(5);
 
-/// The names of the publishers, whose topics begin with them. All but the last have that as their scope.
-pub const NAMES: [&str; 3] = ["north", "south", "free"];
+/// The names of the publishers, whose topics begin with them. All but `free` have that as their scope, and `feed` is a member.
+pub const NAMES: [&str; 4] = ["north", "south", "free", "feed"];
 
 /// A message, whose payload is its index.
 pub struct Published {
@@ -24,10 +24,12 @@ pub struct Published {
 pub struct Bus {
     pub time: Duration,
     pub dice: fastrand::Rng,
-    pub feeds: [Option<Feed>; 3],
+    pub feeds: [Option<Feed>; NAMES.len()],
     pub recorder: Node,
     pub published: Vec<Published>,
     ports: u16,
+    /// The last that the member has published.
+    number: u64,
 }
 
 pub struct Feed {
@@ -47,8 +49,8 @@ pub struct Node {
 
 impl Bus {
     pub fn new(dice: fastrand::Rng) -> Self {
-        let (time, feeds, recorder, published, ports) = Default::default();
-        let mut bus = Self { time, dice, feeds, recorder, published, ports };
+        let (time, feeds, recorder, published, ports, number) = Default::default();
+        let mut bus = Self { time, dice, feeds, recorder, published, ports, number };
         (0..NAMES.len()).for_each(|it| bus.start_publisher(it));
         bus
     }
@@ -57,13 +59,20 @@ impl Bus {
         Instant::default() + Duration::from_secs(60) + self.time
     }
 
-    /// Any earlier epoch has crashed. Its two first topics share a stream, which is named as one of them.
+    /// Any earlier epoch has crashed. A plain publisher's two first topics share a stream, which is named as one of them.
     pub fn start_publisher(&mut self, index: usize) {
         let (name, now) = (NAMES[index], self.now());
         let scope = if name == "free" { Vec::new() } else { vec![format!("{name}.>")] };
-        let mut publisher = Publisher::new(Settings { scope, ..settings() }, name, self.seed(), now).unwrap();
+        let own_name = if name == "feed" { "feed/a" } else { name };
+        let mut publisher = Publisher::new(Settings { scope, ..settings() }, own_name, self.seed(), now).unwrap();
         let names = ["busy", "rare"].map(|it| format!("{name}.{it}"));
-        let ids = publisher.declare_stream(now, &names[0], &[&names[0], &names[1]]).unwrap();
+        let ids = if name == "feed" {
+            publisher.join_feed(1, Duration::from_millis(500)).unwrap();
+            publisher.resume_after(now, self.number).unwrap();
+            Vec::new()
+        } else {
+            publisher.declare_stream(now, &names[0], &[&names[0], &names[1]]).unwrap()
+        };
         publisher.mark_complete();
         let node = Node { groups: [Group::CONTROL].into(), ..self.new_node() };
         self.feeds[index] = Some(Feed { node, publisher, topics: names.into_iter().zip(ids).collect() });
@@ -82,7 +91,13 @@ impl Bus {
         let Some(Feed { publisher, topics, .. }) = &mut self.feeds[index] else { return };
         let declare = || publisher.declare_stream(now, &topic, &[&topic]).unwrap()[0];
         let id = *topics.entry(topic.clone()).or_insert_with(declare);
-        publisher.publish(now, id, self.published.len().to_string().as_bytes()).unwrap();
+        let payload = self.published.len().to_string();
+        if NAMES[index] == "feed" {
+            self.number += 1;
+            publisher.publish_numbered(now, now, id, self.number, payload.as_bytes()).unwrap();
+        } else {
+            publisher.publish(now, id, payload.as_bytes()).unwrap();
+        }
         self.published.push(Published { at: self.time, topic });
     }
 

@@ -133,7 +133,7 @@ impl World {
 
     fn inject_fault(&mut self) {
         let (from, length, index) =
-            (self.bus.time, self.length(100..4 * WINDOW.as_millis() as u64), self.bus.dice.usize(..3));
+            (self.bus.time, self.length(100..4 * WINDOW.as_millis() as u64), self.bus.dice.usize(..NAMES.len()));
         let mut pattern = ">".to_owned();
         match self.bus.dice.u8(..10) {
             // A publisher is cut off, perhaps from its start. It may begin a topic meanwhile, and may crash at the end.
@@ -263,7 +263,16 @@ fn a_replay_with_no_flaw_has_exactly_what_was_published_and_a_sound_period_has_n
             }
             let from = world.length(0..end.as_millis() as u64);
             let period = from..from + world.length(0..8000);
-            let pattern = world.bus.dice.choice(["north.>", "north.rare", "south.new", "*.busy", "free.rare", ""]);
+            let pattern = world.bus.dice.choice([
+                "north.>",
+                "north.rare",
+                "south.new",
+                "feed.new",
+                "feed.>",
+                "*.busy",
+                "free.rare",
+                "",
+            ]);
             let patterns = Vec::from_iter(pattern.filter(|it| !it.is_empty()).map(str::to_owned));
             let is_whole = match round % 4 {
                 0 => world.check(&file, &period, &patterns, Some(world.started)),

@@ -210,8 +210,12 @@ impl Feed {
             let (now, join) = (desk_time(out.now), subscriptions.join_point(name)?);
             let fresh_at =
                 self.merge.position(key).and_then(|it| self.merge.lag(now, it)).map(|lag| now.saturating_sub(lag));
+            // It has been part of `>` so far. If that is behind, it lags by as much, and not by the subscription's whole age.
+            let unnamed = self.voice.subscriptions.values().filter(|it| crate::topic::matches(&it.pattern, name));
+            let since = unnamed.map(|it| it.lag.fresh_at()).min().filter(|&it| it + self.voice.behind_after <= now);
             let (slot, topic) = (self.slot(), self.voice.topic_mut(key)?);
-            (topic.lag, topic.wanted_from) = (Lag::new(owed_from(join)), owed_from(join));
+            (topic.lag, topic.wanted_from) =
+                (Lag::new(owed_from(join).max(since.unwrap_or_default())), owed_from(join));
             // Its cursor may have passed a gap as part of `>`, whose notice is still unread.
             topic.lag.update(fresh_at, out.inbox.last_mention(slot, UNNAMED), 0);
             self.review_by(out.now);
