@@ -27,6 +27,11 @@ of that run. To end it with the notice would give 0 for a period whose messages 
 **A wrong guess.** The notice for an epoch that only others heard has no time, and at first always reached back 10 s. In the property test that gave false alarms in 5 of 100 seeds, for periods just before a cut.
 It now reaches back to the start of the recorder's own silence, if it had one.
 
+The test found two more false alarms, each in about 1 of 2,500 simulated recordings. Two cuts within 5 s counted as one silence, and a spell of `Behind` on `>` kept every pattern that it had ever stood for.
+Each silence and each pattern now has a doubt of its own. On real processes, a topic that a feed declared in a cut was behind by the whole age of the subscription, which spoilt all earlier periods. It now takes the lag of `>`.
+
+A run whose last segment is deleted by hand is as if it had crashed sooner. If that segment had the only word of a wrong clock, replays of the run give 0 by the wrong times. The test does not delete such segments.
+
 ## Time
 
 Age for deletion is running time, which adds up from the headers and footers that segments already have. Taking the lesser of two clocks' ages would gain nothing, since running time is never the greater.

@@ -33,7 +33,7 @@ pub fn describe(flaw: &Flaw, excerpt: &Excerpt) -> Option<String> {
 
 fn describe_doubt(doubt: &Doubt, excerpt: &Excerpt) -> String {
     let what = match doubt.cause {
-        Cause::Behind => "was BEHIND",
+        Cause::Behind | Cause::Unnamed => "was BEHIND",
         Cause::Stale => "had STALE state",
         Cause::Incomplete => "had INCOMPLETE state",
         Cause::Deaf => "heard NO PUBLISHER",

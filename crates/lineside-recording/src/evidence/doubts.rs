@@ -134,7 +134,7 @@ impl Doubts {
     fn note_event(&mut self, now: Time, event: Event<'_>) {
         match event {
             Event::Behind(it) => {
-                // A note may just have said which topics `>` stands for.
+                // A note may just have said that others give the topics that `>` stands for.
                 let topics = if self.get(Cause::Behind, it.topic).is_some() { &[][..] } else { &[it.topic] };
                 self.open(Cause::Behind, it.topic, topics, false, self.overdue_from(now, it.lag));
             }

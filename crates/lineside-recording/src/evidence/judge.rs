@@ -153,8 +153,9 @@ impl Judge {
     fn weigh(&mut self, doubt: Doubt) {
         let is_near =
             doubt.from <= self.until && if doubt.is_loss { doubt.until >= self.from } else { doubt.until > self.until };
-        let is_wanted = |it: &String| self.patterns.iter().any(|pattern| topic::overlap(pattern, it));
-        if is_near && (self.patterns.is_empty() || doubt.topics.iter().any(is_wanted)) {
+        let is_wanted =
+            |it: &String| self.patterns.is_empty() || self.patterns.iter().any(|pattern| topic::overlap(pattern, it));
+        if is_near && doubt.topics.iter().any(is_wanted) {
             self.add(Flaw::Doubt(doubt));
         }
     }

@@ -38,8 +38,7 @@ pub struct Lookout {
     looked_at: Duration,
     /// The doubts that it has said stand.
     standing: BTreeSet<(Cause, String)>,
-    /// While `>` is behind: the patterns that it has been said to stand for.
-    unnamed: Option<Vec<String>>,
+    is_unnamed_behind: bool,
     /// `OtherFormat` has come, and `Current` for `>` has not. A long pause can withdraw that with its `Behind`.
     has_other_format: bool,
     under_other_keys: u64,
@@ -93,14 +92,12 @@ impl Lookout {
                 None if self.silences.is_empty() => return vec![Note::past(Cause::Lost, MISSED_WITHIN)],
                 None => return self.doubt_silences(Cause::Lost, Duration::ZERO),
             },
-            Event::Behind(_) => {
-                // If its cause has gone already, it may have been any publisher.
-                let late = subscriber.unnamed_topics(now).late;
-                self.unnamed = Some(Vec::new());
-                let topics = if late.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { late };
-                return Vec::from_iter(self.widen_unnamed(topics));
+            Event::Behind(it) => return self.begin_unnamed(it.lag, now, subscriber),
+            Event::Current(_) => {
+                (self.is_unnamed_behind, self.has_other_format) = (false, false);
+                let ended = self.standing.extract_if(.., |it| it.0 == Cause::Unnamed);
+                return ended.map(|(cause, pattern)| Note::ended(cause, &pattern)).collect();
             }
-            Event::Current(_) => (self.unnamed, self.has_other_format) = (None, false),
             Event::OtherFormat(_) => self.has_other_format = true,
             Event::Deaf(_) => self.begin_silence(at.saturating_sub(DEAF_AFTER)).until = None,
             Event::Hearing => self.silences.last_mut().into_iter().for_each(|it| it.until = Some(at)),
@@ -142,9 +139,13 @@ impl Lookout {
         let has_other_key = self.other_key_heard_at.is_some_and(|it| at - it < OTHER_KEY_LASTS);
         doubts.extend(has_other_key.then(|| (Cause::OtherKey, all(), since_last)));
 
-        let stood = std::mem::take(&mut self.standing);
-        let mut notes = Vec::from_iter(self.widen_unnamed(unnamed.late));
-        if self.has_other_format && self.unnamed.is_none() && subscriber.other_formats().next().is_none() {
+        let (stood, mut notes, mut late) = (std::mem::take(&mut self.standing), Vec::new(), unnamed.late);
+        // With no cause left, it is about to be current.
+        if late.is_empty() {
+            late.extend(stood.iter().filter(|it| it.0 == Cause::Unnamed).map(|it| it.1.clone()));
+        }
+        doubts.extend(late.into_iter().filter(|_| self.is_unnamed_behind).map(|it| (Cause::Unnamed, it, since_last)));
+        if self.has_other_format && !self.is_unnamed_behind && subscriber.other_formats().next().is_none() {
             self.has_other_format = false;
             notes.push(Note::ended(Cause::Behind, Loss::UNNAMED));
         }
@@ -190,18 +191,19 @@ impl Lookout {
         earlier.chain([Note::past(cause, least.max(at - last))]).collect()
     }
 
-    fn widen_unnamed(&mut self, mut topics: Vec<String>) -> Option<Note> {
-        let known = self.unnamed.as_mut()?;
-        topics.retain(|it| !known.contains(it));
-        known.extend(topics.iter().cloned());
-        let (cause, subject) = (Cause::Behind, Loss::UNNAMED.to_owned());
-        (!topics.is_empty()).then_some(Note::Doubt {
-            cause,
-            subject,
-            topics,
-            is_loss: false,
-            ago_us: 0,
-            length_us: None,
-        })
+    /// `>` is behind. Each pattern that it stands for gets a doubt of its own, since each may end by itself.
+    fn begin_unnamed(&mut self, lag: Duration, now: Instant, subscriber: &Subscriber) -> Vec<Note> {
+        let (mut late, all) = (subscriber.unnamed_topics(now).late, Loss::UNNAMED.to_owned());
+        // If its cause has gone already, it may have been any publisher.
+        if late.is_empty() {
+            late.push(all.clone());
+        }
+        let ago = lag.saturating_sub(subscriber.behind_after());
+        let mut notes = Vec::from_iter(late.iter().map(|it| Note::standing(Cause::Unnamed, it, ago)));
+        let (cause, topics) = (Cause::Behind, Vec::new());
+        notes.push(Note::Doubt { cause, subject: all, topics, is_loss: false, ago_us: 0, length_us: None });
+        self.standing.extend(late.into_iter().map(|it| (Cause::Unnamed, it)));
+        self.is_unnamed_behind = true;
+        notes
     }
 }

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub enum Cause {
     /// A topic was `Behind`.
     Behind,
+    /// `>` was `Behind`, for a publisher that may have had topics of this pattern.
+    Unnamed,
     /// The state of a publisher's topic was stale or out of date.
     Stale,
     /// A watch lacked some of its state.
