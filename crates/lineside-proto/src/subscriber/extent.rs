@@ -77,8 +77,7 @@ impl Subscriber {
     }
 
     fn scope_of_members(&self, slots: &[usize]) -> Vec<String> {
-        let scope =
-            BTreeSet::from_iter(slots.iter().filter_map(|&it| self.feeds[it].as_ref()).flat_map(|it| scope_of(it)));
+        let scope = BTreeSet::from_iter(slots.iter().filter_map(|&it| self.feeds[it].as_ref()).flat_map(scope_of));
         if scope.is_empty() { vec![Loss::UNNAMED.to_owned()] } else { scope.into_iter().collect() }
     }
 }

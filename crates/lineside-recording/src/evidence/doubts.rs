@@ -155,15 +155,18 @@ impl Doubts {
             return;
         }
         let behind = self.standing.entry(Cause::Behind).or_default();
+        if loss.stream == ALL && self.has_notes && !self.is_audit {
+            // `>` may stay behind for another publisher. The recorder says for how long this one's topics stay in doubt.
+            let (from, topics) = (behind.get(ALL).map_or(now, |it| it.from), known.unwrap_or(vec![ALL.to_owned()]));
+            return self.add_ended(Doubt::new(Cause::Behind, topics, true, from, now));
+        }
         let named = [loss.topic.unwrap_or(loss.stream).to_owned()];
-        let subjects = known.as_deref().filter(|_| loss.stream != ALL).unwrap_or(&named);
+        let subjects = known.as_deref().unwrap_or(&named);
         let mut has_found = false;
         for subject in subjects {
             behind.get_mut(subject).into_iter().for_each(|it| (it.is_loss, has_found) = (true, true));
         }
-        if has_found && loss.stream == ALL {
-            self.open(Cause::Behind, ALL, known.as_deref().unwrap_or(&named), true, now);
-        } else if !has_found && known.is_none() && loss.topic.is_none() && loss.stream != ALL {
+        if !has_found && known.is_none() && loss.topic.is_none() && loss.stream != ALL {
             // The stream's topics have other names.
             behind.values_mut().for_each(|it| it.is_loss = true);
         }
