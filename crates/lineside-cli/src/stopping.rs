@@ -106,6 +106,10 @@ impl Stopping {
         (!self.has_given_up).then_some(LOOK_INTERVAL)
     }
 
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupt.is_requested()
+    }
+
     pub fn has_timed_out(&self) -> bool {
         self.asked_at.is_some() && !self.interrupt.is_requested()
     }

@@ -89,6 +89,10 @@ impl Surroundings for Around<'_> {
         Box::new(Ahead { visit: Visit::new(plan), network: self.network.clone(), ready: VecDeque::new() })
     }
 
+    fn is_published(&self, topic: &str) -> bool {
+        self.live.is_published(topic)
+    }
+
     fn histories_with(&self, pattern: &str) -> Vec<(String, bool)> {
         self.live.histories_with(pattern).map(|(name, is_feed)| (name.to_owned(), is_feed)).collect()
     }

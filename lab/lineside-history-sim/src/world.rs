@@ -644,7 +644,14 @@ impl World {
                 && self.heard.get(&it.epoch).is_none_or(|&at| at < it.at)
         };
         self.check_it_goes_on()?;
-        self.judge.conclude(&self.truth, must_come, has_left_no_trace)?;
+        // What the list has refused is named once a publisher with that history is heard and may publish it.
+        let is_never_named = |it: &Published| {
+            let is_gone = self.hosts.iter().any(|host| host.author == it.author && host.is_gone);
+            self.denied.contains(&it.topic) && (is_gone || !it.is_in_a_history)
+        };
+        let mut truth = self.truth.clone();
+        truth.iter_mut().for_each(|it| it.is_owed &= !is_never_named(it));
+        self.judge.conclude(&truth, must_come, has_left_no_trace)?;
         if self.weather == Weather::Calm {
             self.judge.check_calm()?;
         }

@@ -107,8 +107,9 @@ impl ResumeOptions {
                 }
                 // The bookmark must never be ahead of the output.
                 out.flush().context("cannot write the output")?;
-                if self.bookmark.is_some() && saved_at.elapsed() >= if has_news { SAVE_EVERY } else { SAVE_IDLE_EVERY }
-                {
+                let is_due = saved_at.elapsed() >= if has_news { SAVE_EVERY } else { SAVE_IDLE_EVERY };
+                // The reader of a pipe may be stopping too, and nothing is saved once a write has failed.
+                if self.bookmark.is_some() && (is_due || (has_news && stopping.is_interrupted())) {
                     save(&subscriber)?;
                     (saved_at, has_news) = (Instant::now(), false);
                 }

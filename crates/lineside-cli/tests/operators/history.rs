@@ -1,6 +1,8 @@
 //! Resuming from a bookmark, out of publishers' histories on real disks.
 
+use std::fs::Permissions;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -448,6 +450,108 @@ fn the_first_format_of_histories_and_bookmarks_still_opens() {
     // The first life closed, and the second crashed.
     let (_, numbers, losses) = yard.resume(15);
     assert_eq!((numbers, losses), (Vec::from_iter(6..=20), Vec::new()));
+}
+
+/// Never change these files either. 51845137 wrote them, after it had let a refused member end run 1 at number 10.
+#[test]
+fn a_feeds_bookmark_that_a_refused_member_has_spoilt_recovers() {
+    let (yard, stored) = (Yard::new(""), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/history-1-feed"));
+    copy(stored.join("host0"), yard.path("host0"));
+    copy(stored.join("desk.bookmark"), yard.path("desk.bookmark"));
+    let mut member = member(&yard, 0, 20);
+    give(&yard, &mut member, 0, 21..=30);
+    let command = format!("sub > --json --bookmark {} --count 20 --timeout 60s {SHORT}", yard.path("desk.bookmark"));
+    let (code, out) = run(yard.network.host(2), &command);
+    assert_eq!((code, Vec::from_iter(parse_lines(&out).iter().filter_map(number))), (0, Vec::from_iter(11..=30)));
+}
+
+#[test]
+fn epochs_come_in_order_when_a_restart_turns_the_history_on_or_off() {
+    for had_history in [false, true] {
+        let yard = Yard::new("--set window=60s --set close_linger=60s");
+        let publisher = |has_history| match has_history {
+            true => yard.publisher(0, ""),
+            false => start(yard.network.host(0), &format!("pub t.a --name box {}", yard.options)),
+        };
+        let lines = |numbers: RangeInclusive<u32>| String::from_iter(numbers.map(|it| format!("<{it}>\n")));
+        let mut first = publisher(had_history);
+        feed(&mut first, lines(1..=1));
+        assert_eq!(yard.resume(1).1, [1]);
+        let mut witness = start(yard.network.host(1), &format!("sub t.a --json --rewind 30s {}", yard.options));
+        let mut seen = follow(&mut witness);
+        seen.find(|it| number(it) == Some(1)).unwrap();
+        feed(&mut first, lines(2..=2000));
+        drop(first.stdin.take());
+        seen.find(|it| it["event"] == "closed").unwrap();
+        let mut second = publisher(!had_history);
+        feed(&mut second, lines(2001..=2010));
+        seen.find(|it| number(it) == Some(2010)).unwrap();
+        assert!(yard.resume(2009).1.into_iter().eq(2..=2010), "the first had a history: {had_history}");
+    }
+}
+
+#[test]
+fn a_run_that_was_once_begun_by_mistake_hides_neither_itself_nor_earlier_runs() {
+    let yard = Yard::new("");
+    let member = |run| yard.publisher(0, &format!("--member m0 --run {run} --alive-within 60s --after 0"));
+    let mistake = member(2);
+    eventually("it has a segment", || {
+        Path::new(&yard.path("host0/box%2Fm0/000000000001.history")).exists().then_some(())
+    });
+    close(mistake);
+    // A start at a time errs early.
+    std::thread::sleep(Duration::from_secs(1));
+    run(yard.network.host(2), &format!("sub t.> --count 0 --bookmark {}", yard.path("desk.bookmark")));
+    let mut first = member(1);
+    give(&yard, &mut first, 0, 1..=10);
+    close(first);
+    let mut second = member(2);
+    feed(&mut second, "1 <11>\n");
+    yard.await_on_disk(0, 11);
+    assert_eq!(yard.resume(11).1, Vec::from_iter(1..=11));
+}
+
+#[test]
+fn a_run_that_a_feed_with_no_history_may_have_had_meanwhile_is_named() {
+    let yard = Yard::new("--set window=60s --set close_linger=100ms");
+    for (run, is_named) in [(1, false), (3, true)] {
+        let member =
+            format!("pub t.a --name box --member m0 --run {run} --after 0 --alive-within 60s {}", yard.options);
+        let mut member = start(yard.network.host(0), &member);
+        feed(&mut member, format!("1 <{run}>\n"));
+        let (_, numbers, losses) = yard.resume(1);
+        let is_for_it = |it: &Value| it["stream"] == ">" && it["epoch"] == format!("{:016x}", 3);
+        assert_eq!((numbers, losses.iter().any(is_for_it)), (vec![run], is_named), "{losses:?}");
+        member.crash().unwrap();
+    }
+}
+
+#[test]
+fn a_topic_that_another_name_has_taken_over_becomes_current() {
+    let yard = Yard::new("");
+    let mut first = yard.publisher(0, "");
+    yard.publish(&mut first, 0, 1..=1);
+    yard.expect_whole(1..=1);
+    close(first);
+    let _heir = start(yard.network.host(1), &format!("pub t.a 7 --name heir --count 100000 --rate 10 {SHORT}"));
+    let mut desk = yard.desk("--timeout 60s");
+    assert!(follow(&mut desk).any(|it| it["event"] == "current" && it["topic"] == "t.a"));
+}
+
+#[test]
+fn a_bookmarks_file_has_one_user_and_keeps_its_mode() {
+    let yard = Yard::new("");
+    let (file, mut publisher) = (yard.path("desk.bookmark"), yard.publisher(0, ""));
+    yard.publish(&mut publisher, 0, 1..=2);
+    yard.expect_whole(1..=1);
+    std::fs::set_permissions(&file, Permissions::from_mode(0o600)).unwrap();
+    let mut first = yard.desk("");
+    let mut events = follow(&mut first);
+    events.find(|it| number(it) == Some(2)).unwrap();
+    assert_eq!(finish(yard.desk("--count 0")).0, 1);
+    first.terminate().unwrap();
+    first.wait().unwrap();
+    assert_eq!((finish(yard.desk("--count 0")).0, std::fs::metadata(&file).unwrap().mode() & 0o777), (0, 0o600));
 }
 
 #[test]

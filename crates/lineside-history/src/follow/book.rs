@@ -333,6 +333,7 @@ impl Bookmark {
         let refusals = self.authors.iter().flat_map(|it| &it.refusals.0);
         let mut refused = refusals.flat_map(|(topic, ranges)| ranges.iter().map(|it| &it.stream).chain([topic]));
         self.patterns.iter().all(|it| topic::check_pattern(it).is_ok())
+            && self.authors.iter().all(|it| it.refusals.0.values().all(|it| !it.is_empty()))
             && refused.all(|it| topic::check_topic(it).is_ok())
             && self.authors.iter().all(|it| topic::check_name(&it.name).is_ok() && has_sound_lives(it))
     }

@@ -52,6 +52,11 @@ impl Plan {
         if had_gone || was_set_back(lives) { Overtaken::Wholly } else { Overtaken::Until(latest.at) }
     }
 
+    /// Whether this life and all that are known are out of scope.
+    fn is_unrelated(&self, epoch: u64) -> bool {
+        self.known.iter().map(|it| it.epoch).chain([epoch]).all(|it| self.out_of_scope.contains(&it))
+    }
+
     fn known(&self, epoch: u64) -> Option<&Known> {
         self.known.iter().find(|it| it.epoch == epoch)
     }
@@ -122,8 +127,11 @@ pub(super) fn legs_of_plain(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
                 Follows::Life { epoch, closed_at } => {
                     is_had(&legs, epoch) || (closed_at < origin && plan.latest_birth.is_none())
                 }
-                // After a crash there has just been a notice.
-                Follows::Unknown => legs.back().is_some_and(|it| it.has_closed == Some(false)),
+                // After a crash there has just been a notice, unless that life was out of scope.
+                Follows::Unknown => legs.back().is_some_and(|it| {
+                    it.has_closed == Some(false)
+                        && (!plan.out_of_scope.contains(&it.epoch) || plan.is_unrelated(life.epoch))
+                }),
             };
             // The birth of the life that answers is timed by a monotonic clock. Earlier lives' times may be wrong.
             let may_be_recent =

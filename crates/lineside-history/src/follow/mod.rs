@@ -15,6 +15,7 @@ mod refusals;
 mod teller;
 mod tending;
 mod track;
+mod unkept;
 mod visit;
 
 use std::collections::VecDeque;
@@ -72,6 +73,8 @@ pub trait Surroundings {
     fn start(&mut self, plan: Plan) -> Box<dyn Errand>;
     /// The answer of the live subscriber's [`histories_with`](lineside_proto::Subscriber::histories_with).
     fn histories_with(&self, pattern: &str) -> Vec<(String, bool)>;
+    /// The answer of its [`is_published`](lineside_proto::Subscriber::is_published).
+    fn is_published(&self, topic: &str) -> bool;
 }
 
 /// A visit that is under way.
@@ -284,7 +287,7 @@ impl Follower {
         }
         let is_past_grace = now - self.opened_at >= GRACE;
         // A feed's history may trail the member from which live events come.
-        let holds_back = |it: &Track| (it.author.is_feed && it.is_catching_up()) || !it.unplaced.is_empty();
+        let holds_back = |it: &Track| (it.author.is_feed && it.is_catching_up()) || !it.unkept.is_empty();
         let is_level = self.strays.is_empty() && !self.tracks.iter().any(holds_back);
         self.hearing_since = self.peers.iter().any(|it| it.is_heard).then(|| self.hearing_since.unwrap_or(now));
         let level_at = self.hearing_since.filter(|_| self.is_hungry()).map(|_| now - lag);
@@ -297,8 +300,12 @@ impl Follower {
         }
         // A feed's first visit may have met only some members, and the others' histories may have the strays.
         if !self.strays.is_empty() && self.has_heard_all() && !std::mem::replace(&mut self.has_asked_of_strays, true) {
-            let feeds = self.tracks.iter_mut().filter(|it| it.author.is_feed && !it.seen.is_empty());
-            feeds.for_each(|it| it.is_due = true);
+            for track in &mut self.tracks {
+                // So may the history of a name that has not been visited, since it is out of scope.
+                let is_unvisited = || self.peers.iter().any(|it| it.is_of(&track.author) && it.can_be_visited());
+                track.is_due |=
+                    if track.seen.is_empty() { track.visit.is_none() && is_unvisited() } else { track.author.is_feed };
+            }
         }
         let (tracks, mut context) = self.lend(around);
         tracks.iter_mut().for_each(|it| it.tend(&mut context));
@@ -485,7 +492,7 @@ impl Follower {
         }
         for mut track in gone {
             track.stale.clear(&mut self.out);
-            track.refusals.clear(&mut self.out);
+            track.unfed.clear(&mut self.out);
             track.drop_held(&mut self.out);
             if let Some(epoch) = track.author.lives.last().map(|it| it.epoch).filter(|_| has_history(&track)) {
                 // If it comes back, only what is new is owed. So it is for any other name that has yet to be met.

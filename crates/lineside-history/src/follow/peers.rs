@@ -28,6 +28,8 @@ pub struct Peer {
     pub heard_at: Instant,
     pub is_heard: bool,
     pub has_closed: bool,
+    pub is_over: bool,
+    pub waits_for_earlier: bool,
     pub is_of_concern: bool,
     pub feed_told_through: Option<(u64, u64)>,
 }
@@ -49,6 +51,8 @@ impl From<Acquaintance<'_>> for Peer {
             heard_at: it.heard_at,
             is_heard: it.is_heard,
             has_closed: it.has_closed,
+            is_over: it.is_over,
+            waits_for_earlier: it.waits_for_earlier,
             is_of_concern: it.is_of_concern,
             feed_told_through: it.feed_told_through,
         }

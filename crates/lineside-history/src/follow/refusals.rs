@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use lineside_proto::{Cause, Epoch, Event, Loss, Seq, Source};
 use serde::{Deserialize, Serialize};
 
 use super::Peer;
-use super::book::Author;
-use super::outbox::{Outbox, Stale};
+use super::book::{Author, Life};
+use super::outbox::Outbox;
+use super::track::Track;
 use crate::format::Topic;
 
 /// What finds no room is named at once.
@@ -27,18 +27,19 @@ pub(super) struct Refusal {
     pub last: Option<u64>,
 }
 
-/// What a track keeps of its refusals only while it runs.
-#[derive(Default)]
-pub(super) struct Review {
-    /// The topics that the application has had, and that nobody of the name may publish now.
-    unfed: Stale,
-    /// Those whose notices have been queued. They leave the book once those have been handed over.
-    told: Vec<String>,
-}
-
 impl Refusals {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Removes a topic's earliest range.
+    pub fn take(&mut self, topic: &str) -> Option<Refusal> {
+        let ranges = self.0.get_mut(topic)?;
+        let range = ranges.remove(0);
+        if ranges.is_empty() {
+            self.0.remove(topic);
+        }
+        Some(range)
     }
 
     /// Notes that these numbers of a topic have been passed over. Says whether there was room.
@@ -61,40 +62,28 @@ impl Refusals {
     }
 }
 
-impl Review {
-    /// Call it only while no event waits to be handed over. `own` are the name's publishers.
-    pub fn tend(&mut self, author: &mut Author, own: &[&Peer], out: &mut Outbox) {
-        self.settle(author);
-        let Author { name, refusals, lives, heard_at, .. } = author;
-        for (topic, ranges) in &refusals.0 {
-            if !own.iter().any(|it| it.is_heard && it.permits(topic)) {
-                let is_shown = |it: &super::book::Life| it.cursors.get(topic).is_some_and(|it| it.retired.is_none());
-                if lives.iter().any(|it| !it.is_over && is_shown(it)) {
-                    self.unfed.add(topic, (out.now - *heard_at).max(out.behind_after), out);
-                }
-                continue;
+impl Track {
+    /// Keeps refused topics behind, and queues one notice for a topic that a publisher of the name may publish now.
+    pub fn review_refusals(&mut self, own: &[&Peer], out: &mut Outbox) {
+        let Author { refusals, lives, heard_at, .. } = &self.author;
+        let is_allowed = |topic: &str| own.iter().any(|it| it.is_heard && it.permits(topic));
+        if let Some((topic, epoch)) =
+            refusals.0.iter().find(|it| is_allowed(it.0)).map(|it| (it.0.clone(), it.1[0].epoch))
+        {
+            // Its life may have left the book, and must not come back as one that is owed.
+            let epoch = self.life(epoch).or(lives.last()).map_or(epoch, |it| it.epoch);
+            // The notice leaves the book as it is queued, so no other event may come first.
+            if out.events.is_empty() {
+                self.teller(epoch, out).name_refusal(&topic);
             }
-            for it in ranges {
-                let source = Source { publisher: name, epoch: Epoch(it.epoch) };
-                let mut loss = Loss::new(source, &it.stream, Seq(it.first), it.last.map(Seq), Cause::Refused);
-                loss.topic = (it.stream != *topic).then_some(topic.as_str());
-                out.push(Event::Loss(loss));
-                lives.iter_mut().filter(|life| life.epoch == it.epoch).for_each(|life| life.has_lost = true);
+            return;
+        }
+        for topic in refusals.0.keys() {
+            let is_shown = |it: &Life| !it.is_over && it.cursors.get(topic).is_some_and(|it| it.retired.is_none());
+            if lives.iter().any(is_shown) {
+                self.unfed.add(topic, (out.now - *heard_at).max(out.behind_after), out);
             }
-            self.told.push(topic.clone());
         }
         self.unfed.retain(|topic| refusals.0.contains_key(topic), out);
-    }
-
-    /// Call it once the notices that have been queued have been handed over.
-    #[inline]
-    pub fn settle(&mut self, author: &mut Author) {
-        while let Some(topic) = self.told.pop() {
-            author.refusals.0.remove(&topic);
-        }
-    }
-
-    pub fn clear(&mut self, out: &mut Outbox) {
-        self.unfed.clear(out);
     }
 }

@@ -103,6 +103,9 @@ impl<'a> Teller<'a> {
     /// Says whether the item is dealt with. If not, a notice must come first, and it is to be offered again.
     #[inline]
     pub fn offer(&mut self, item: &Item<'_>) -> bool {
+        if !self.refusals.is_empty() && self.name_refusal(item.topic) {
+            return false;
+        }
         let (source, is_feed, life) = (self.source(), self.is_feed, &mut *self.life);
         let cursor = life.cursors.get_mut(item.topic);
         if (is_feed && item.seq <= life.floor.unwrap_or(0))
@@ -207,6 +210,23 @@ impl<'a> Teller<'a> {
             self.life.has_lost = true;
             self.doubt(None, Cause::Refused);
         }
+    }
+
+    /// Queues the notice for one range of a topic that the list has refused, and says whether there was any.
+    #[cold]
+    pub fn name_refusal(&mut self, topic: &str) -> bool {
+        let Some(range) = self.refusals.take(topic) else { return false };
+        let source = Source { publisher: self.name, epoch: Epoch(range.epoch) };
+        let mut loss = Loss::new(source, &range.stream, Seq(range.first), range.last.map(Seq), Cause::Refused);
+        loss.topic = (range.stream != topic).then_some(topic);
+        self.out.push(Event::Loss(loss));
+        if range.epoch == self.life.epoch {
+            self.life.has_lost = true;
+            // Live messages that came before the list changed may still be held.
+            let cursor = self.life.cursors.get_mut(topic).filter(|it| it.retired.is_none());
+            cursor.into_iter().for_each(|it| it.seq = it.seq.max(range.last.unwrap_or(0)));
+        }
+        true
     }
 
     /// Passes on a live notice that may come after later messages. It names nothing that came live.

@@ -29,8 +29,8 @@ const SURVEY_EVERY: Duration = Duration::from_secs(5);
 /// An answer that the live events have not reached by then is given up.
 const SURVEY_LASTS: Duration = Duration::from_secs(60);
 
-/// A notice for a retired topic's name is handed over after this, if no event of that name has placed it.
-const PLACED_WITHIN: Duration = Duration::from_secs(2);
+/// While a name is down, so often it is checked whether others publish its topics.
+const LOOK_FOR_HEIRS_EVERY: Duration = Duration::from_secs(1);
 
 const MAX_MEMBERS: usize = 16;
 
@@ -81,15 +81,19 @@ impl Track {
             (self.author.heard_at, self.is_awaited) = (now, false);
         }
         self.tend_members(&own, now);
-        self.refusals.tend(&mut self.author, &own, context.out);
-        context.out.events.extend(self.unplaced.extract_if(.., |it| now - it.at >= PLACED_WITHIN));
+        self.review_refusals(&own, context.out);
+        self.unkept.tend(context.out);
         let keepers = peers::keepers(&self.author, &own, context.has_heard_all);
         // The live subscriber answers for one with no history, once it has heard it.
         for life in self.author.lives.iter_mut().filter(|it| !it.keeps_history) {
             life.is_joined |= own.iter().any(|it| it.life() == life.epoch && it.is_heard);
             // A feed's first members may have had none.
-            if keepers.iter().any(|it| it.life() == life.epoch) {
+            let first = keepers.iter().filter(|it| it.life() == life.epoch).min_by_key(|it| it.born_by);
+            if first.is_some_and(|it| it.born_by + it.window < context.opened_at) {
                 (life.keeps_history, life.is_joined, life.has_skipped) = (true, false, true);
+            } else if let Some((_, number)) = self.live_through.filter(|it| first.is_some() && it.0 == life.epoch) {
+                // The live subscriber has had all that its process has written, so the history is needed only from here on.
+                (life.keeps_history, life.floor, life.has_forgotten) = (true, Some(number), false);
             }
         }
         // A member may have gone back to a run that the feed has left.
@@ -113,7 +117,9 @@ impl Track {
                 }
             }
         }
-        if self.is_due && self.visit.is_none() {
+        if self.is_due && self.visit.is_none() && self.follows_unkept(&own, context) {
+            self.new_life_at.get_or_insert(now);
+        } else if self.is_due && self.visit.is_none() {
             self.try_to_visit(&keepers, is_heard, context);
         } else if !self.is_busy() {
             self.follow_live_position(context);
@@ -123,6 +129,22 @@ impl Track {
             self.doubt_the_absent(context);
         }
         self.show_staleness(&own, context);
+    }
+
+    /// Whether the live subscriber may still have events of an earlier epoch with no history, which must come first.
+    fn follows_unkept(&mut self, own: &[&Peer], context: &Context<'_>) -> bool {
+        if self.author.is_feed || !self.held.is_empty() {
+            return false;
+        }
+        let last_keeper = own.iter().filter(|it| it.can_be_visited()).map(|it| it.born_by).max();
+        let mut earlier = own.iter().filter(|it| !it.keeps_history && it.has_closed && Some(it.born_by) < last_keeper);
+        if own.iter().any(|it| it.is_running() && it.waits_for_earlier)
+            || earlier.clone().any(|it| it.is_heard && !it.is_over)
+        {
+            self.new_life_at = Some(context.out.now);
+            return true;
+        }
+        earlier.next().is_some() && self.new_life_at.is_none_or(|at| at > context.taken_until)
     }
 
     /// Enters the life of a publisher whose history can be read, or takes it up again.
@@ -204,7 +226,7 @@ impl Track {
     pub fn is_catching_up(&self) -> bool {
         (self.is_busy() && !self.stuck.as_ref().is_some_and(|it| it.has_told && it.heard.is_none()))
             || self.author.lives.iter().any(Life::is_unaccounted)
-            || !self.unplaced.is_empty()
+            || !self.unkept.is_empty()
     }
 
     /// The topics in a bookmark are behind until they are shown not to be.
@@ -495,6 +517,13 @@ impl Track {
         let has_gone = self.stuck.as_ref().map_or(!self.is_catching_up(), |it| it.has_told && it.heard.is_none());
         if has_gone && now - context.opened_at >= GRACE {
             self.stale.remove(Loss::UNNAMED, out);
+            // Another name may have taken a topic over. The live subscriber then answers for it.
+            if !is_heard && now - self.looked_for_heirs_at >= LOOK_FOR_HEIRS_EVERY {
+                self.looked_for_heirs_at = now;
+                let is_live =
+                    |topic: &str| self.author.lives.iter().any(|it| it.cursors.get(topic).is_some_and(|it| it.is_live));
+                self.stale.retain(|topic| is_live(topic) || !context.around.is_published(topic), out);
+            }
         } else {
             self.stale.add(Loss::UNNAMED, now - since, out);
         }

@@ -9,13 +9,13 @@ use std::time::Duration;
 use lineside_proto::{Cause, Event, Instant, Loss, Source};
 use rustc_hash::FxHashSet;
 
-use super::book::{Author, Cursor, Life};
+use super::book::{Author, Life};
 use super::outbox::{Outbox, Stale};
 use super::parcel::Parcel;
 use super::reading::{Reader, Reading};
-use super::refusals;
 use super::teller::{Item, Teller, loss_of_unnamed};
 use super::tending::{Stuck, Survey};
+use super::unkept::Unkept;
 use super::visit::Found;
 use super::{Context, Errand, Peer};
 
@@ -26,9 +26,9 @@ pub(super) struct Track {
     pub held_bytes: usize,
     /// It has dealt with every live event that was published before this.
     pub level_at: Instant,
-    /// Live notices for names that have been retired. Only the next event of the name shows whether it is in use again.
-    pub unplaced: Vec<Parcel>,
-    pub refusals: refusals::Review,
+    pub unkept: Unkept,
+    /// The topics that the application has had, and that the list lets nobody of the name publish now.
+    pub unfed: Stale,
     /// So many of the first that are held came before a visit that has succeeded, or been given up.
     pub vetted: usize,
     /// In a feed: the run and the highest number that have been dropped from those, and when.
@@ -51,6 +51,7 @@ pub(super) struct Track {
     /// See [`Self::bridge_rewind`].
     pub has_bridged_rewind: bool,
     pub tended_at: Instant,
+    pub looked_for_heirs_at: Instant,
     /// When none of its publishers was last found to be heard.
     pub unheard_at: Instant,
     /// The lives that were in its histories at the last visit. Those that the book lacks are owed nothing.
@@ -90,8 +91,8 @@ impl Track {
             held: VecDeque::new(),
             held_bytes: 0,
             level_at: Instant::default(),
-            unplaced: Vec::new(),
-            refusals: refusals::Review::default(),
+            unkept: Unkept::default(),
+            unfed: Stale::default(),
             vetted: 0,
             dropped: None,
             visit: None,
@@ -104,6 +105,7 @@ impl Track {
             polled_through: None,
             has_bridged_rewind: false,
             tended_at: now,
+            looked_for_heirs_at: now,
             unheard_at: now,
             seen: FxHashSet::default(),
             is_awaited,
@@ -136,20 +138,7 @@ impl Track {
             None => self.may_have_history(epoch, context.peers),
         };
         if !has_history {
-            if self.life(epoch).is_none() && self.doubt_predecessors(context) {
-                return Some(parcel);
-            }
-            if self.may_be_of_retired_topic(epoch, event) {
-                self.unplaced.push(parcel);
-                return None;
-            }
-            if !self.unplaced.is_empty() && self.place_notices(epoch, event, context.out) {
-                return Some(parcel);
-            }
-            let mut teller = self.teller(epoch, context.out);
-            teller.life.is_joined = true;
-            let is_dealt_with = pass(&mut teller, event);
-            return context.out.unless(is_dealt_with, parcel);
+            return self.take_unkept(epoch, parcel, context);
         }
         self.expect(epoch);
         if !self.is_busy()
@@ -179,48 +168,6 @@ impl Track {
         context.out.held_bytes += parcel.bytes();
         self.held.push_back(parcel);
         None
-    }
-
-    /// A rewind names what has left the window, though that may all have been handed over, with the topic's retirement.
-    #[inline]
-    fn may_be_of_retired_topic(&self, epoch: u64, event: Event<'_>) -> bool {
-        let Event::Loss(loss) = event else { return false };
-        let cursor = self.life(epoch).and_then(|it| it.cursors.get(loss.topic.unwrap_or(loss.stream)));
-        let has_had_it = |it: &Cursor| it.retired.is_some() && loss.last.is_some_and(|last| last.0 <= it.seq);
-        !self.author.is_feed && cursor.is_some_and(has_had_it)
-    }
-
-    /// Drops the notices that this event shows to be of a retired topic, and queues those that it shows not to be.
-    /// Says whether it has queued any.
-    #[cold]
-    fn place_notices(&mut self, epoch: u64, event: Event<'_>, out: &mut Outbox) -> bool {
-        let item = Item::of(event);
-        let cursor = item.and_then(|item| self.life(epoch)?.cursors.get(item.topic));
-        let is_copy = item.zip(cursor).is_some_and(|(item, cursor)| item.id <= cursor.id);
-        let is_placed = |it: &mut Parcel| {
-            let Event::Loss(loss) = it.event(out.now) else { return false };
-            let is_of_topic = item.is_some_and(|it| it.topic == loss.topic.unwrap_or(loss.stream));
-            loss.source.epoch.0 == epoch && (is_of_topic || matches!(event, Event::Closed(_)))
-        };
-        let placed = Vec::from_iter(self.unplaced.extract_if(.., is_placed).filter(|_| !is_copy));
-        out.events.extend(placed);
-        !out.events.is_empty()
-    }
-
-    /// A life with no history can have none of theirs. Says whether that has queued any notice.
-    fn doubt_predecessors(&mut self, context: &mut Context<'_>) -> bool {
-        self.note_doubts(context.out);
-        let is_heard = |life: &Life| {
-            context.peers.iter().any(|it| it.is_heard && it.life() == life.epoch && it.is_of(&self.author))
-        };
-        // Two plain publishers may share a name, but a feed's runs take turns.
-        let is_overtaken = |life: &Life| !is_heard(life) || (self.author.is_feed && self.is_busy());
-        let is_owed =
-            |it: &&Life| !it.is_over && !it.is_in_doubt && (it.keeps_history || !it.is_joined) && is_overtaken(it);
-        let wanted = self.author.lives.iter().filter(|it| !it.is_out_of_scope);
-        let owed = Vec::from_iter(wanted.filter(is_owed).map(|it| it.epoch));
-        owed.iter().for_each(|&epoch| self.doubt(epoch, context.out));
-        !owed.is_empty()
     }
 
     /// Enters a life that keeps a history in the book, so that it gets a notice if that is never read.
@@ -261,9 +208,11 @@ impl Track {
     #[inline]
     pub fn step(&mut self, context: &mut Context<'_>) -> bool {
         self.note_doubts(context.out);
-        self.refusals.settle(&mut self.author);
         if self.visit.is_some() {
             return self.step_in_visit(context);
+        }
+        if self.release_unkept(context) {
+            return true;
         }
         let Some(parcel) = self.held.pop_front_if(|_| !self.is_due) else { return false };
         let outcome = self.let_through(parcel.event(context.out.now), self.vetted > 0, context);
@@ -428,7 +377,7 @@ impl Track {
 
 /// Hands over a live event, unless that repeats something. Says whether it is dealt with.
 #[inline]
-fn pass(teller: &mut Teller<'_>, event: Event<'_>) -> bool {
+pub(super) fn pass(teller: &mut Teller<'_>, event: Event<'_>) -> bool {
     match event {
         Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => teller.pass_on_late(loss),
         _ if teller.life.is_over => {}

@@ -254,7 +254,11 @@ impl Visit {
                 return Err(Failure::LacksMember);
             }
             let greetings = self.hosts.iter().map(|it| &it.greeting);
-            let epochs = greetings.clone().flat_map(|it| it.lives.iter().map(|it| &it.epoch).chain(&it.processes));
+            // A run that no member has reached yet is not read now, and may be owed later.
+            let last = greetings.clone().filter_map(|it| it.lives.last()).map(|it| it.epoch).max();
+            let lives = greetings.clone().flat_map(|it| &it.lives).map(|it| &it.epoch);
+            let lives = lives.filter(|&&it| !self.plan.is_feed || Some(it) <= last);
+            let epochs = lives.chain(greetings.clone().flat_map(|it| &it.processes));
             let is_latest = |life: &LifeSummary| match self.plan.is_feed {
                 true => self.plan.highest_epoch <= life.epoch,
                 false => !life.is_final,
@@ -273,12 +277,12 @@ impl Visit {
         }
         let floor = match leg.start {
             Start::After(floor) | Start::SkippingFrom(floor) => floor,
-            Start::AtOrigin => self.locate(&leg, |plan, witness| plan.earliest_origin_at(witness))?,
+            Start::AtOrigin => self.locate_origin(&leg)?,
         };
         let found = Found::Life { epoch: leg.epoch, floor, born_at: leg.born_at, follows_unknown: leg.follows_unknown };
         let resumes_after = match (leg.start, leg.overtaken) {
             (Start::SkippingFrom(_), _) | (_, Overtaken::Wholly) => u64::MAX,
-            (_, Overtaken::Until(at)) => self.locate(&leg, |_, witness| witness.time_at(at))?,
+            (_, Overtaken::Until(at)) => self.hosts[leg.hosts[0].0].locate(leg.epoch, |witness| witness.time_at(at))?,
             (_, Overtaken::No) => 0,
         };
         let resumes_after = vec![resumes_after; leg.hosts.len()];
@@ -333,14 +337,26 @@ impl Visit {
         outcome
     }
 
-    /// Each answer errs early, so the latest is the best.
-    fn locate(&mut self, leg: &Leg, time: impl Fn(&Plan, &Witness) -> Time) -> Result<u64, Failure> {
-        leg.hosts.iter().try_fold(0, |best, &(host, _)| {
-            let Host { connection, witness, .. } = &mut self.hosts[host];
-            connection.ask(&Request::Locate { epoch: leg.epoch, time: time(&self.plan, witness) })?;
-            let Reply::Position(position) = connection.reply()? else { return Err(Failure::Broken) };
-            Ok(position.max(best))
-        })
+    /// The position of the origin in a life.
+    fn locate_origin(&mut self, leg: &Leg) -> Result<u64, Failure> {
+        let (mut latest, mut surest, mut answers) = (0, None, Vec::new());
+        for &(index, _) in &leg.hosts {
+            let host = &mut self.hosts[index];
+            let position = host.locate(leg.epoch, |witness| self.plan.earliest_origin_at(witness))?;
+            latest = latest.max(position);
+            surest = surest.max(self.plan.was_in_at_origin(host, leg.epoch).then_some(position));
+            answers.push((index, position));
+        }
+        // Answers by a monotonic clock err early, so the latest of them is the best.
+        if let Some(position) = surest {
+            return Ok(position);
+        }
+        // An earlier process may have had a slow wall clock. So whatever any member has published since the origin is read.
+        let mut earliest = latest;
+        for (index, position) in answers.into_iter().filter(|it| it.1 < latest) {
+            earliest = earliest.min(self.hosts[index].has_more_after(leg.epoch, position)?.unwrap_or(latest));
+        }
+        Ok(earliest)
     }
 
     fn read(&mut self, mut reading: Reading) -> Result<Found, Failure> {
@@ -425,14 +441,38 @@ impl Visit {
 }
 
 impl Host {
+    /// A position up to which all events of a life are older than a time of its clock.
+    fn locate(&mut self, epoch: u64, time: impl FnOnce(&Witness) -> Time) -> Result<u64, Failure> {
+        self.connection.ask(&Request::Locate { epoch, time: time(&self.witness) })?;
+        match self.connection.reply()? {
+            Reply::Position(position) => Ok(position),
+            reply => Err(Failure::of(&reply)),
+        }
+    }
+
+    /// The first position, from this one on, just after which it has something.
+    fn has_more_after(&mut self, epoch: u64, after: u64) -> Result<Option<u64>, Failure> {
+        self.connection.ask(&Request::Read { epoch, after, through: after.saturating_add(1) })?;
+        let mut first = None;
+        loop {
+            match self.connection.reply()? {
+                Reply::Block(_) if first.is_none() => first = Some(after),
+                Reply::Stop(next) => return Ok(first.or(next)),
+                reply => return Err(Failure::of(&reply)),
+            }
+        }
+    }
+
     pub fn has(&self, epoch: u64) -> bool {
         self.greeting.lives.iter().any(|it| it.epoch == epoch)
     }
 
-    /// Whether each topic of its present life with an event after this position is in the greeting, and goes on.
+    /// Whether each topic of its present life with an event after this position is in the greeting, goes on, and has
+    /// numbers of its own.
     fn lists_all_topics_after(&self, position: u64) -> bool {
         let Greeting { topics, topics_after, .. } = &self.greeting;
-        *topics_after <= position && topics.iter().all(|it| !it.is_retired || it.position <= position)
+        *topics_after <= position
+            && topics.iter().all(|it| it.position <= position || (!it.is_retired && it.topic.stream == it.topic.name))
     }
 
     pub fn lives_in(&self, epoch: u64) -> bool {

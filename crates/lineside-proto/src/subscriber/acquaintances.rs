@@ -40,6 +40,10 @@ pub struct Acquaintance<'a> {
     pub is_heard: bool,
     /// Whether it has said that it publishes no more.
     pub has_closed: bool,
+    /// Whether the subscriber has made its last event.
+    pub is_over: bool,
+    /// Whether its events wait, in case an earlier epoch of its name lingers and has yet to be heard.
+    pub waits_for_earlier: bool,
     /// Whether its scope and the list of publishers let it have a topic that is subscribed to.
     pub is_of_concern: bool,
     /// For a member: the run and the number up to which all that is wanted of its feed is among the events so far.
@@ -81,6 +85,8 @@ impl Subscriber {
             heard_at: it.liveness.beat_came_at,
             is_heard: !it.liveness.is_silent() && it.should_be_heard(now),
             has_closed: it.liveness.has_closed(),
+            is_over: it.is_over(),
+            waits_for_earlier: it.is_waiting_for_elders(),
             is_of_concern: !it.is_of_no_concern(),
             feed_told_through: (self.desk.merger.member(slot))
                 .and_then(|_| self.desk.merger.feed_named(member::feed_of(it.source().publisher)?))
@@ -96,9 +102,16 @@ impl Subscriber {
         let has_it = move |it: &&RemoteEpoch| {
             pattern == crate::Loss::UNNAMED || it.directory().names_matching(pattern).next().is_some()
         };
-        let keepers = self.active_feeds().filter(|it| it.discovery.keeps_history && !it.liveness.is_silent());
+        let keepers = self.feeds.iter().flatten().filter(|it| it.discovery.keeps_history);
         let is_owed = |it: &&RemoteEpoch| !it.is_of_no_concern() && self.authority_of(it) != Authority::Refused;
         keepers.filter(has_it).filter(is_owed).map(author_of)
+    }
+
+    /// Whether an epoch that is heard, and has not closed, has a topic that it may publish.
+    pub fn is_published(&self, topic: &str) -> bool {
+        let mut running =
+            self.active_feeds().filter(|it| !it.is_over() && !it.liveness.is_silent() && !it.liveness.has_closed());
+        running.any(|it| it.directory().names_matching(topic).any(|id| it.directory().is_wanted(id)))
     }
 
     fn authority_of(&self, epoch: &RemoteEpoch) -> Authority {

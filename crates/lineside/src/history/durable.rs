@@ -290,6 +290,10 @@ impl Surroundings for Around {
         self.errands.start(plan, Arc::clone(&self.token))
     }
 
+    fn is_published(&self, topic: &str) -> bool {
+        self.live.look(|_, protocol| protocol.is_published(topic)).unwrap_or_default()
+    }
+
     fn histories_with(&self, pattern: &str) -> Vec<(String, bool)> {
         let own = |(name, is_feed): (&str, bool)| (name.to_owned(), is_feed);
         self.live.look(|_, protocol| protocol.histories_with(pattern).map(own).collect()).unwrap_or_default()
