@@ -137,6 +137,9 @@ pub(super) struct Life {
     /// For the publisher's receipt: whether any of its messages has been given up.
     #[serde(default)]
     pub has_lost: bool,
+    /// A time by which it had begun, if it has been heard, and otherwise the beginning of time.
+    #[serde(default, with = "nanos")]
+    pub born_by: Instant,
     /// A later life of its name has closed, so its topics wait for nobody.
     #[serde(default)]
     pub is_succeeded: bool,
@@ -315,6 +318,7 @@ impl Bookmark {
             shift(&mut author.heard_at);
             author.latest.iter_mut().for_each(|it| shift(&mut it.at));
             author.lives.iter_mut().for_each(|it| shift(&mut it.heard_at));
+            author.lives.iter_mut().filter(|it| it.born_by > Instant::default()).for_each(|it| shift(&mut it.born_by));
             let cursors = author.lives.iter_mut().flat_map(|it| it.cursors.values_mut());
             cursors.filter_map(|it| it.retired.as_mut()).for_each(|it| shift(&mut it.at));
         }

@@ -1,6 +1,7 @@
 //! Which lives a visit reads, and where in each it begins.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use lineside_proto::Instant;
 
@@ -49,7 +50,18 @@ impl Plan {
         // The chain orders its own lives.
         let Some(latest) = self.latest.filter(|it| !host.has(it.epoch)) else { return Overtaken::No };
         let had_gone = self.known(lives[0].epoch).is_some_and(|it| it.heard_at + GRACE < latest.at);
-        if had_gone || was_set_back(lives) { Overtaken::Wholly } else { Overtaken::Until(latest.at) }
+        if had_gone || was_set_back(lives) {
+            Overtaken::Wholly
+        } else {
+            Overtaken::Until(latest.at + self.set_back_by(lives, host))
+        }
+    }
+
+    /// By how much the first of these lives may seem younger than it is. The births that the desk has timed itself show that.
+    fn set_back_by(&self, lives: &[LifeSummary], host: &Host) -> Duration {
+        let error = |it: &LifeSummary| Some(host.witness.instant_of(it.born_at) - self.known(it.epoch)?.born_by?);
+        let worst = host.greeting.lives.iter().filter_map(error).max().unwrap_or_default();
+        if host.lives_in(lives[0].epoch) { Duration::ZERO } else { worst }
     }
 
     /// Whether this life and all that are known are out of scope.
@@ -136,8 +148,11 @@ pub(super) fn legs_of_plain(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
             // The birth of the life that answers is timed by a monotonic clock. Earlier lives' times may be wrong.
             let may_be_recent =
                 life.born_at >= origin || follows_link || (next.is_some() && plan.latest_birth.is_some());
-            let birth =
-                if was_set_back(&lives[index..]) { Instant::default() } else { host.witness.instant_of(life.born_at) };
+            let birth = if was_set_back(&lives[index..]) {
+                Instant::default()
+            } else {
+                host.witness.instant_of(life.born_at) - plan.set_back_by(&lives[index..], host)
+            };
             legs.push_back(Leg {
                 epoch: life.epoch,
                 turn: legs.iter().rfind(|it| host.has(it.epoch)).map_or(birth, |earlier| earlier.turn.max(birth)),

@@ -66,6 +66,7 @@ pub(super) struct Known {
     pub floor: Option<u64>,
     pub is_over: bool,
     pub heard_at: Instant,
+    pub born_by: Option<Instant>,
     pub has_forgotten: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Who is on the bus and where, for a layer that reads publishers' histories.
+//! For a layer that reads publishers' histories: who is on the bus and where, and what that layer has handed over.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use lineside_merge::Position;
 
+use super::handover::{Handover, Reading};
 use super::parts::Subscriber;
 use super::remote_epoch::RemoteEpoch;
 use super::state_source::StateSource;
-use crate::{Instant, Rights, Source, member};
+use crate::{Epoch, Instant, Rights, Source, SubscriberCounters, member};
 
 /// An epoch that a subscriber knows of.
 #[derive(Debug, Clone, Copy)]
@@ -112,6 +113,30 @@ impl Subscriber {
         let mut running =
             self.active_feeds().filter(|it| !it.is_over() && !it.liveness.is_silent() && !it.liveness.has_closed());
         running.any(|it| it.directory().names_matching(topic).any(|id| it.directory().is_wanted(id)))
+    }
+
+    /// Takes what has been handed over so far, and how far that is for each epoch with a history.
+    pub fn note_handover(&mut self, now: Instant, handover: Handover, epochs: impl Iterator<Item = (Epoch, Reading)>) {
+        self.desk.handover = Some(handover);
+        for (epoch, reading) in epochs {
+            if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot]))
+                && feed.note_reading(now, reading, &self.desk)
+            {
+                self.timers.set(slot, feed.deadline());
+            }
+        }
+    }
+
+    /// The counters as operators see them.
+    pub fn reported_counters(&self) -> SubscriberCounters {
+        let mut all = self.desk.counters.clone();
+        if let Some(Handover { counters, topics_behind, lag }) = &self.desk.handover {
+            (all.messages_delivered, all.bytes_delivered) = (counters.messages_delivered, counters.bytes_delivered);
+            (all.loss_notices, all.messages_lost) = (counters.loss_notices, counters.messages_lost);
+            (all.behind_notices, all.topics_behind) = (counters.behind_notices, *topics_behind as u64);
+            all.lag_ms = all.lag_ms.max(lag.unwrap_or_default().as_millis() as u64);
+        }
+        all
     }
 
     fn authority_of(&self, epoch: &RemoteEpoch) -> Authority {

@@ -4,15 +4,14 @@
 
 use std::time::Duration;
 
-use super::parts::Subscriber;
 use crate::wire::Outcome;
-use crate::{Epoch, Event, Instant, SubscriberCounters};
+use crate::{Event, SubscriberCounters};
 
 /// What such a layer has handed to the application.
 #[derive(Debug, Clone, Default)]
 pub struct Handover {
     /// Only those that count events.
-    counters: SubscriberCounters,
+    pub(super) counters: SubscriberCounters,
     /// How many topics the application has been told are behind.
     pub topics_behind: usize,
     /// The worst lag among those that wait for a history.
@@ -78,31 +77,5 @@ impl Reading {
             }
             (Self::Joined { .. }, _) => live,
         }
-    }
-}
-
-impl Subscriber {
-    /// Takes what has been handed over so far, and how far that is for each epoch with a history.
-    pub fn note_handover(&mut self, now: Instant, handover: Handover, epochs: impl Iterator<Item = (Epoch, Reading)>) {
-        self.desk.handover = Some(handover);
-        for (epoch, reading) in epochs {
-            if let Some((slot, Some(feed))) = self.slots.get(&epoch).map(|&slot| (slot, &mut self.feeds[slot]))
-                && feed.note_reading(now, reading, &self.desk)
-            {
-                self.timers.set(slot, feed.deadline());
-            }
-        }
-    }
-
-    /// The counters as operators see them.
-    pub fn reported_counters(&self) -> SubscriberCounters {
-        let mut all = self.desk.counters.clone();
-        if let Some(Handover { counters, topics_behind, lag }) = &self.desk.handover {
-            (all.messages_delivered, all.bytes_delivered) = (counters.messages_delivered, counters.bytes_delivered);
-            (all.loss_notices, all.messages_lost) = (counters.loss_notices, counters.messages_lost);
-            (all.behind_notices, all.topics_behind) = (counters.behind_notices, *topics_behind as u64);
-            all.lag_ms = all.lag_ms.max(lag.unwrap_or_default().as_millis() as u64);
-        }
-        all
     }
 }
