@@ -108,6 +108,8 @@ impl Subscriber {
         self.make_room(now);
         for feed in self.dormancy.active(&self.feeds).filter(|it| !it.is_barred()) {
             match feed.life.standing {
+                // One whose application gives no sign of life speaks for no topic.
+                _ if feed.has_lapsed(now) => {}
                 Standing::Current if !feed.liveness.is_silent() && !feed.may_lack_wanted_names() => {
                     self.orphans.release(feed.name_hash, now);
                     // Members speak for the topics of a plain publisher that had their feed's name.
@@ -115,6 +117,9 @@ impl Subscriber {
                         let name = crate::member::feed_of(&feed.name).unwrap_or_default();
                         self.orphans.release(xxhash_rust::xxh3::xxh3_128(name.as_bytes()), now);
                     }
+                    let directory = feed.directory();
+                    let has = |name: &str| directory.names_matching(name).any(|it| directory.is_wanted(it));
+                    self.orphans.release_closed((feed.epoch, directory.topic_count()), has);
                 }
                 Standing::Closed if feed.contact.token().is_some() => {
                     self.orphans.release(feed.name_hash, feed.liveness.open_until(&feed.contact));

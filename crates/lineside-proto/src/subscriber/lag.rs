@@ -147,13 +147,15 @@ impl Subscriber {
         self.desk.counters.lag_ms = self.monitor.worst_lag().as_millis() as u64;
     }
 
-    /// The hashes of the publishers' names whose present epochs are behind on topics that they have declared, and not named.
+    /// The hashes of the publishers' names whose present epochs are behind on topics that they have declared and not named,
+    /// or have given no sign of life that would have made them declare one.
     fn names_with_unknown_topics(&self, now: Instant) -> Vec<u128> {
         let is_behind = |it: &&RemoteEpoch| {
             it.lag_of_unnamed(now, |lag| self.monitor.is_too_much(lag), &self.desk.subscriptions).is_some()
         };
-        let lacking = self.active_feeds().filter(|it| it.may_lack_wanted_names() && !it.is_over() && !it.is_barred());
-        lacking.filter(is_behind).map(|it| it.name_hash).collect()
+        let lacking =
+            self.active_feeds().filter(|it| (it.may_lack_wanted_names() && is_behind(it)) || it.has_lapsed(now));
+        lacking.filter(|it| !it.is_over() && !it.is_barred()).map(|it| it.name_hash).collect()
     }
 
     /// Makes [`freshness`](Self::freshness) count the events that have been taken since the last regular look.
@@ -168,6 +170,7 @@ impl Subscriber {
         let is_wanted = topic::has_wildcard(pattern) || self.desk.subscriptions.join_point(pattern).is_some();
         let lags = self.feeds.iter().flatten().filter(|it| !it.survey.is_merged).flat_map(|feed| {
             let unnamed = feed.lag_of_unnamed(now, |lag| self.monitor.is_near(lag), &self.desk.subscriptions);
+            let unnamed = unnamed.max(feed.lapse_of_unnamed(now, &self.desk.subscriptions));
             [
                 feed.lag_of(now, pattern),
                 unnamed.filter(|&lag| is_wanted && self.monitor.is_too_much(lag) && feed.may_publish(pattern)),

@@ -247,6 +247,19 @@ fn a_desk_that_drops_one_topic_with_a_notice_is_lost() {
 }
 
 #[test]
+fn a_desk_whose_list_refuses_messages_that_it_subscribed_to_is_lost() {
+    for (refused_messages, expected) in [(0, [1, 0, 0]), (1, [0, 1, 0])] {
+        let (mut bus, feed, desk) = Bus::pair();
+        crate::rights::set_list(&mut bus, desk, &[("b", "other")]);
+        bus.declare(feed, "b", &["b"]);
+        bus.run(ms(100));
+        bus.publish(feed, "a", 1);
+        bus.publish(feed, "b", refused_messages);
+        assert_eq!(close_and_count(&mut bus, feed), expected);
+    }
+}
+
+#[test]
 fn a_loss_that_a_rewind_brings_while_the_publisher_lingers_is_counted() {
     let mut bus = Bus::new();
     let feed = bus.start_publisher("feed");

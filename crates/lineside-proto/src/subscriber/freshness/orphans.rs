@@ -1,32 +1,68 @@
 //! The wanted topics of silent epochs that there was no room to remember, and of those that closed while their
-//! applications gave no sign of life. They stay behind until the name is heard again.
+//! applications gave no sign of life. They stay behind until the name is heard again, or,
+//! after a close, until any other publisher has them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Instant, Loss};
+use crate::{Epoch, Instant, Loss};
 
 /// Each survey goes through them. Beyond this, `>` stands for those that have been silent for longest.
 const MAX_TOPICS: usize = 16_384;
+
+/// Beyond this many epochs, all are compared again.
+const MAX_COMPARED: usize = 4096;
 
 #[derive(Debug, Default)]
 pub struct Orphans {
     /// By the hash of the publisher's name: from when they lag until when it was last heard, and its topics.
     names: FxHashMap<u128, (Range<Instant>, Vec<CompactString>)>,
+    /// The names among those whose epochs closed.
+    closed: FxHashSet<u128>,
+    /// The epochs that their topics have been held against, each with how many topics it had then.
+    compared: FxHashMap<Epoch, u32>,
     /// When the first was last heard whose very name found no room. Nothing can then show that it is back.
     nameless_since: Option<Instant>,
 }
 
 impl Orphans {
     pub fn adopt<'a>(&mut self, name_hash: u128, heard_at: Instant, topics: impl Iterator<Item = &'a str>) {
-        self.adopt_stale(name_hash, heard_at..heard_at, topics);
+        self.closed.remove(&name_hash);
+        self.insert(name_hash, heard_at..heard_at, topics);
     }
 
-    /// The same for topics that were stale before their epoch was last heard.
+    /// The same for topics that were stale before their epoch closed.
     pub fn adopt_stale<'a>(&mut self, name_hash: u128, stale: Range<Instant>, topics: impl Iterator<Item = &'a str>) {
+        // A successor that closes stale too takes nothing off its predecessor's account.
+        let earlier = self.names.remove(&name_hash).map(|it| it.1).unwrap_or_default();
+        let all = BTreeSet::from_iter(earlier.into_iter().chain(topics.map(Into::into)));
+        self.insert(name_hash, stale, all.iter().map(CompactString::as_str));
+        self.closed.insert(name_hash);
+        self.closed.retain(|it| self.names.contains_key(it));
+        self.compared.clear();
+    }
+
+    /// A living epoch with so many topics speaks for those that it `has`, in place of any publisher that closed.
+    pub fn release_closed(&mut self, (epoch, topic_count): (Epoch, u32), has: impl Fn(&str) -> bool) {
+        if self.closed.is_empty() || self.compared.insert(epoch, topic_count) == Some(topic_count) {
+            return;
+        }
+        self.closed.retain(|name| {
+            self.names.get_mut(name).is_some_and(|(_, topics)| {
+                topics.retain(|it| !has(it));
+                !topics.is_empty()
+            })
+        });
+        if self.compared.len() > MAX_COMPARED {
+            self.compared.clear();
+        }
+    }
+
+    fn insert<'a>(&mut self, name_hash: u128, stale: Range<Instant>, topics: impl Iterator<Item = &'a str>) {
         self.names.insert(name_hash, (stale, topics.map(Into::into).collect()));
         self.names.retain(|_, (_, topics)| !topics.is_empty());
         let mut count: usize = self.names.values().map(|(_, topics)| topics.len()).sum();

@@ -77,6 +77,7 @@ impl RemoteEpoch {
     /// Call it as a closed epoch ends, before its streams are settled.
     pub(super) fn settle_receipt(&mut self, now: Instant, is_owed_nothing: bool, desk: &mut Desk) {
         let outcome = match self.live_outcome(desk) {
+            _ if !is_owed_nothing && self.has_refused_any(desk) => Outcome::Lost,
             Outcome::Following if is_owed_nothing => Outcome::NotFollowing,
             Outcome::Following if self.life.standing == Standing::Current && self.has_all() => {
                 if self.has_taken_any(desk) { Outcome::Complete } else { Outcome::NothingOwed }
@@ -92,6 +93,16 @@ impl RemoteEpoch {
             let at = now + spread.mul_f32(desk.rng.random());
             self.send_receipt(now, at, desk);
         }
+    }
+
+    /// Whether the desk's list has refused a subscribed topic that has had messages. A later list may still let those in,
+    /// so only a final outcome says so.
+    fn has_refused_any(&self, desk: &Desk) -> bool {
+        let (directory, streams) = (self.directory(), self.streams.all());
+        self.streams.refusals.topics.iter().any(|(&topic, &first)| {
+            directory.stream_of(topic).is_none_or(|id| streams[id.index()].unheard_of() > first)
+                && desk.subscriptions.join_point(directory.names(topic).0).is_some()
+        })
     }
 
     /// Whether any of its messages was for the application. A watcher takes only state.
@@ -135,6 +146,7 @@ impl RemoteEpoch {
         self.receipt.farewells_sent += 1;
         let mut room = [0; CURSOR_BYTES];
         let (outcome, cursors) = match self.outcome(desk) {
+            _ if self.has_refused_any(desk) => (Outcome::Lost, None),
             Outcome::Following if !self.has_read_history(desk) => (Outcome::NotFollowing, None),
             Outcome::Following => (Outcome::NotFollowing, self.cursors(&mut room).filter(|_| self.has_taken_any(desk))),
             outcome => (outcome, None),

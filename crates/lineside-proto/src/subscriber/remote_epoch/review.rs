@@ -160,6 +160,7 @@ impl RemoteEpoch {
         self.survey.update(now, self.is_over() && !awaits_names, &mut self.streams, &desk.inbox, monitor);
         let (unnamed, notices) =
             (self.lag_of_unnamed(now, |lag| monitor.is_near(lag), &desk.subscriptions), &mut desk.inbox.notices);
+        let unnamed = unnamed.max(self.lapse_of_unnamed(now, &desk.subscriptions));
         desk.counters.behind_notices += self.survey.report(now, &mut self.streams, unnamed, (monitor, notices));
         if self.is_long_dead(now) && unnamed.is_none() {
             self.reckon_debt(now);

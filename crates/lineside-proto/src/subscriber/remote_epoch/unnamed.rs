@@ -85,6 +85,19 @@ impl RemoteEpoch {
         is_known.then(|| self.survey.clock.age(self.contact.heard_at(), self.contact.uptime()))
     }
 
+    /// Whether it is a plain publisher whose application has not kept its pledge.
+    pub fn has_lapsed(&self, now: Instant) -> bool {
+        !self.survey.is_merged && self.survey.lapse(now).is_some()
+    }
+
+    /// The lag of the topics that it would have declared, had its application kept its pledge. A lapse can last for ever,
+    /// so this counts only within a scope that it has stated.
+    pub fn lapse_of_unnamed(&self, now: Instant, subscriptions: &Subscriptions) -> Option<Duration> {
+        let is_settled = self.is_over() || self.notices.has_told_of_unnamed;
+        let may_matter = !is_settled && self.admission.concern.scope.is_stated() && self.directory().may_grow();
+        self.survey.lapse(now).filter(|_| may_matter && self.may_have_unnamed(now, now, subscriptions))
+    }
+
     /// How long it may have had a wanted topic that is not known here, if that `matters`. It counts until the
     /// application has had the notice for such topics.
     pub fn lag_of_unnamed(

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 
-use super::{publish, retire, start_desk, told};
+use super::{members, publish, retire, start_desk, told};
 use crate::harness::{Bus, NOW, ms};
 use crate::receipts::{close_and_count, leave};
 
@@ -81,4 +81,19 @@ fn a_desk_with_very_many_patterns_counts_if_it_is_cut_off_before_its_first_topic
     bus.net.cut(desk);
     publish(&mut bus, feed, "signal.north.999", 1);
     assert_eq!(close_and_count(&mut bus, feed), [0, 0, 1]);
+}
+
+#[test]
+fn a_desk_that_drops_one_of_a_feeds_topics_with_a_notice_is_lost() {
+    let mut bus = Bus::new();
+    let (member, desk) = (members::start_member(&mut bus, "feed/a"), start_desk(&mut bus, "kept"));
+    let dropped = bus.subscribe(desk, "dropped", NOW);
+    bus.run(ms(1000));
+    members::publish(&mut bus, member, "kept", &[1], false);
+    members::publish(&mut bus, member, "dropped", &[2], false);
+    bus.run(ms(1000));
+    bus.unsubscribe(desk, dropped);
+    bus.run(ms(100));
+    assert!(told(&mut bus, desk).iter().any(|it| it.ends_with("Unsubscribed")));
+    assert_eq!(close_and_count(&mut bus, member), [0, 1, 0]);
 }

@@ -81,6 +81,15 @@ impl Contact {
         self.clock.0 - (self.clock.1 - self.clock.1 / DRIFT)
     }
 
+    /// The same, to compare with the times of another epoch. If our clock has stood still since that one last answered,
+    /// its times are all later by as long, so this is too.
+    pub fn born_by_beside(&self, other: &Self) -> Instant {
+        match self.thaw {
+            Some((at, (then, uptime))) if other.proof.0 < at => self.born_by().max(then - (uptime - uptime / DRIFT)),
+            _ => self.born_by(),
+        }
+    }
+
     /// And one at which it certainly had not.
     pub fn born_after(&self) -> Instant {
         self.time_of(Duration::ZERO)

@@ -292,7 +292,7 @@ impl Teller<'_, '_> {
 
     /// Numbers belong to the whole feed, so a range does not say how many messages it held. It counts as one.
     fn push_loss(&mut self, topic: TopicId, (first, last): (u64, Option<u64>), cause: Cause, since: Stamp) {
-        self.voice.has_lost |= !matches!(cause, Cause::Overdue | Cause::Unsubscribed);
+        self.voice.has_lost |= cause != Cause::Overdue;
         self.out.counters.count_loss(cause, u64::from(last.is_some() && topic != UNNAMED));
         self.out
             .inbox

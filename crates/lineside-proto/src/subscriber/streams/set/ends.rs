@@ -51,7 +51,9 @@ impl Streams {
             }
             stream.drop_history(unnamed_from, contact, outlet.hold);
             stream.expire(heard_at, outlet);
-            if is_due && !self.routes.is_final(id) {
+            // A rewind that must wait does not put off the notice that an older subscription is owed.
+            let has_older = !matches!(stream.interest(), Interest::Locating(join) if join.since > edge);
+            if (is_due || has_older) && !self.routes.is_final(id) {
                 stream.leave_open(outlet);
             }
             is_all_named &= is_due;
