@@ -125,6 +125,7 @@ fn small_worlds_whose_losses_were_never_traced_lose_nothing() {
 fn two_hundred_desks_lose_nothing_though_their_thin_publishers_are_behind_a_policer() {
     let text = include_str!("../../../workloads/hard/policed-thin-publishers.toml");
     let bug = KnownBug::new("Two hundred desks lose messages when their thin publishers are behind a policer");
-    bug.breaks(rules::ANY_LOSS, 7)
+    bug.breaks(rules::ANY_LOSS, 4)
+        .breaks(rules::SAVABLE_LOSS, 3)
         .in_seeds(1..=9, |seed| assert_nothing_is_lost(&format!("seed = {seed}\n{text}"), Charges::default()));
 }
