@@ -112,6 +112,7 @@ fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
         assert!(desks("overloaded").all(|it| it.cores > Some(0.8)), "they were not overloaded: {report}");
         let healthy = Vec::from_iter(desks("healthy").flat_map(|it| &it.narrow).map(|it| (it.healthy_lost, it.p99_ms)));
         assert!(healthy.len() == 6 && healthy.iter().all(|it| it.0 == 0), "{}: {healthy:?}: {report}", rules::HEALTHY_LOSS);
+        assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 5000.0)), "they were a window late: {healthy:?}");
         assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 1200.0)), "{}: {healthy:?}: {report}", rules::FREEZE);
     });
 }
