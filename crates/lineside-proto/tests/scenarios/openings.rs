@@ -447,20 +447,16 @@ fn neither_a_busy_feed_nor_one_that_closes_waits_for_a_starved_crowd() {
 
 #[test]
 fn a_desk_that_leaves_before_its_first_report_is_in_the_receipt_once() {
-    for is_paused in [false, true] {
-        let (mut bus, feeds, _) = opening_bus();
-        let (desk, ungreeted) = join(&mut bus, &feeds);
-        let (number, feed) = ungreeted[0];
-        let (subscriber, now) = bus.subscriber(desk);
-        subscriber.subscribe_within(now, "urgent", ms(20)).unwrap();
-        bus.set_away(desk, is_paused);
-        bus.publish(feed, "urgent", 1);
-        bus.publish(feed, &format!("t.{number}"), 1);
-        bus.run(ms(100));
-        let before = counts(&mut bus, feed);
-        let farewell = leave(&mut bus, desk, feed);
-        let (publisher, now) = bus.publisher(feed);
-        publisher.handle_datagram(now, "198.51.100.1:7".parse().unwrap(), &farewell);
-        assert_eq!(counts(&mut bus, feed), [u32::from(!is_paused), u32::from(is_paused), before[2]]);
-    }
+    let (mut bus, feeds, _) = opening_bus();
+    let (desk, ungreeted) = join(&mut bus, &feeds);
+    let (number, feed) = ungreeted[0];
+    let requests = bus.net.record(move |it| (it.from, it.to) == (desk, feed));
+    bus.publish(feed, &format!("t.{number}"), 1);
+    bus.run(ms(20));
+    assert!(requests.borrow().is_empty(), "it has asked for a token");
+    let before = counts(&mut bus, feed);
+    let farewell = leave(&mut bus, desk, feed);
+    let (publisher, now) = bus.publisher(feed);
+    publisher.handle_datagram(now, "198.51.100.1:7".parse().unwrap(), &farewell);
+    assert_eq!(counts(&mut bus, feed), [1, 0, before[2]]);
 }

@@ -62,7 +62,7 @@ fn messages_of_a_retired_or_forgotten_topic_are_withdrawn() {
 }
 
 #[test]
-fn messages_of_an_epoch_that_has_left_the_table_are_withdrawn() {
+fn messages_of_an_epoch_that_closed_long_ago_are_withdrawn() {
     assert_told_after(|bus, feed, _| bus.close(feed), 100_000, &["closed"]);
 }
 
