@@ -55,6 +55,7 @@ impl Scribe {
                             std::mem::replace(&mut self.label.clock_ahead_us, clock_ahead_us) != clock_ahead_us;
                         self.label.stretch += u64::from(is_stepped);
                         self.begin(after).inspect_err(|_| self.mark_failure())?;
+                        self.sweep(Duration::ZERO)?;
                     }
                 }
             }

@@ -20,6 +20,8 @@ pub(super) struct Sweeper {
     /// The finished segments, oldest first.
     kept: VecDeque<Kept>,
     bytes: u64,
+    /// What has been added since the last sweep, less what has been deleted.
+    growth: u64,
     /// So many of the oldest have yet to be measured, and so many to be read.
     unmeasured: usize,
     unread: usize,
@@ -37,18 +39,20 @@ impl Sweeper {
     pub fn new(numbers: Vec<u64>, born_at: Time, keeping: Keeping) -> Self {
         let kept = VecDeque::from_iter(numbers.into_iter().map(|number| Kept { number, size: 0, last_time: None }));
         let (ages, unmeasured, unread) = (Ages::new(born_at), kept.len(), kept.len());
-        Self { keeping, born_at, ages, kept, bytes: 0, unmeasured, unread, has_warned_of_size: false }
+        Self { keeping, born_at, ages, kept, bytes: 0, growth: 0, unmeasured, unread, has_warned_of_size: false }
     }
 
     /// This run has finished a segment.
     pub fn add(&mut self, segment: &Segment) {
         self.kept.push_back(Kept { number: segment.number, size: segment.size, last_time: Some(segment.last_time()) });
-        self.bytes += segment.size;
+        (self.bytes, self.growth) = (self.bytes + segment.size, self.growth + segment.size);
     }
 
-    /// Does one step at least, if any is due.
+    /// Does one step at least, if any is due. However slow the disk is, an archive that is over its size does not grow.
     pub fn sweep(&mut self, disk: &dyn Disk, current: Option<&Segment>, longest: Duration) -> io::Result<()> {
         let started = Instant::now();
+        while self.growth > 0 && self.delete_one(disk, current)? {}
+        self.growth = 0;
         while (self.delete_one(disk, current)? || self.learn_one(disk)) && started.elapsed() < longest {}
         Ok(())
     }
@@ -71,7 +75,7 @@ impl Sweeper {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => _ = self.kept.pop_front(),
         }
-        self.bytes -= size;
+        (self.bytes, self.growth) = (self.bytes - size, self.growth.saturating_sub(size));
         (self.unmeasured, self.unread) = (self.unmeasured.saturating_sub(1), self.unread.saturating_sub(1));
         Ok(true)
     }
@@ -101,6 +105,7 @@ impl Sweeper {
 #[cfg(test)]
 mod tests {
     use lineside_history::Folder;
+    use lineside_history::format::{Follows, Header, Place};
 
     use super::*;
 
@@ -114,5 +119,30 @@ mod tests {
         assert_eq!((sweeper.unmeasured, sweeper.unread), (999, 1000));
         (0..2000).for_each(|_| sweeper.sweep(&folder, None, Duration::ZERO).unwrap());
         assert_eq!(Segment::numbers(&folder).unwrap(), Vec::from_iter(501..=1000));
+    }
+
+    #[test]
+    fn a_sweep_with_no_time_still_deletes_as_much_as_has_been_added() {
+        let path = tempfile::TempDir::new().unwrap();
+        let folder = Folder::open(path.path()).unwrap();
+        let mut sweeper = Sweeper::new(Vec::new(), 0, Keeping::new(Duration::MAX, 5000, drop));
+        for number in 1..=200 {
+            let header = Header {
+                salt: number,
+                name: String::new(),
+                process: 1,
+                epoch: 1,
+                is_member: false,
+                born_at: 0,
+                follows: Follows::Unknown,
+                after: Place { position: 0, time: 0 },
+                bus: None,
+                clock_ahead: 0,
+            };
+            sweeper.add(&SegmentWriter::create(&folder, number, header, []).unwrap().seal(None).unwrap());
+        }
+        assert!(sweeper.bytes > 10_000);
+        sweeper.sweep(&folder, None, Duration::ZERO).unwrap();
+        assert!(sweeper.bytes <= 5000, "{} bytes are kept", sweeper.bytes);
     }
 }
