@@ -156,6 +156,7 @@ impl Desk {
     pub fn finish(&self, source: &Source, is_listed: impl Fn(Name) -> bool) -> Verdict {
         self.judge.accounts.require_settled(source, source.top())?;
         require!(self.merge.held_bytes() == 0, Memory, self.merge.held_bytes());
+        let mut unlisted = 0;
         for name in (0..NAMES.len()).filter(|&name| self.judge.accounts.names[name].is_open) {
             // A topic of messages whose retirement the application was never given may live, for all that it knows.
             let last_event = self.history.iter().rev().find_map(|item| match *item {
@@ -163,8 +164,10 @@ impl Desk {
                 Item::Opened(of) if of == name => Some(MESSAGE),
                 _ => None,
             });
-            let may_live = self.max_unlisted > 0 && kind_of(name) == Kind::Messages && last_event != Some(None);
-            let has_ended = source.is_retired(name) && !is_listed(name) && !may_live;
+            let has_gone = source.is_retired(name) && !is_listed(name);
+            unlisted += usize::from(has_gone);
+            let may_live = kind_of(name) == Kind::Messages && last_event != Some(None) && unlisted <= self.max_unlisted;
+            let has_ended = has_gone && !may_live;
             require!(!has_ended && self.wanting(name).next().is_some(), Memory, name);
         }
         Ok(())

@@ -69,7 +69,7 @@ impl Scenario {
             let (max_held_bytes, compared_events) =
                 (rng.choice([0, 300, 1 << 20]).unwrap(), rng.choice([1, 64]).unwrap());
             let [max_history, max_spans, max_unlisted] =
-                [[16, 4096], [0, 4096], [0, NAMES.len()]].map(|it| rng.choice(it).unwrap());
+                [[16, 4096], [0, 4096], [0, 1]].map(|it| rng.choice(it).unwrap());
             // A short history dates the start of a stall early, so it can bring an open notice though nothing is lost.
             let max_history = if weather == Chaos { max_history } else { config().max_history };
             let config = Config { max_held_bytes, compared_events, max_history, max_spans, max_unlisted, ..config() };

@@ -12,13 +12,14 @@ fn a_replay_that_lacks_the_last_number_is_not_delivered_and_leaves_the_topic_cur
         it.run(500);
         it.kill(0);
         it.run(1000);
-        it.expect_disagreement();
+        it.readers[0].expects_disagreement = true;
         it.start(0, usize::MAX).leaves_out = Some(5);
         it.run(4000);
         assert!(!it.readers[0].is_behind(MESSAGES));
         it.make(MESSAGES, 2);
         it.run(200);
         it.assert_delivered(train, 1..=7);
+        assert!(it.readers[0].troubles.iter().any(|it| it.starts_with("m.1A01 6 differs")));
     });
 }
 
