@@ -302,7 +302,7 @@ impl Watches {
         // One that has only ever been shown empty may begin after this number, so the review says when it has gone.
         let may_be_ahead = before.is_some() && !had_changed && shown.is_some_and(|it| it.replica.values().is_empty());
         let is_declared = may_be_ahead || feed.is_some_and(|feed| topic.is_declared(now, feed, &members, false));
-        topic.declared_at = if is_declared { now } else { topic.declared_at };
+        topic.missing_since = topic.missing_since.filter(|_| !is_declared);
         if !has_snapshot && last == 0 && !is_declared {
             topic.audit = Audit::default();
             self.remove_topics_stream(now, topic, None);

@@ -270,14 +270,14 @@ impl Watches {
                 let is_denied = !members.iter().any(|it| it.may_publish(names.1));
                 let has_witness = live.iter().any(|it| !it.lacks_names() && (is_denied || it.may_publish(names.1)));
                 if !has_witness || topic.is_declared(now, feed, members, true) {
-                    topic.declared_at = now;
+                    topic.missing_since = None;
                 } else if topic.is_gone(now, feed) {
                     self.date(now, subscriber, topic, feed.cursor(topic.id).unwrap_or((topic.run, topic.number)));
                     self.remove_topics_stream(now, topic, None);
                 }
             }
             None if topic.audit.may_ask(now) && topic.is_declared(now, feed, members, false) => {
-                topic.declared_at = now;
+                topic.missing_since = None;
                 self.show(now, names, topic);
             }
             _ => {}

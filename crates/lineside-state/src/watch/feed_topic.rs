@@ -105,8 +105,8 @@ pub(super) struct FeedTopic {
     pub fetch: Option<Fetch>,
     /// No snapshot is asked for before then, nor is the merge told of a break.
     pub calm_until: Instant,
-    /// While it is shown with no keys, the last time at which no live member was known to be without it.
-    pub declared_at: Instant,
+    /// While it is shown with no keys, when a live member was first found to be without it. The desk may have been paused before.
+    pub missing_since: Option<Instant>,
     /// When its stream's `true_until` was last worked out.
     pub dated_at: Instant,
     /// How many members in a row have been given up on, and how many of those were too slow.
@@ -127,7 +127,7 @@ impl FeedTopic {
             audit: Audit::default(),
             fetch: None,
             calm_until: Instant::default(),
-            declared_at: Instant::default(),
+            missing_since: None,
             dated_at: Instant::default(),
             tries: 0,
             times_stuck: 0,
@@ -157,10 +157,12 @@ impl FeedTopic {
         })
     }
 
-    /// Whether its cursor is so much later than `declared_at` that no change of it is yet to come, even from a member that trails.
-    pub fn is_gone(&self, now: Instant, feed: MergedFeed<'_>) -> bool {
+    /// No member has it now. Says whether its cursor is so much later than `missing_since` that no change of it is yet to
+    /// come, even from a member that trails.
+    pub fn is_gone(&mut self, now: Instant, feed: MergedFeed<'_>) -> bool {
+        let since = *self.missing_since.get_or_insert(now);
         let lag = feed.cursor(self.id).and_then(|cursor| feed.lag_at(now, cursor));
-        lag.is_some_and(|lag| now - lag >= self.declared_at + SKEW)
+        lag.is_some_and(|lag| now - lag >= since + SKEW)
     }
 
     pub fn bytes_to_join(&self) -> usize {

@@ -83,8 +83,9 @@ fn a_topic_is_not_live_once_only_a_member_that_is_refused_it_is_left() {
     let desk = it.watcher();
     allow(&mut it, desk, &[(NORTH, &[1])]);
     it.run(1000);
-    [a, b].into_iter().for_each(|node| it.close(node));
-    it.run(10_000);
+    it.close(b);
+    it.run(120_000);
+    it.close(a);
     it.member_of("a", (1, 0), &[NORTH, SOUTH], "clear");
     assert_eq!(it.time_shown_clear(desk, 3000), 0);
 }
@@ -93,11 +94,13 @@ fn a_topic_is_not_live_once_only_a_member_that_is_refused_it_is_left() {
 fn a_new_list_deletes_no_topic_that_an_allowed_member_has() {
     let mut it = Signals::new(0);
     let [_, b] = members(&mut it, |it, name| it.member(name, (1, 0), "danger"));
+    let now = it.now();
     it.hang(b);
+    it.feed(b).publisher.note_source_gone(now).unwrap();
     let desk = it.watcher();
     it.run(1000);
     allow(&mut it, desk, &[(">", &[1])]);
-    it.run(500);
+    assert!((0..500).all(|_| (it.run(1), it.get(desk, NORTH, "N17").is_some()).1));
     assert_eq!(it.get(desk, NORTH, "N17"), Some(("danger".into(), false)));
     it.level.push(b);
     it.run(1000);

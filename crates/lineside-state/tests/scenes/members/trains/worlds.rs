@@ -379,3 +379,9 @@ fn the_same_holds_for_desks_that_are_cut_off_in_one_direction() {
 fn the_same_holds_with_long_leases_and_rules_by_address_while_one_member_stays_well() {
     for_seeds(0..200, fail_all_but_one_member);
 }
+
+/// In this world a paused watcher removed a topic ahead of its changes.
+#[test]
+fn a_watcher_that_wakes_from_a_pause_removes_no_topic_ahead_of_its_changes() {
+    fail_all_but_one_member(12_000_269);
+}
