@@ -175,7 +175,6 @@ impl Publisher {
         let load = [self.published.per_second(), self.window.snapshot_bytes() as f64];
         let is_maps_turn = self.quiet_start.is_some() || self.map.take_turn(now, load);
         let room = is_maps_turn.then(|| self.tend_map(now));
-        if crate::on!(hold) && self.catch_up.askers >= 32 { self.lanes.keep_cheapest(now); }
         if self.catch_up.askers > 0 && self.scheduler.is_filled_by_lanes() {
             self.lanes.note_never_idle(now);
         }

@@ -147,7 +147,7 @@ impl Io<'_> {
     ) {
         let datagram = self.store.get(copy);
         let is_nak = copy.purpose == Purpose::Nak;
-        self.cpu.charge(if is_nak { cost + if lineside_proto::on!(nak) && self.cpu.nak == 0 { 4000 } else { self.cpu.nak } } else { cost });
+        self.cpu.charge(if is_nak { cost + self.cpu.nak } else { cost });
         let mut hear_nak = |nak| {
             self.usage.heard_naks(self.cpu.now, 1);
             on_nak(nak);
@@ -155,7 +155,7 @@ impl Io<'_> {
         let now = self.cpu.instant();
         let waited = Duration::from_nanos((self.cpu.now - came_at) as u64);
         // The library tells the protocol of every wait. Here only a process that is behind is told.
-        let told_wait = if self.sockets.spool.is_behind || lineside_proto::on!(waits) { waited } else { Duration::ZERO };
+        let told_wait = if self.sockets.spool.is_behind { waited } else { Duration::ZERO };
         if let Some(lans) = &mut self.lans {
             if let Some(arrival) = lans.screen(now - waited, copy.lan.into(), datagram.from, &datagram.bytes) {
                 is_nak.then(|| hear_nak(arrival.contents));
@@ -222,6 +222,6 @@ impl Io<'_> {
 
 fn hand_over_held(now: Instant, lans: &mut Lans, endpoint: &mut impl Endpoint) {
     while let Some(held) = lans.poll_held() {
-        endpoint.handle_datagram(now, if lineside_proto::on!(waits) { now - held.arrived_at } else { Duration::ZERO }, held.from, &held.contents);
+        endpoint.handle_datagram(now, Duration::ZERO, held.from, &held.contents);
     }
 }

@@ -153,12 +153,6 @@ impl Swamp {
     pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
         let queued_for = if own_queue.wait > STANDING_QUEUE * 2 { time } else { Duration::ZERO };
         let step = Tally { time, queued_for, ..std::mem::take(&mut self.step) };
-        if crate::on!(noleave) {
-            if step.dropped > 0.0 {
-                self.lasts_until = now + LIMIT_LASTS;
-            }
-            return None;
-        }
         self.steer(step, own_queue.wait);
         let own_queue = own_queue.if_long();
         if step.dropped > 0.0 {
