@@ -1,9 +1,9 @@
 # Recovery under overload
 
 **The problem.** Recovery fed overload in two ways. It took a busy publisher's thread from its own feed, so that `publish` waited. And behind a stalling link it turned shared repair into a copy for each desk.
-The first is [fixed](bugs/recovery-holds-up-publish.md). **The second is only eased: a crowd behind a starved link still collapses in most draws.**
+The first is [mostly fixed](bugs/recovery-holds-up-publish.md). **The second is only eased: a crowd behind a starved link still collapses in most draws.**
 
-All runs were on a machine that other work kept full, so real figures are rough. Each figure is of one run unless it says otherwise. The trials are in the commits "Try changes to recovery under overload".
+All runs were on a machine that other work kept full, so real figures are rough. Each figure is of one run unless it says otherwise. The trials are in the commits "Try changes to recovery under overload" and "Try more changes to recovery under overload".
 
 ## The publisher's thread
 
@@ -83,6 +83,23 @@ No one change cured seed 2 of the small scene, whose p99 was 8.3 s:
 1. Code the catch-up groups. It is the only change that attacks point 4, which is what makes the collapse last. Keeping a lane's other gaps does not help, since a lane that gives up makes every hole overdue.
 2. Let a NAK's backoff run only while its publisher is heard, so that first NAKs are suppressed through a stall as well as repeats.
 3. Add *hold*, and a larger share where the desks' catch-up rates show room. Together with *quiet* they gained what none did alone.
+
+## A costlier simulator
+
+A real NAK and its repair take 7 to 11 µs, and the simulator charges 5. Real desks are also always told how long a packet has waited. Both are in the trials (`nak` and `waits`), and **neither is the default yet,**
+since they turn up faults that have to be mended first. `Charges::nak_ns` is there for single tests.
+
+| Test | With both | What is known |
+|---|---|---|
+| `a_loss_that_hundreds_of_desks_share_draws_about_ten_naks` | 15 to 23 NAKs for each shared loss, against 9 to 12 | It is the NAK's cost. Desks that are not scouts wait 1.25 round trips, which allows nothing for the publisher to read the scouts' NAKs. Allowing 10 µs for each scout gave 13 to 15 |
+| `overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones` | `EarlyNotice` in seed 2, before the other changes | Not traced. An overloaded desk named messages that were 0.15 s old, as it does when it gives up a backlog |
+| `reordered_answers_do_not_slow_a_fetch` | 284 messages lost, before the other changes | Not traced. It passes with either alone, and with the other changes |
+| `a_slow_publisher_sends_parity_before_naks_fill_its_core` | A freeze of 151 ms, against a limit of 130 | Only if `--packet-cost` also scales the NAK's extra cost, which changes that test's load |
+
+## Two tests that passed only on their own draws
+
+- **Publishers behind a policer.** 51845137 loses savable messages in 2 of 23 seeds. To merge all backlogs on a catch-up group did not help: of 12 seeds it lost savable messages in one, against none without it.
+- **Publishers that share a narrow uplink** fails in 1 of 20 draws, with one desk frozen for 364 ms. That was not traced. [A ration that chance losses widen](bugs/a-cut-counts-twice-against-the-way-back.md) would fit.
 
 ## The first messages
 

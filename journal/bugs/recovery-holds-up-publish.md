@@ -1,6 +1,6 @@
 # Desks' requests and catch-up hold up `publish`
 
-Status: fixed, for a feed that needs under about three quarters of its thread
+Status: partly fixed. The first scene below still shows it on real processes, though less.
 
 **Found by:** outside tests of recovery under overload, on real processes.
 
@@ -33,4 +33,8 @@ Status: fixed, for a feed that needs under about three quarters of its thread
 **Cost.** Where the thread or the link has no room for both, desks with a backlog now lose what the feed's lateness used to save. A feed whose link has become too narrow for its earlier rate
 leaves catch-up one packet in sixteen until its lanes are on time again. A desk that backs off waits up to 50 ms for a repair.
 
-**What is left.** The reserves come to about a quarter of the thread if all are in use. A feed that is late from its first second has no earlier rate, and still passes for a file.
+**What is left.** The first scene could not be run at its own rate of 66,000 messages a second, since the machine was too busy to carry that even with no fault. At 45,000 and 50,000, `publish` still waited for 5 to 7 s
+while the desks caught up (two runs). The worst second took 83% of the feed, where 51845137 took 40 to 73%. The counters of such spells show that lanes had 88% of the packets, and that the thread sent half as many packets as before.
+So the turns are now right, but each packet had become dearer, and we did not find why. The bridge delivers on the publisher's core, and other work shared the machine. A profile of that spell on idle cores is the next step.
+
+The reserves come to about a quarter of the thread if all are in use. A feed that is late from its first second has no earlier rate, and still passes for a file.
