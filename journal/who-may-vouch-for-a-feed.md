@@ -35,3 +35,4 @@ All are simulated, and their seeds had not been used before.
 | 72b54a12, before these changes | 4,000: seeds 9,000,000 to 9,000,999 of each of the four kinds | None failed |
 | 3720badd | 1,500 with one-way cuts, from seed 11,000,000 | None failed |
 | 5c8418b4, before its last rebase | 2,000: seeds 12,000,000 to 12,000,399 of each of the five kinds | One failed: 12,000,269, with long leases. It was [the bus](bugs/a-paused-watcher-removes-a-topic-ahead-of-its-changes.md) |
+| c8ca616c, before its last rebase | 4,500: seeds 13,000,000 to 13,000,899 of each kind | Two failed, with changing subscriptions: 13,000,105 and 13,000,501. It was the bus: [the new dating of a backlog](bugs/max-age-delivers-a-members-backlog.md) put a message before its subscription |

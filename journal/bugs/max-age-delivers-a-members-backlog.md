@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `max_age_lets_through_no_backlog_of_a_member_that_is_not_level`.
 
-**Cost.** A lone member's messages are `TooOld` until a heartbeat shows it level.
+**Cost.** A lone member's messages are `TooOld` until a heartbeat shows it level. No copy is dated before the topic's latest subscription, so a backlog still passes in that subscription's first `max_age`. That is a known issue. The cure is for the merge to give the notice itself.

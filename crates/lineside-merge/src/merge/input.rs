@@ -301,7 +301,9 @@ impl Merge {
             // It may be of a backlog, so it is only as young as a heartbeat from before it shows.
             let too_old = max_age.saturating_mul(2);
             let age = self.freshness.lag(now, member.position(record.number - 1)).map_or(too_old, |it| it.min(too_old));
-            record.published_at = record.published_at.min(now.saturating_sub(age));
+            // A date from before a subscription began would put the record under an earlier one's limit.
+            let since = matching(&self.subscriptions, &self.config, &topic.name).map(|it| it.since).max();
+            record.published_at = record.published_at.min(now.saturating_sub(age).max(since.unwrap_or_default()));
         }
         topic.take((id, member.run), &record, &mut self.delivery, sink);
         Ok(())
