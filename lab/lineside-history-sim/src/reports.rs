@@ -19,6 +19,8 @@ const SETTLED_FOR: Duration = Duration::from_secs(2);
 pub(crate) struct Reports {
     /// The epochs of the strays.
     pub strays: BTreeSet<u64>,
+    /// Those of the spare hosts.
+    pub spares: BTreeSet<u64>,
     /// What the application has been handed since it started.
     messages: u64,
     losses: u64,
@@ -47,6 +49,8 @@ impl Reports {
             if let Some(process) = host.processes.last() {
                 self.latest.insert(host.author.clone(), (process.protocol.epoch().0, process.is_closed));
             }
+            let is_spare = host.role == crate::host::Role::Spare;
+            self.spares.extend(host.processes.iter().filter(|_| is_spare).map(|it| it.protocol.epoch().0));
             for process in host.processes.iter_mut().filter(|it| it.is_closed && it.store.is_some()) {
                 let confirmed = process.protocol.receipt().confirmed;
                 let is_news = confirmed > std::mem::replace(&mut process.desks_confirmed, confirmed);

@@ -640,7 +640,8 @@ impl World {
         let has_left_no_trace = |it: &Published| {
             let mut hosts = self.hosts.iter().filter(|host| host.author == it.author && !host.is_stray());
             hosts.any(|host| !host.keeps_history || host.is_excused)
-                && !self.judge.knew_before(it, &self.truth)
+                // A spare host leaves no mark in the usual folder.
+                && (self.reports.spares.contains(&it.epoch) || !self.judge.knew_before(it, &self.truth))
                 && self.heard.get(&it.epoch).is_none_or(|&at| at < it.at)
         };
         self.check_it_goes_on()?;

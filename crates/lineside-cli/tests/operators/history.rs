@@ -527,6 +527,35 @@ fn a_run_that_a_feed_with_no_history_may_have_had_meanwhile_is_named() {
 }
 
 #[test]
+fn a_history_is_read_although_its_publisher_now_has_another_scope() {
+    let yard = Yard::new("");
+    let mut first = yard.publisher(0, "");
+    yard.publish(&mut first, 0, 1..=20);
+    yard.expect_whole(1..=10);
+    close(first);
+    let _second = start(yard.network.host(0), &format!("pub u.a --name box --history {} {SHORT}", yard.path("host0")));
+    assert_eq!(yard.resume(10).1, Vec::from_iter(11..=20));
+}
+
+#[test]
+fn an_epoch_goes_on_after_a_stand_in_has_run_from_a_copy_of_its_folder() {
+    let yard = Yard::new("");
+    let mut usual = yard.publisher(0, "");
+    yard.publish(&mut usual, 0, 1..=10);
+    copy(yard.path("host0"), yard.path("host1"));
+    yard.publish(&mut usual, 0, 11..=20);
+    yard.expect_whole(1..=15);
+    yard.network.cut(Link::Host(0)).unwrap();
+    let mut stand_in = yard.publisher(1, "");
+    yard.publish(&mut stand_in, 1, 100..=100);
+    assert_eq!(yard.resume(1).1, [100]);
+    close(stand_in);
+    yard.network.heal(Link::Host(0)).unwrap();
+    yard.publish(&mut usual, 0, 21..=30);
+    assert_eq!(yard.resume(15).1, Vec::from_iter(16..=30));
+}
+
+#[test]
 fn a_topic_that_another_name_has_taken_over_becomes_current() {
     let yard = Yard::new("");
     let mut first = yard.publisher(0, "");

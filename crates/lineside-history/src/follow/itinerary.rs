@@ -49,6 +49,10 @@ impl Plan {
     fn overtaken(&self, lives: &[LifeSummary], host: &Host) -> Overtaken {
         // The chain orders its own lives.
         let Some(latest) = self.latest.filter(|it| !host.has(it.epoch)) else { return Overtaken::No };
+        let so_far = &host.greeting.lives[..=host.greeting.lives.len() - lives.len()];
+        if so_far.iter().any(|it| self.later.contains(&it.epoch)) {
+            return Overtaken::No;
+        }
         let had_gone = self.known(lives[0].epoch).is_some_and(|it| it.heard_at + GRACE < latest.at);
         if had_gone || was_set_back(lives) {
             Overtaken::Wholly

@@ -346,6 +346,7 @@ impl Track {
             Event::Loss(loss) => loss.last.map(|last| (loss.source.epoch.0, last.0)),
             _ => None,
         };
+        let is_later = |it: &&Life| self.author.latest.is_some_and(|latest| it.born_by > latest.at);
         let is_other = |it: &Peer| it.is_of(&self.author) && it.name != keepers[0].name;
         let knows_a_second = self.author.members.len() > 1 || context.peers.iter().any(is_other);
         let mut peers = Vec::from_iter(keepers.iter().map(|&it| it.clone()));
@@ -363,6 +364,7 @@ impl Track {
             latest: self.author.latest,
             last_run: self.author.last_run(),
             known: self.author.lives.iter().filter(|it| it.is_begun()).map(known).collect(),
+            later: self.author.lives.iter().filter(is_later).map(|it| it.epoch).collect(),
             forgotten: self.author.forgotten.clone(),
             out_of_scope: self.author.lives.iter().filter(|it| it.is_out_of_scope).map(|it| it.epoch).collect(),
             given_up: self.given_up.clone(),

@@ -39,6 +39,8 @@ pub struct Plan {
     pub(super) latest: Option<Latest>,
     pub(super) last_run: Option<u64>,
     pub(super) known: Vec<Known>,
+    /// Lives that the desk has heard begin after its latest message was published.
+    pub(super) later: Vec<u64>,
     /// Lives that were known once.
     pub(super) forgotten: Vec<u64>,
     /// Lives that have nothing that is wanted.
