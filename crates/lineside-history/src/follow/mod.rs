@@ -414,10 +414,17 @@ impl Follower {
 
     /// The live subscriber leaves a topic's past to its publisher's history, so the topic stays behind until that has been read.
     fn take_current(&mut self, topic: &str, around: &dyn Surroundings) {
-        for (name, is_feed) in around.histories_with(topic) {
+        let mut histories = around.histories_with(topic);
+        // The live subscriber has forgotten the topic, so it may be in any history.
+        if histories.is_empty() && !around.is_published(topic) {
+            histories = around.histories_with(Loss::UNNAMED);
+        }
+        for (name, is_feed) in histories {
             let track = self.track_named(&name, is_feed);
             let track = &mut self.tracks[track];
-            if track.is_busy() || !track.author.lives.iter().any(|it| it.is_joined) {
+            let is_owed = track.is_catching_up() || !track.author.lives.iter().any(|it| it.is_joined);
+            // A name that is down and has had its notice would keep the topic behind for good.
+            if is_owed && (track.stuck.is_none() || track.is_catching_up()) {
                 track.stale.add(topic, self.out.behind_after, &mut self.out);
             }
         }

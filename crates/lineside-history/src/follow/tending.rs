@@ -505,7 +505,7 @@ impl Track {
         // The live subscriber needs a moment to learn the topics of one that it has only just heard.
         self.unheard_at = if is_heard { self.unheard_at } else { now };
         let is_just_heard = is_heard && context.is_live_behind && now - self.unheard_at < GRACE;
-        let is_unshown = self.stale.is_for_all && (!context.has_settled || is_just_heard);
+        let is_unshown = (self.stale.is_for_all || !self.stale.is_empty()) && (!context.has_settled || is_just_heard);
         if !(is_unshown || self.is_busy() || self.is_catching_up() || is_missed) {
             self.held_up_since = None;
             return self.stale.clear(out);
