@@ -1,6 +1,6 @@
 # A check of the tests that changed after 51845137
 
-A reviewer who wrote none of these changes read each diff, up to 72c8eb05, and asked whether the test is as strict as before. The verdicts are from reading. The tests were not run for this.
+A model that wrote none of these changes read each diff, up to 72c8eb05, and asked whether the test is as strict as before. [A second check](#a-second-check-up-to-1eefb189), by another, goes on from there. The verdicts are from reading. The tests were not run for this.
 
 ## Not as strict
 
@@ -30,6 +30,75 @@ A reviewer who wrote none of these changes read each diff, up to 72c8eb05, and a
 | The NATS bridge's first test, and `a_full_disk_holds_nothing_up_and_fails_the_close` | Each gains an assertion | Stricter |
 | Tests that build a `Hello`, call `take_notice` or `Arrival`, or read an archive | They follow a changed signature, or a new section on the wire | As strict |
 
-## Not checked here
+## A second check, up to 1eefb189
 
-The reviewer's own changes, which [the stricter judges](stricter-judges.md) and [the unsteady tests](unsteady-tests.md) describe, need another reader.
+This covers the first reader's own changes ([the stricter judges](stricter-judges.md) and [the unsteady tests](unsteady-tests.md)), the later changes, and the documents' promises. It too is from reading alone.
+
+### The three that were not as strict
+
+| Test | Now |
+|---|---|
+| `a_replay_that_lacks_the_last_number_…` | Mended. It asserts the `Disagreement` |
+| The merge oracle's `Memory` rule | Mended. `max_unlisted` is 0 or 1 in random worlds, and bounds the topics that may stay open |
+| `overloaded_desks_do_not_fill_the_uplink_…` | Partly mended, and still weaker. See below |
+
+### The two expected failures
+
+When a change makes a test fail, the test may become an expected failure only after 24 draws before and after the change, and a real attempt at the bug. **Both bugs are old, and attempts at both failed, but neither test has a record of the 24 draws.**
+
+| Test | What is weaker | The evidence |
+|---|---|---|
+| `overloaded_desks_do_not_fill_the_uplink_…`, in `lineside-sim/tests/virtual_machines.rs` | A healthy desk's p99 had to be under 1.2 s. Both seeds may now miss that, and only 5 s fails the test. Its workload and seeds are unchanged, and a loss or a broken promise still fails it | The bug is old: 51845137 failed 3 of 5 other draws, and the new code 2 of 4. That is too few to show that it has not grown, and the worst p99 in its entry has gone from 2.8 to 4.8 s. There were [trials against overload](recovery-under-overload.md), and none shipped |
+| `two_hundred_desks_lose_nothing_though_…_policer`, in `lineside-sim/tests/unsaved.rs` | A loss that could have been saved used to fail it. Now 3 seeds of 9 may have one, of any size. The ceiling on other losses fell from 7 to 4, but that is the milder fault | The bug is old: 51845137 has it in 2 of 23 seeds. The new code has it in 1 of 9, and in none of 12 in another survey, so the ceiling is three times what was seen. [One attempt at it](recovery-under-overload.md#two-tests-that-passed-only-on-their-own-draws) failed. It should have 24 draws and a `loses_at_most` |
+
+### Looser in time
+
+| Test | Verdict |
+|---|---|
+| `a_link_that_blocks_does_not_hold_up_the_other` | The desk is now read during the flood. So the flood may take 40 s, where the unread desk's window allowed about 10. A publisher that waits for the narrow link would need over an hour, and still fails. One that is only a few times slower now passes |
+| That test and `every_promise_is_kept_under_every_fault` | They run alone. Their assertions are the same, but they no longer meet the load of other tests |
+| `api.c` | Each case has 60 s, where all had 60 s together. That only guards against a hang, and no check has changed |
+
+### Excuses in new tests
+
+These apply only to worlds that are new, so the earlier worlds are judged as strictly as before, or more so. But each was added after a failure.
+
+| Excuse | Verdict |
+|---|---|
+| Histories: a denied topic whose publisher is gone, or keeps no history, needs no `Loss` | It hides an open bug. That has its entry in the known issues, but no expected failure |
+| Histories: a denied topic need not be `Behind` after `Closed` | Narrow. It lifts only the rule on freshness, and the missing messages must still be named at the end, unless the excuse above applies |
+| Histories: a spare host's epoch that the desk never heard needs no notice | It is a gap with no notice of its own. `history.md` gained the same exception, and it is not in the known issues |
+| Histories: in a crash loop, a number that a member replays need not come | **Too wide.** It exempts every message that any member published later than its source made it, which ordinary lag does too. So the rule `OnDisk` is largely off for feeds in those worlds. A notice is still required. It should exempt only a number that was first saved after the desk had passed it. The case has no entry in the known issues |
+| Archives: `a_replay_with_no_flaw_…` never deletes a run's last segment | It avoids an open bug, in which a replay wrongly exits with 0. That has its entry, but the test was narrowed and did not become an expected failure |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `lineside-check` | Stricter. `Behind` on `>`, `Overdue`, a backlog that is given up and a short outage each excuse less, and each has a new test |
+| `behind_on_the_wildcard_may_hand_over_to_new_topics_…` | As strict. Its late case moves from 4.4 to 4.7 s, since its subscriptions are now new. What it used to allow for known topics is now a breach |
+| `outside/check.c`, `judge.py` and the stress test's `check.cc` | Stricter. Each changed condition excuses less, or owes more |
+| `test_only_a_slow_application_hears_late_…` | As strict. Its earlier record is now a breach, in a new test |
+| `a_backlog_may_be_given_up_…`, and the two tests with `loses_at_most` | Stricter |
+| The rules on order and freshness in `lineside-history-sim` | Stricter in the earlier worlds, which also gain four rules |
+| `a_desk_that_leaves_before_its_first_report_…` | Sound. It asserts that the desk has asked for no token |
+
+The other changes to tests' folders, `outside` and `workloads` showed no weakened test that had not been reported. Only two Rust tests' names have gone, and both were replaced by stricter tests.
+
+### Promises that are weaker than they were
+
+From the changes to `promises.md`, `availability.md`, `state.md`, `security.md`, `history.md`, `requests.md`, `audit.md` and `browsers.md`.
+
+| Document | What is weaker | Why |
+|---|---|---|
+| `history.md` | An epoch that ran from another folder joins those that can be missed with no notice of their own | A new exception. The earlier text did not exempt it |
+| `history.md` | Epochs can come out of order after a backup is copied into a used folder, if the clock was slow | A new exception to the order of epochs |
+| `history.md` | A run that was set too high leaves a durable desk `Behind` until it has a new bookmark | A new limit |
+| `history.md` | A desk waits with no limit for a busy or slow history, and 30 s for a hung disk. It used to get a `Loss` after 10 s. It holds back 64 MiB in all, and not 32 for each publisher | The price of fixes. The wait replaces a needless loss |
+| `history.md`, `audit.md` | Data can outlast `history_age` and `audit_keep`, since only running time counts | The price of a fix. It matters to anyone who must delete by a date |
+| `availability.md` | Among 24 or more publishers, `alive_within` must be 500 ms to avoid false alarms, and not 250 | The earlier text gave one figure for every bus |
+| `availability.md` | A member that is refused a topic by address alone counts for the whole feed until an allowed one is heard | A new exception, which is in the known issues |
+| `requests.md` | Requests wait 350 ms after a server's crash, and not 50 ms and a round trip | The price of a fix |
+| `browsers.md` | A feed of messages that `--expect` does not name may close without turning the page grey | A limit that was not stated before |
+
+Nothing in `state.md` or `security.md` is weaker, beyond short new waits before a watch is complete. In `promises.md`, the live feed's priority now lasts until it has its earlier rate back, and not until it has made up for a pause. That is a different rule, and reading could not show which is the stronger.
