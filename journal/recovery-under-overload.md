@@ -44,6 +44,9 @@ The scene has 400 desks at 1% loss. Four feeds cross a link of four times their 
 | *keep*, *shared*, and parity for each block | 2.1, 0 | | |
 | *keep*, *shared*, and holes are left to lanes for 500 ms | 3.0, 0 | | |
 | That, and a lane that gives up a run keeps its other gaps | 8.1, 836 | | |
+| **What ships** | 3.5, 0 | 8.0, 254 | 9.7, 9,548 |
+
+The last row also has other changes of the same day, which gave it fresh draws. Its third seed lost far more than any other run of that seed. We do not know whether that is chance.
 
 **The outcome has two modes,** about 3 s and about 8 s, and seed 1 lies between them. So one seed proves little. The same scene with one feed and a quarter of the link behaves alike, in a quarter of the time.
 
@@ -96,8 +99,10 @@ since they turn up faults that have to be mended first. `Charges::nak_ns` is the
 | `reordered_answers_do_not_slow_a_fetch` | 284 messages lost, before the other changes | Not traced. It passes with either alone, and with the other changes |
 | `a_slow_publisher_sends_parity_before_naks_fill_its_core` | A freeze of 151 ms, against a limit of 130 | Only if `--packet-cost` also scales the NAK's extra cost, which changes that test's load |
 
-## Two tests that passed only on their own draws
+## Three tests that passed only on their own draws
 
+- **Overloaded desks beside healthy ones** failed in 8 of 24 draws before these changes, and in 12 of 24 after them, which chance could explain. It also broke a promise, with `EarlyNotice`, in one draw before and three after, when the checker had become stricter.
+  Healthy desks lost six messages in one draw after. To keep overloaded desks on their lanes failed in 3 of 6 draws, and so did deleting the floor at which they begin to fetch.
 - **Publishers behind a policer.** 51845137 loses savable messages in 2 of 23 seeds. To merge all backlogs on a catch-up group did not help: of 12 seeds it lost savable messages in one, against none without it.
 - **Publishers that share a narrow uplink** fails in 1 of 20 draws, with one desk frozen for 364 ms. That was not traced. [A ration that chance losses widen](bugs/a-cut-counts-twice-against-the-way-back.md) would fit.
 
