@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `crates/lineside-request/tests/rivals.rs`, and `an_idle_caller_keeps_up_with_the_offers_of_many_servers`. The random worlds have a far server, and their rule for who is asked now counts members that are not level.
 
-**Cost.** After a plain server crashes, its successor is asked no sooner than 350 ms later, and not 50. A caller with `peers` and no multicast pays that on each call after an idle spell, until it forgets the dead server after 10 s. A second server that is heard, and cannot hear, now blocks the topic.
+**Cost.** After a plain server crashes, its successor is asked no sooner than 350 ms later, and not 50. A caller with `peers` and no multicast at first paid that on each call for 10 s, and an outside test showed that this shut out one with a timeout of 300 ms. The silence is now added up over its calls (`a_caller_that_hears_nothing_between_its_calls_waits_for_a_dead_server_only_once`). A second server that is heard, and cannot hear, now blocks the topic.

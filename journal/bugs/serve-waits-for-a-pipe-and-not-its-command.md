@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** It waited for the end of the output, and looked for the command only at the first request.
 
-**Fix.** The reply is what has been printed when the command exits. After Ctrl-C it waits only until the request's deadline. The command is looked up at the start.
+**Fix.** The reply ends with the output, or a second after the command's exit, or halfway to the deadline. The first version stopped at the exit, and an outside test found 55 of 300 replies cut short by a script that logs through `tee`. After Ctrl-C it waits only until the request's deadline. The command is looked up at the start.
 
 **Test.** `serve_refuses_a_command_that_does_not_exist_and_does_not_wait_for_a_job_that_one_leaves`.
 
-**Cost.** A job that prints after its command has exited gets SIGPIPE.
+**Cost.** A job that keeps the output open delays the reply by that second. A thread then discards what it prints, since the first version closed the pipe, and so killed such jobs.

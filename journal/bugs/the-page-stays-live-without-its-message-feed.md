@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `the_page_is_live_only_while_an_expected_feed_of_messages_is`.
 
-**Cost.** A publisher of state that has yet to declare its first topic passes for a feed of messages until it does. Keys from its earlier epochs still keep the page grey.
+**Cost.** A feed of messages keeps the page grey until it has declared a topic. The first version did not ask for that, and an outside test showed a page that was live for 3 s while an expected signal box was still reading its database (`an_expected_publisher_that_has_declared_nothing_may_yet_have_state`). A publisher that declares a plain topic long before its state still passes for a feed of messages meanwhile.

@@ -156,6 +156,23 @@ fn a_dead_server_delays_its_successor_only_briefly() {
 }
 
 #[test]
+fn a_caller_that_hears_nothing_between_its_calls_waits_for_a_dead_server_only_once() {
+    let mut scene = Scene::new(&[("box", 1)]);
+    assert_eq!(scene.ask(), "box");
+    scene.servers[0].0 = None;
+    scene.start("box", 1);
+    scene.run(10);
+    for most_ms in [360, 65, 65] {
+        scene.is_deaf = true;
+        scene.run(500);
+        scene.is_deaf = false;
+        let called_at = scene.ms;
+        assert_eq!(scene.ask(), "box");
+        assert!(scene.ms - called_at <= most_ms, "it took {} ms", scene.ms - called_at);
+    }
+}
+
+#[test]
 fn an_answer_that_waited_through_a_pause_does_not_show_that_its_server_lives() {
     let mut scene = Scene::new(&[("feed/a", 3), ("feed/b", 3)]);
     assert_eq!(scene.ask(), "feed/a");

@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::process::{Child, Command, ExitCode, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lineside::{Config, MAX_REQUEST_BYTES, Publisher, Request, Server};
@@ -20,11 +20,14 @@ use crate::say;
 
 const LOOK_AT_EXIT_EVERY: Duration = Duration::from_millis(10);
 
+/// How long output may go on after the command has exited.
+const LONGEST_TAIL: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 #[command(
     group = clap::ArgGroup::new("action").required(true),
     after_help = "COMMAND is run for one request at a time, with the payload as its standard input, and REQUEST_TOPIC and \
-REQUEST_CALLER in its environment. What it has printed when it exits is the reply. If it fails, or prints over 64 KiB, the caller is told that \
+REQUEST_CALLER in its environment. What it prints is the reply, up to a second after it exits. If it fails, or prints over 64 KiB, the caller is told that \
 the outcome is unknown. So to decline a request, print why and exit with 0.
 
 Examples:
@@ -81,7 +84,7 @@ fn serve(server: &Server, arguments: &Arguments, interrupt: &Interrupt) -> Resul
         }
         let program = arguments.command[0].display();
         let child = start(&arguments.command, &request).with_context(|| format!("cannot run {program}"))?;
-        match finish(child, || interrupt.is_requested() && request.time_left().is_zero()) {
+        match finish(child, &request, interrupt) {
             Ok(reply) => request.reply(&reply)?,
             Err(error) => {
                 say(format_args!("lineside: no reply to {} on {}: {error:#}", request.caller(), request.topic()))
@@ -105,10 +108,12 @@ fn start(command: &[OsString], request: &Request) -> io::Result<Child> {
         .spawn()
 }
 
-/// The reply is what the command has printed when it exits. A job that it leaves running may keep its output open for ever.
-fn finish(mut child: Child, is_abandoned: impl Fn() -> bool) -> Result<Vec<u8>> {
+/// The reply ends with the command's output, which a filter such as `tee` closes soon after the command's exit. A job that the
+/// command leaves running may keep it open for ever.
+fn finish(mut child: Child, request: &Request, interrupt: &Interrupt) -> Result<Vec<u8>> {
     let (mut pipe, mut output) = (child.stdout.take(), Vec::new());
     pipe.iter().try_for_each(|it| ioctl_fionbio(it, true))?;
+    let mut ends_at = None;
     let status = loop {
         let status = child.try_wait()?;
         if let Some(open) = &mut pipe {
@@ -119,13 +124,24 @@ fn finish(mut child: Child, is_abandoned: impl Fn() -> bool) -> Result<Vec<u8>> 
             }
         }
         if let Some(status) = status {
-            break status;
+            let ends_at = *ends_at.get_or_insert_with(|| Instant::now() + LONGEST_TAIL.min(request.time_left() / 2));
+            if pipe.is_none() || Instant::now() >= ends_at {
+                break status;
+            }
         }
-        ensure!(!is_abandoned(), "the command was still running, and was left to run");
+        ensure!(
+            !(interrupt.is_requested() && request.time_left().is_zero()),
+            "the command was still running, and was left to run"
+        );
         let mut waits = Vec::from_iter(pipe.iter().map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)));
         let pause = if waits.is_empty() { LOOK_AT_EXIT_EVERY / 20 } else { LOOK_AT_EXIT_EVERY };
         _ = ppoll(&mut waits, Some(pause.into()), None);
     };
+    // A job would be killed if it printed to a closed pipe.
+    if let Some(mut open) = pipe {
+        ioctl_fionbio(&open, false)?;
+        std::thread::Builder::new().spawn(move || io::copy(&mut open, &mut io::sink()))?;
+    }
     ensure!(
         output.len() <= MAX_REQUEST_BYTES,
         "the command's output is longer than the limit of {MAX_REQUEST_BYTES} bytes"

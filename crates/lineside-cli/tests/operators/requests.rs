@@ -108,12 +108,15 @@ fn serve_refuses_a_command_that_does_not_exist_and_does_not_wait_for_a_job_that_
     let (network, directory) = (Network::with_hosts(2).unwrap(), tempfile::tempdir().unwrap());
     let [feed, desk] = [0, 1].map(|it| network.host(it));
     assert_eq!(run(feed, "serve route.north --count 0 -- ./no-such-command").0, 1);
-    // The job lasts for as long as the server does.
+    // The job prints long after its reply, unless the server has gone.
+    let job = "until [ -e $0.go ]; do kill -0 $PPID || exit; sleep 0.05; done; echo moving && touch $0.done";
     let script = directory.path().join("set-route");
-    std::fs::write(&script, "tail --pid=$PPID -f /dev/null &\nprintf set").unwrap();
+    std::fs::write(&script, format!("({job}) &\nprintf s\n(sleep 0.05; printf et) &")).unwrap();
     let _server = start(feed, &format!("serve route.north -- sh {}", script.display()));
     for _ in 0..2 {
         let (code, answer) = run(desk, &format!("request route.north R17 {LONG}"));
         assert_eq!((code, answer.trim()), (0, "set"));
     }
+    std::fs::write(directory.path().join("set-route.go"), "").unwrap();
+    crate::shell::eventually("a job has printed", || directory.path().join("set-route.done").exists().then_some(()));
 }

@@ -93,6 +93,17 @@ fn the_page_is_live_only_while_an_expected_feed_of_messages_is() {
 }
 
 #[test]
+fn an_expected_publisher_that_has_declared_nothing_may_yet_have_state() {
+    let host = Namespace::new().unwrap();
+    let (_server, address) = web(&host, "signal.> --expect box,alarms");
+    let _undeclared = start(&host, "pub signal.> --input jsonl --name box --interface lo");
+    let page = &mut Page::blank(&host);
+    page.open(&format!("http://{address}/"));
+    let _alarms = start(&host, "pub signal.alarm --name alarms --interface lo");
+    page.until(SEEN, |seen| seen["verdict"] == "Not live: waiting for box");
+}
+
+#[test]
 fn a_loss_stays_on_the_page_however_many_other_notices_follow() {
     const NOTICES: &str = "[...document.querySelectorAll('#messages .notice')].map(row => row.textContent).join()";
     let host = Namespace::new().unwrap();
@@ -100,7 +111,7 @@ fn a_loss_stays_on_the_page_however_many_other_notices_follow() {
     let (mut first, (_server, address)) = (trips(), web(&host, "trip.> --expect trips"));
     let page = &mut Page::blank(&host);
     page.open(&format!("http://{address}/"));
-    see(page, "Live", json!([]));
+    see(page, "Not live: waiting for trips", json!([]));
     feed(&mut first, "{\"topic\": \"trip.0\", \"payload\": \"due\"}\n");
     page.until(SEEN, |seen| seen["messages"] == json!(["due"]));
     first.crash().unwrap();

@@ -18,11 +18,13 @@ impl Subscriber {
             .map(|feed| StateSource(feed, &self.desk.inbox))
     }
 
-    /// The names of the publishers and feeds that are [live](StateSource::is_live), are not refused, and keep no state.
+    /// The names of the publishers and feeds that are [live](StateSource::is_live), are not refused, and have declared
+    /// topics, but none of state. One that has declared nothing may be about to load its state.
     pub fn live_sources_without_state(&self, now: Instant) -> impl Iterator<Item = &str> {
         let epochs = self.feeds.iter().flatten().filter(|it| it.discovery.state.is_none());
-        let live =
-            epochs.map(|it| StateSource(it, &self.desk.inbox)).filter(move |it| it.is_live(now) && !it.is_barred());
+        let live = epochs
+            .map(|it| StateSource(it, &self.desk.inbox))
+            .filter(move |it| it.is_live(now) && !it.is_barred() && it.topic_count() > 0);
         live.map(|it| it.feed().unwrap_or(it.source().publisher))
     }
 

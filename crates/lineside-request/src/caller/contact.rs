@@ -31,6 +31,7 @@ pub(super) struct Contact {
     /// When anything, and an answer, last reached this host.
     pub heard_at: Instant,
     pub answered_at: Instant,
+    pub silence: Silence,
     pub token: Tag,
     /// Hellos with later stamps than this have had that token.
     pub token_at: Tag,
@@ -87,6 +88,34 @@ impl Contact {
     /// service slew a clock by a tenth, so since then it has run at least four fifths as fast as ours.
     pub fn uptime_by(&self, deadline: Instant) -> Duration {
         self.clock.map_or(Duration::ZERO, |(uptime, at)| uptime + (deadline - at) / 5 * 4)
+    }
+}
+
+/// For how long a server has been unheard while others were heard. A caller with no multicast hears servers only during its
+/// calls, so that is added up over several.
+#[derive(Debug, Default)]
+pub(super) struct Silence {
+    /// The server was last heard at this time.
+    after: Instant,
+    earlier_spells: Duration,
+    last_spell: (Instant, Instant),
+}
+
+impl Silence {
+    /// Takes in the latest spell in which others were heard.
+    pub fn note(&mut self, heard_at: Instant, (since, until): (Instant, Instant)) {
+        let since = since.max(heard_at);
+        if heard_at != self.after {
+            *self = Self { after: heard_at, ..Self::default() };
+        } else if since != self.last_spell.0 {
+            self.earlier_spells += self.last_spell.1 - self.last_spell.0;
+        }
+        self.last_spell = (since, until);
+    }
+
+    /// When it will add up to this, if the spell goes on.
+    pub fn reaches(&self, length: Duration) -> Instant {
+        self.last_spell.0 + length.saturating_sub(self.earlier_spells)
     }
 }
 

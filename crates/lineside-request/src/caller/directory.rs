@@ -9,7 +9,7 @@ use lineside_proto::wire::Tag;
 use lineside_proto::{Epoch, Instant, Rights, member, topic};
 
 use super::Arrival;
-use super::contact::{Contact, RoundTrip};
+use super::contact::{Contact, RoundTrip, Silence};
 use crate::wire::{Frame, Standing};
 use crate::{LONGEST_USUAL_ROUND_TRIP, Reason, ms};
 
@@ -82,6 +82,7 @@ impl Directory {
             stood_at: uptime,
             heard_at: arrival.at,
             answered_at: Instant::default(),
+            silence: Silence::default(),
             token: Tag(0),
             token_at: Tag(0),
             session: 0,
@@ -128,6 +129,7 @@ impl Directory {
                 continue;
             }
             look_at = look_at.min(Self::want(&mut self.hellos, now, id, contact));
+            contact.silence.note(contact.heard_at, self.hearing);
             if contact.is_fresh(now) { answering.push((id, &*contact)) } else { silent.push(&*contact) }
         }
         let has_permitted = !(answering.is_empty() && silent.is_empty());
@@ -144,7 +146,7 @@ impl Directory {
             return if are_all_alive { Choice::Refuse(Reason::Ambiguous) } else { Choice::Wait(look_at, reason) };
         }
         let has_live_rival = silent.iter().any(|it| !are_fellows(it, first) && it.heard_at > called_at);
-        match silent.iter().map(|it| passed_over_at(it, first, self.hearing.0)).max() {
+        match silent.iter().map(|it| passed_over_at(it, first)).max() {
             Some(until) if now < until => {
                 Choice::Wait(look_at.min(until), if has_live_rival { Reason::Ambiguous } else { reason })
             }
@@ -156,10 +158,10 @@ impl Directory {
 
 /// When a call may go to `chosen` although `silent` has not answered. A fellow member need only have had time to answer. A
 /// rival would make the topic ambiguous, so it must also have been unheard, while others were heard, for long enough to be gone.
-fn passed_over_at(silent: &Contact, chosen: &Contact, hearing_since: Instant) -> Instant {
+fn passed_over_at(silent: &Contact, chosen: &Contact) -> Instant {
     let asked_at = silent.asked_at.map_or_else(Instant::default, |it| it.0);
     let unanswered_at = asked_at + LEAST_PATIENCE + chosen.round_trip.timeout().max(silent.round_trip.timeout());
-    let gone_at = silent.heard_at.max(hearing_since) + GONE_AFTER;
+    let gone_at = silent.silence.reaches(GONE_AFTER);
     unanswered_at.max(match are_fellows(silent, chosen) {
         false => gone_at,
         true if silent.lived.is_none() => gone_at.min(asked_at + LEAST_PATIENCE + LONGEST_USUAL_ROUND_TRIP),
