@@ -19,6 +19,9 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 | [The merge by position](merge-by-position.md) | Redundant publishers need no clock or leader |
 | [Keyed state](keyed-state.md), [requests](request-and-reply.md) and [histories](history.md) | Each is a layer above the streams, with no broker |
 | [Optional sections on the wire](wire-sections.md) | A bus can be upgraded one host at a time |
+| [Durable desks](durable-desks.md) and [one queue for readers](one-queue-for-readers.md) | Order comes from a history's own chain of epochs, and its readers cost a bounded amount |
+| [Evidence for replays](evidence-for-replays.md), [who may vouch for a feed](who-may-vouch-for-a-feed.md) and [a loss upstream](telling-desks-of-a-loss-upstream.md) | "Whole" and "current" are said only with evidence |
+| [Recovery under overload](recovery-under-overload.md) | What feeds the collapse, what has been tried, and what to try next |
 | [A thousand desks on many machines](a-thousand-desks.md), [on one](a-thousand-desks-on-one-machine.md), and [their start](the-start-of-a-thousand-desks.md) | What still stands between Lineside and its goal |
 
 ## The rest of today's design
@@ -64,6 +67,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 
 ## How it is tested
 
+- [Stricter judges](stricter-judges.md) · [tests that changed after 51845137](changed-tests-after-51845137.md) · [what the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
 - **The lab.** [The checker](checker.md) · [scoring against physics](scoring.md) · [the simulator](simulator.md), [its memory](simulator-memory.md) and [speed](simulator-speed.md) · [blind spots](blind-spots.md) · [the swarm](swarm.md) and [the large one](large-swarm.md) · [the members' oracle](the-oracle-over-the-protocol.md) and [its long search](a-hundred-thousand-worlds.md)
 - **Real processes.** [Real runs](real-runs.md) · [the fabric](fabric.md) · [one judge](one-outside-judge.md) and [its runs](outside-runs.md) · [the whole check on the redesigns](outside-check-of-the-redesigns.md) · [the soak and fuzzers](long-checks.md)
 - **The tests themselves.** [Exact expected failures](exact-expected-failures.md) · [unsteady tests](unsteady-tests.md) · [the test that hung](hanging-test.md)

@@ -1,0 +1,15 @@
+# `max_age` drops a member's fresh message after a quiet spell
+
+Status: open
+
+**Found by:** an outside test of the fixes to the core, on real processes.
+
+**How it showed.** A lone member with `--alive-within 300ms` got a line every 0.5 s, and `sub --max-age 200ms` named 3 to 7 of 50 `TooOld`. 51845137 delivers all.
+
+**Cause.** By reading: the message races the heartbeat that renews the lease. The rule that a member which is not level has not shown a message to be young is kept, since without it a backlog passed for new.
+
+**Fix.** None has been tried.
+
+**Test.** None. It has no expected failure yet.
+
+**Cost.** None.
