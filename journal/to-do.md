@@ -5,13 +5,15 @@ In order. [The known issues](../docs/known-issues.md) have each open bug and its
 Any change to which packets go when gives the simulator's tests new draws. `lab/lineside-seeds/compare-draws` runs a test on other draws for two builds.
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
-1. **Wrong answers:** the first table of the known issues. [Simulated worlds with members](a-hundred-thousand-worlds.md) still find a fault once in a few thousand.
-2. **The collapse at half the peak rate** on one machine [has got worse](final-measurements.md#half-the-rate-has-got-worse). That entry names the suspects.
-3. **Overload on many machines.** Desks hardly notice loss that comes in long runs, so [catch-up keeps a starved relay full](a-thousand-desks.md).
-4. **The other losses.** [Each cause](each-cause-of-loss.md) has had one attempt.
-5. **The start of a thousand desks** [freezes them for seconds](the-start-of-a-thousand-desks.md). No simulated run at full size and rate has been as long as a window.
-6. **The judges.** Many outside scenes still fail, and the `dealt-*` need more than eight cores. [`make test-networks`](long-checks.md) needs a whole run on idle cores.
-7. **Speed and size.** No goal against Aeron is met, and the core has some 46,000 lines where 36,000 are wanted.
+1. **Wrong answers:** the first section of the known issues. Many have had no attempt, and many have no expected failure. Start with [the witness that was cut off](bugs/a-witness-that-was-cut-off-hides-a-crash.md).
+2. **Recovery.** [Its entry](recovery-under-overload.md) has the next steps. Chance losses are not yet coded through a stall, overloaded desks still leave their lanes, no floor on the catch-up rate has gone, and first messages are still held.
+   `publish` [can still wait](bugs/recovery-holds-up-publish.md) for catch-up. The costlier simulator is in the history, and turns four tests red.
+3. **A possible regression:** 540 desks [froze for longer at the start](what-the-fixes-of-0.3.0-cost.md) in two runs of three. A busy publisher now gets more hellos, with patterns in them.
+4. **False alarms that the fixes brought:** a standby's return, `max_age` with a quiet member, and receipts for desks with many patterns. A loss upstream of `pub` costs its window.
+5. **The judges.** [The check of the changed tests](changed-tests-after-51845137.md) names an excuse in the histories' worlds that is too wide, and two simulator tests whose 24 draws are not recorded. Those worlds have no read errors or slow readers.
+   The random worlds of members and of histories still fail now and then on fresh draws, so a change to the protocol can turn them red.
+6. **Checks that have not been run on this release:** `make outside`, `make finds`, `make soak`, `make test-networks`, fuzzing of the new parsers, and the speed of requests and of durable desks.
+7. **Speed and size.** No goal against Aeron is met, and the core has grown.
 
 ## Expected failures with no ceiling on their losses
 

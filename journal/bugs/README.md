@@ -4,16 +4,28 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Open
 
-- [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
+- [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
 - [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
+- [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
+- [A feed of 60,000 topics freezes a desk](a-feed-of-sixty-thousand-topics-freezes-a-desk.md)
+- [A frozen virtual machine is handed a request after its deadline](a-frozen-machine-is-handed-a-request-late.md)
+- [A frozen publisher's old value passes for the later one](a-frozen-publishers-old-value-passes-for-the-later.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
+- [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
+- [A receipt counts a dead desk that wanted nothing](a-receipt-counts-a-dead-desk-that-wanted-nothing.md)
 - [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
+- [A standby that is heard again turns a healthy feed grey](a-returning-spare-greys-a-healthy-feed.md)
 - [A rewind after a rolling restart gives an open notice](a-rewind-after-a-rolling-restart-gives-an-open-notice.md)
+- [A rewind over two ended runs of a feed names only one](a-rewind-over-two-runs-names-only-one.md)
+- [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
+- [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
+- [An unanswered rewind's notice reaches back before the rewind](an-unanswered-rewinds-notice-is-too-wide.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
 - [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
+- [`max_age` drops a member's fresh message after a quiet spell](max-age-drops-a-quiet-members-message.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A feed's runs that end within a desk's cut are mixed](runs-that-end-within-a-cut-are-mixed.md)
@@ -26,19 +38,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Partly fixed
 
-- [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
-- [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
-- [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
-- [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
-- [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
+- [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
+- [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
-- [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
@@ -48,21 +56,18 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that is offered more than it can read delivers a fraction of that](a-swamped-desk-collapses.md)
 - [Large messages expire after a publisher's narrow link is wide again](a-wider-uplink-goes-unnoticed.md)
 - [`TooOld` names a young hole that follows an old one](a-young-hole-follows-an-old-one.md)
+- [On a large bus, ages drift to 12 ms too old](ages-drift-on-a-large-bus.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
-- [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
+- [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
-- [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [Large messages expire on a slow link that several publishers fill](large-messages-expire-on-a-shared-slow-link.md)
-- [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [Loss notices are late on a port that is too narrow for the heartbeats](late-notices-where-heartbeats-do-not-fit.md)
-- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
-- [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
 - [A train in a member's backlog passes for another, or is dropped unsaid](members-backlogs-pass-for-other-trains.md)
@@ -71,10 +76,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
-- [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
+- [Desks' requests and catch-up hold up `publish`](recovery-holds-up-publish.md)
 - [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
 - [On overloaded cores, desks and publishers never finish meeting](requests-queue-at-a-starved-publisher.md)
-- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
+- [A rewind over the only publisher's crash exits with 0](rewind-over-the-only-publishers-crash-gives-0.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
@@ -92,36 +97,59 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Fixed
 
-- [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
-- [Memory limits that others share, or that throttle](memory-limits-that-others-share.md)
-- [The host is not as the library assumed](the-host-is-not-as-the-library-assumed.md)
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
+- [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
+- [A stand-in's folder ends an epoch that is still running](a-backup-ends-an-epoch-that-still-runs.md)
+- [A bad line of JSON made `pub` drop the lines after it](a-bad-line-makes-pub-drop-the-lines-after-it.md)
+- [One bad sector cut off the rest of a history](a-bad-sector-cuts-off-a-history.md)
 - [An application that takes one batch a second falls over a window behind](a-batch-a-second-grows-slowly.md)
+- [A message states an old age with no `Behind`](a-batch-states-old-ages-with-no-behind.md)
+- [A bookmark outlives its output, or has two users](a-bookmark-is-ahead-of-its-output-or-has-two-users.md)
 - [A busy watcher with a backlog ignores new publishers, and stays `Synced`](a-busy-watcher-never-reviews.md)
 - [A C program is not told `Behind`](a-c-program-is-not-told-behind.md)
+- [A caller judges a server on two LANs by an address that it never heard](a-caller-judges-an-address-that-it-never-heard.md)
+- [A request is carried out although two servers have its topic](a-caller-passes-over-a-rival-server.md)
 - [State that lacked a change from between two watches was fresh for a moment](a-change-between-two-watches.md)
 - [A changed wire kept its format number](a-changed-wire-kept-its-number.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
+- [A close could abandon a history's tail, and a finished run was not saved](a-close-abandons-a-historys-tail.md)
+- [A clean close after a lapse keeps a topic `Behind` for good](a-close-after-a-lapse-keeps-a-topic-behind.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
+- [A closed member keeps its feed live](a-closed-member-keeps-its-feed-live.md)
+- [A server that is collected loses the replies that it owes](a-collected-server-loses-its-replies.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
 - [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
+- [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [With 196,608 names known, a rewind or a dropped topic loses messages untold](a-crowded-table-loses-messages-untold.md)
 - [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
+- [A cut counts twice against the way back](a-cut-counts-twice-against-the-way-back.md)
 - [A closed publisher that can send and not receive freezes its successor's topics for 10 s](a-deaf-life-holds-up-its-successor.md)
 - [A publisher behind a deep queue is taken for a recording](a-deep-queue-passes-for-a-recording.md)
 - [A large message that only waits for its turn passes for a hole](a-deferred-message-passes-for-a-hole.md)
+- [A delete from before the desk began is ignored](a-delete-from-before-the-desk-began-is-ignored.md)
 - [A desk loses its place in `unicast_budget`](a-desk-loses-its-place-in-the-budget.md)
 - [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
 - [A desk that hears the bus as it leaves takes the wrong network for home](a-desk-takes-the-wrong-network-for-home.md)
 - [A publisher that has lost its address passes for live, or does not notice](a-displaced-publisher-passes-for-live.md)
 - [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
+- [A durable desk delivers an old epoch after a newer one](a-durable-desk-delivers-an-old-epoch-after-a-newer.md)
+- [A durable desk drops or skips a feed's run beside an odd one](a-durable-desk-drops-a-run-that-it-once-passed-over.md)
+- [A durable desk gives up what a member has, or is about to publish](a-durable-desk-gives-up-what-a-member-is-about-to-publish.md)
+- [A durable desk is told that it lost what it had](a-durable-desk-is-told-that-it-lost-what-it-had.md)
+- [A durable desk calls a topic current too soon, or behind for good](a-durable-desk-misjudges-freshness.md)
+- [A durable desk of many publishers outgrows its memory](a-durable-desk-of-many-feeds-outgrows-its-memory.md)
+- [A durable desk's counters and receipt are its live subscriber's](a-durable-desk-reports-for-its-live-subscriber.md)
+- [A durable desk skips an epoch because of its publisher's clock](a-durable-desk-skips-an-epoch-by-its-clock.md)
+- [A durable desk's tables forget in silence](a-durable-desks-tables-forget-in-silence.md)
+- [A history or an audit log that failed showed in no counter](a-failing-disk-passes-for-healthy.md)
 - [A desk skips the first numbers that one member missed](a-feeds-first-gap-is-skipped.md)
 - [A feed's numbers are skipped, repeated or misnamed](a-feeds-numbers-are-skipped-repeated-or-misnamed.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
+- [A finalizer or a signal's handler deadlocks a durable Python desk](a-finalizer-deadlocks-a-durable-python-desk.md)
 - [With no key, a label that is forged as from a desk takes its answers](a-forged-label-takes-a-desks-answers.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
@@ -129,13 +157,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A forked child inherits its parent's locks and counts](a-forked-child-inherits-its-parents-counts.md)
 - [A forked worker crashes on its own handles](a-forked-worker-crashes-on-its-own-handles.md)
 - [A forked worker keeps its parent's port, and the publisher cannot restart](a-forked-worker-keeps-the-port.md)
+- [A desk that was frozen with its clock takes a restart for twins](a-frozen-desk-takes-a-restart-for-twins.md)
 - [Publishers that share a very slow link never welcome a desk](a-full-link-starves-welcomes.md)
 - [After a first hello that waited for ARP, live messages seem 2 s old](a-hello-that-waited-for-arp.md)
+- [A history went back to a retired key](a-history-goes-back-to-a-retired-key.md)
+- [A history is passed over once its publisher has another scope](a-history-is-passed-over-when-its-scope-changes.md)
+- [A history kept the wrong time that its publisher started with](a-history-keeps-the-wrong-time-of-its-start.md)
+- [A history that was written on one bus was served on another](a-history-of-one-bus-is-served-on-another.md)
+- [A history took far more room than its page said](a-history-takes-more-room-than-was-stated.md)
 - [With a hold that is smaller than a round trip, healthy desks lose messages](a-hold-under-a-round-trip.md)
+- [A host without the key could keep desks from resuming](a-host-without-the-key-blocks-a-history.md)
 - [A Java watcher runs out of heap, and then skips changes](a-java-watcher-runs-out-of-heap.md)
 - [A watcher that loses changes while it fetches a snapshot ignores a clean restart for 9 s](a-lapsed-snapshot-holds-up-a-successor.md)
 - [A large state aborts a desk that has little memory](a-large-state-aborts-a-small-desk.md)
 - [The checker calls a message savable that went with its publisher](a-late-kill-passes-for-a-needless-loss.md)
+- [A backup that was copied in late was served out of order](a-late-restore-is-served-out-of-order.md)
 - [An application that waits before it reads each batch gets one event a round](a-late-start-gets-one-event.md)
 - [A Python worker whose late thread joins the others hangs, and one that it forks closes nothing](a-late-thread-hangs-a-worker.md)
 - [A subscription made in a long cut loses messages of a new topic with no notice of its own](a-later-subscription-has-no-notice-for-unnamed-topics.md)
@@ -145,35 +181,54 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A feed that moves to a listed host stays behind for good](a-listed-life-never-replaces-a-refused-one.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
 - [Any local user could make root's `lineside stat` open a file, hang, or eat all memory](a-local-user-can-hang-stat.md)
+- [A long window makes healthy members disagree](a-long-window-makes-members-disagree.md)
 - [Screens freeze for seconds when a lossy path becomes longer](a-longer-lossy-path-freezes-screens.md)
 - [Desks with no fault lose messages when their path's delay steps up and down](a-longer-path-passes-for-a-queue.md)
+- [A loss upstream of `pub --input jsonl` never reached desks](a-loss-upstream-of-pub-never-reaches-desks.md)
 - [A restarted, sourceless or refused member speaks for more than it can](a-member-speaks-for-more-than-it-can.md)
 - [A member stands in for a time that it never knew](a-member-stands-in-for-a-time-that-it-never-knew.md)
+- [A member with many jumps costs messages that it has](a-member-with-many-jumps-costs-messages.md)
+- [What a mistaken list denies a durable desk is never named](a-mistaken-list-costs-a-durable-desk-messages-in-silence.md)
 - [A reused name's messages came before the end of its last topic](a-namesake-overtakes-a-forgotten-retirement.md)
+- [A C handler that polls again gets messages twice](a-nested-poll-in-c-repeats-messages.md)
 - [A new default route takes a process off the right network](a-new-default-route-takes-an-idle-process.md)
+- [A new desk starts from a hung, closed or replaying member](a-new-desk-starts-from-a-hung-member.md)
 - [A desk on the second LAN alone never finds a publisher on a new host](a-new-host-is-named-by-its-first-lan.md)
 - [A new list leaves the keys of a stray that stopped a minute before](a-new-list-leaves-a-stopped-strays-keys.md)
 - [A new load freezes desks that have no fault](a-new-load-freezes-desks.md)
 - [A new subscription's first hole is given up as too old](a-new-subscriptions-hole-seems-old.md)
 - [A new watch is complete without a publisher that it could know of](a-new-watch-leaves-out-a-publisher.md)
+- [`pub` and `put` gave signs of life that their source had not given](a-notice-counts-as-a-sign-of-life.md)
+- [A notice or a new run passes for a retirement](a-notice-or-a-new-run-passes-for-a-retirement.md)
 - [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
+- [A paused watcher removes a feed's topic ahead of its changes](a-paused-watcher-removes-a-topic-ahead-of-its-changes.md)
 - [`get`, `ls` and `doctor` give 0 though a peer's name is not found](a-peer-that-is-not-found-is-left-out.md)
 - [A plain publisher and members of its name do not take turns](a-plain-publisher-beside-members.md)
 - [A poll sleeps through a signal](a-poll-sleeps-through-a-signal.md)
+- [A position first heard after a cut counts as new](a-position-first-heard-after-a-cut-counts-as-new.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
+- [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
+- [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [After a publisher has been deaf, desks ration their requests for seconds](a-ration-outlasts-a-publishers-deafness.md)
 - [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
 - [A young recording of a close ends a silent publisher](a-recorded-close-ends-a-silent-publisher.md)
 - [Without the key, a recording could keep a routed publisher's messages back for seconds](a-recorded-crowd-holds-a-publisher-back.md)
 - [A desk that is refused copies never learns of later topics](a-refused-desk-never-learns-of-later-topics.md)
+- [A refused member's silence and position count](a-refused-member-moves-cursors.md)
+- [A publisher that the list refuses is read like any other](a-refused-publisher-is-read-like-any-other.md)
 - [A refused `put` in Python declares its topic](a-refused-python-put-declares-its-topic.md)
 - [A topic that was retired while refused stays behind for good](a-refused-topic-stays-behind-after-its-retired.md)
 - [One blip brings a false `Silent` at every IGMP query](a-reminder-causes-an-outage-at-every-query.md)
 - [A rewind after `unsubscribe` tells a living topic `Retired`](a-renewed-rewind-retires-a-living-topic.md)
 - [A renumbered host on two LANs loses its keys, or publishes from an unlisted address](a-renumbered-two-lan-host-and-the-list.md)
+- [A replay by the clock was of another time](a-replay-by-the-clock-is-of-another-time.md)
+- [A replay gave 0 unless it happened to see something bad](a-replay-gives-0-without-evidence.md)
+- [A request ends as `Unknown` at a server that had gone before it was sent](a-request-goes-to-a-server-that-has-gone.md)
+- [A request's waker deadlocks if it starts another call](a-requests-waker-runs-under-its-lock.md)
+- [A restart makes topics `Current` while the source is gone](a-restart-makes-topics-current-while-the-source-is-gone.md)
 - [A publisher that has retired its state slows every new watch](a-retired-topic-slows-every-new-watch.md)
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
@@ -181,11 +236,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rewind of a feed's reused name is silent](a-rewind-of-a-feeds-reused-name-is-silent.md)
 - [A rewind passes over a feed's closed run](a-rewind-passes-over-a-feeds-closed-run.md)
 - [A rewind passes over the earlier train of a feed's name](a-rewind-passes-over-a-feeds-earlier-train.md)
+- [A rewind puts off the open notice that an older subscription is owed](a-rewind-puts-off-an-older-open-notice.md)
 - [A rewind's notice begins late if the feed's source skipped a number](a-rewinds-notice-begins-late-after-a-skipped-number.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
+- [A member's second jump hides the first](a-second-jump-hides-the-first.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
+- [Ctrl-C makes a durable Python desk skip a message](a-signal-costs-a-durable-python-desk-a-message.md)
 - [A silence that ends before a slow application reaches it is not told](a-silence-that-ends-unread-is-not-told.md)
 - [On a lossy path, a desk that polls six times a second is now and then over a second behind](a-sleeping-desk-waits-for-lanes.md)
 - [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
@@ -196,9 +254,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watcher is told that it lost changes, when it only lacks part of a snapshot](a-snapshot-is-reported-lost.md)
 - [A spare LAN stops the healthy one, or makes a publisher overrun it](a-spare-lan-does-harm.md)
 - [A stale topic is called current as its publisher closes](a-stale-topic-is-current-at-a-close.md)
+- [An old value is live again after a standby dies while it is fetched](a-standby-dies-before-its-state-has-come.md)
 - [A desk that started behind deep queues skipped a number with no notice](a-start-behind-deep-queues-skips-a-number.md)
 - [Desks that start together call a live publisher silent](a-starting-crowd-hears-silence.md)
 - [A desk without multicast takes a starved publisher for a queue, and loses messages](a-starved-publisher-passes-for-a-queue.md)
+- [A stray replaces a namesake that has a refused topic of its own](a-stray-replaces-a-namesake-with-a-refused-topic.md)
+- [A subscriber carries on after a panic](a-subscriber-carries-on-after-a-panic.md)
 - [A subscription that is renewed within a batch misses its `Behind`](a-subscription-renewed-in-a-loop-misses-behind.md)
 - [In Python, a forgotten publisher is not closed if its worker is terminated, or imports the library late](a-terminated-worker-closes-nothing.md)
 - [A topic of a shared stream passes for current while its `TooOld` notice waits](a-topic-is-current-while-its-notice-waits.md)
@@ -214,16 +275,26 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watcher unpacks its whole backlog at once](a-watcher-unpacks-its-whole-backlog.md)
 - [A message that nobody read costs a later rewind its messages](a-withdrawn-message-overtakes-a-rewind.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
+- [One wrong reading of the wall clock deleted an archive, an audit log or a history](a-wrong-clock-deletes-what-is-stored.md)
+- [One wrong number in a member's history hid the feed from new durable desks](a-wrong-number-in-a-history-moves-the-present.md)
 - [Accepted messages are lost on the publisher's own host, and `close` succeeds](accepted-lost-and-ok.md)
 - [Alarms missed processes that ran and were of no use, and paged for a spare](alarms-miss-applications-that-hang.md)
+- [The alerts paged for a `pub` by hand, and missed a dead recorder](alerts-page-for-a-one-off-and-miss-a-dead-recorder.md)
+- [An archive outgrows its size limit while the disk is busy](an-archive-outgrows-its-size-on-a-slow-disk.md)
 - [`async for` over a Python watcher starves the loop's other tasks](an-async-watcher-starves-other-tasks.md)
+- [An audit log was not one program's whole record](an-audit-log-is-not-one-programs-whole-record.md)
 - [An edge-triggered watcher sleeps through its publisher's death](an-edge-triggered-watcher-sleeps-through-a-death.md)
 - [A successor that publishes nothing and closes during a desk's pause leaves a dead publisher's topic behind](an-empty-successor-leaves-a-topic-behind.md)
 - [An error quotes the bus key](an-error-quotes-the-key.md)
+- [An expired gap waits another window for a hung member](an-expired-gap-waits-for-a-hung-member.md)
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
+- [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
+- [An open watch is fresh beside a lapsed publisher with no topic](an-open-watch-is-fresh-beside-a-lapsed-publisher.md)
+- [`replay --onto` from the middle of an archive made a disputed value live](an-opening-makes-a-disputed-value-live.md)
 - [A rewind that gets no answer names messages from long before its start](an-unanswered-rewind-names-the-whole-window.md)
 - [Ending one watch put off `Stale` in another](an-unwatch-puts-off-stale.md)
+- [Another origin's page can load the scripts of `--page` over a LAN](another-origin-loads-scripts-over-a-lan.md)
 - [Another web site could restart the example screen's desk, by framing its page](another-site-can-frame-the-screen.md)
 - [Another web site could press the example screen's buttons](another-site-can-press-the-screens-buttons.md)
 - [What one desk was told of ended lives could hide a missed life from another](anothers-answer-hides-a-missed-life.md)
@@ -236,6 +307,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Others' backlogs and copies hold back a feed that fits its link](backlogs-and-copies-hold-back-a-feed.md)
 - [Beacons join two buses that share a port](beacons-join-two-buses.md)
 - [A desk that starts just after a crash is behind for a window](behind-for-a-life-that-died-before.md)
+- [`Behind` states a lag of a quarter second after a long stall](behind-states-the-lag-at-which-it-was-queued.md)
 - [`Behind` comes after the notice for a missed life, in the same batch](behind-waits-behind-a-missed-life.md)
 - [Java and Python's loops fall behind with time to spare, if frames are long](bindings-end-every-batch-at-20-ms.md)
 - [A life that starts just as a cut ends costs the one before its messages](born-as-a-cut-ends.md)
@@ -250,6 +322,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
 - [`close` succeeds though a desk was out of reach, and fails after cuts that lost nothing](close-misjudges-what-left.md)
+- [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [On a busy host, a successor that opens just after `close` is taken for a twin](close-takes-effect-late.md)
 - [A quiet publisher with very many topics closes cleanly, and desks get open notices](close-too-short-for-many-streams.md)
 - [A publisher whose address had changed took ten seconds to close](close-waits-with-no-address.md)
@@ -264,7 +337,11 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A new watch is complete, and empty, while a healthy publisher is still naming its topics](complete-while-names-come.md)
 - [A watch is complete and fresh, and lacks a topic that its publisher has had for seconds](complete-without-a-topic.md)
 - [One without the key can cut off a desk with `peers`, and what is sealed for it opens at another](copies-cut-off-a-desk-with-peers.md)
+- [Unicast fallback resumes for a desk that is seconds behind, and overflows its rack's link](copies-resume-for-a-desk-that-is-far-behind.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
+- [Ctrl-C does not end Python's `sync_history`](ctrl-c-does-not-end-sync-history.md)
+- [Ctrl-C made `sub --bookmark | pub` skip messages](ctrl-c-makes-a-bookmarked-bridge-skip-messages.md)
+- [`Current` comes ahead of a rewind's notice, or of a successor's backlog](current-comes-ahead-of-what-it-covers.md)
 - [A feed of members with over 2,700 names gets `Current` late](current-is-late-for-a-feed-of-many-names.md)
 - [With thousands of topics late, `Behind` is early and `Current` seconds late](current-is-late-with-many-topics.md)
 - [Topics pass for current while the network shuts out a new publisher](current-while-a-newborn-is-shut-out.md)
@@ -272,6 +349,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher that wakes from a pause turns every screen grey for 15 s](dead-host-greys-every-screen.md)
 - [Dead lives kept topics out of `ls` and `top`, which did not say so](dead-lives-fill-an-observer.md)
 - [After 512 crashes, a rewind into a job that has just closed gets nothing, untold](dead-lives-hide-one-that-lingers.md)
+- [Stalled and dead pages keep their places, and a large state never becomes live](dead-pages-keep-their-places.md)
 - [A dead publisher's last messages are never named, unless it is restarted](dead-tail-never-named.md)
 - [Desks that can send but not receive slow down a healthy desk's catch-up](deaf-rack.md)
 - [Python's `declare_state` succeeds on a topic that keeps no state](declare-state-on-a-plain-topic.md)
@@ -281,10 +359,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Desks fetched messages that were only waiting their turn](desks-fetch-what-max-rate-holds-back.md)
 - [The cures for a publisher's link forgot the desks on its own host](desks-on-the-publishers-own-host.md)
 - [A life that dies just as it comes back leaves its last messages unnamed](dies-just-as-it-is-back.md)
+- [Differences between members go unseen](differences-between-members-go-unseen.md)
 - [`doctor` blames a firewall for a listed peer whose publisher has crashed](doctor-blames-a-firewall-for-a-crash.md)
 - [`doctor` fails a working desk with `peers`, on an interface with no multicast](doctor-fails-a-desk-with-peers.md)
 - [`doctor` fails a sound desk on two LANs for a publisher on one](doctor-fails-for-a-publisher-on-one-lan.md)
 - [`doctor` with very many `groups` holds up its host](doctor-joins-without-bound.md)
+- [`doctor` passed a host on which no desk could start](doctor-passes-a-host-on-which-no-desk-can-start.md)
 - [`doctor` finds nothing wrong on a path with an MTU under 1,280, nor with a publisher's smaller `max_datagram`](doctor-passes-a-tiny-mtu.md)
 - [`doctor` and `ls` pass a desk that cannot reach one of its `peers`](doctor-passes-an-unreachable-peer.md)
 - [`doctor` gives 0 at a desk with `peers` whose publishers speak another version](doctor-passes-another-version-at-peers.md)
@@ -336,9 +416,9 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Java keys with half a surrogate pair overwrite each other](java-keys-with-half-a-pair.md)
 - [Java's collector closes a publisher that is in use](javas-collector-closes-a-publisher-in-use.md)
 - [A desk whose path has tens of milliseconds of jitter mends its losses more slowly than they come](jitter-passes-for-a-queue.md)
-- [A full link that only some feeds cross passes for jitter, and catch-up keeps it full](one-feeds-full-link-passes-for-jitter.md)
 - [On a path that jitters, a desk never catches up](jitter-stops-a-catch-up.md)
 - [Of two jobs of one name that barely overlap, the second is named and not delivered](jobs-that-barely-overlap.md)
+- [`pub --input jsonl` ended at a topic of over 64 bytes](json-input-refuses-long-topics.md)
 - [A desk whose host booted after a publisher's lives began puts them in random order](just-booted-desk-shuffles-lives.md)
 - [A killed twin keeps its topics behind for hours](killed-twin.md)
 - [The lab excused healthy desks' losses just where the bus failed, and their freezes everywhere](lab-excused-full-links.md)
@@ -350,12 +430,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Large messages that follow many small ones are fetched too slowly, and expire](large-messages-after-small-ones.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
+- [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
+- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
 - [A `--set` before the subcommand is dropped if another follows it, and the key with it](leading-settings-are-dropped.md)
 - [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
 - [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
 - [A life that is found after its successor is never told, and holds up the next](life-found-after-its-successor.md)
 - [After a cut of over a minute, a rewind says nothing of a closed life that lingers](lingering-life-forgotten-in-a-long-cut.md)
+- [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [Multicast fails during quick restarts, and whole lives are lost though they linger](lives-are-found-out-of-turn-without-multicast.md)
 - [A running watcher is never given the state of a publisher that loads, completes and closes](load-complete-close.md)
 - [A log that cannot be written kills a publisher's thread, and `publish` goes on saying yes](log-kills-publisher.md)
@@ -371,11 +454,15 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Made-up topics could take gigabytes from `ls` and `top`](made-up-topics-fill-an-observer.md)
 - [With many `peers`, a desk that polls seldom finds a publisher too late](many-peers-and-rare-polls.md)
 - [With many `peers`, a new desk that rewinds over a restart loses the earlier life](many-peers-hide-an-elder.md)
+- [`max_age` delivers a member's backlog](max-age-delivers-a-members-backlog.md)
 - [`max_age` holds for the wrong messages, and counts them wrongly](max-age-is-todays.md)
 - [`max_age` takes a patient topic's messages](max-age-takes-a-patient-topics-messages.md)
 - [Members that succeed a plain publisher do not remove its topics](members-keep-a-plain-publishers-topic.md)
+- [Members never end the `Behind` of a plain publisher of their feed's name](members-never-end-a-plain-publishers-behind.md)
 - [A member whose first messages differ waits for the other's next sign of life](members-that-differ-at-first-wait-for-a-sign-of-life.md)
 - [Members that have never been level are never found to disagree](members-that-were-never-level-never-disagree.md)
+- [Memory limits that others share, or that throttle](memory-limits-that-others-share.md)
+- [Messages come after `unsubscribe` if a notice waits behind them](messages-come-after-unsubscribe-behind-a-notice.md)
 - [Messages come again from a publisher that was given up, before its unknown topics are called behind](messages-return-before-the-warning.md)
 - [Messages that were sent late are skipped, given up, or hold up a successor](messages-that-were-sent-late.md)
 - [A desk with `peers` was told that there was no publisher, when that had missed a rotation of the key](missed-rotation-taken-for-no-publisher.md)
@@ -392,15 +479,19 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A stream that started without its publisher's word skipped numbers between its notices](old-holes-skip-numbers.md)
 - [Python and Java hand over old messages before `Behind`](old-messages-before-behind.md)
 - [Without the key, a desk's own old requests could cut it off from a publisher that had restarted](old-requests-cut-off-a-desk.md)
+- [Old segments held a recorder up, and a run of zeros aborted a replay](old-segments-and-long-lines-stop-the-tools.md)
 - [One desk that asked for everything, again and again, drew 2 Gbit/s](one-desk-draws-two-gigabits.md)
 - [One entry in `peers` hides another publisher's restart](one-entry-in-peers-hides-a-restart.md)
+- [A full link that only some feeds cross passes for jitter, and catch-up keeps it full](one-feeds-full-link-passes-for-jitter.md)
 - [One host with many desks could slow every other](one-host-outvotes-the-rest.md)
+- [One host's waiting requests shut out other callers](one-hosts-polls-shut-out-other-callers.md)
 - [One lost heartbeat puts a new routed publisher's topics behind](one-lost-slow-beat.md)
 - [A screen that draws after each batch gets one message for each frame, for ever](one-message-for-each-frame.md)
 - [One name in `peers` that cannot be looked up keeps a desk from the others](one-name-holds-up-all-peers.md)
 - [A catalog that named one topic of state twice panicked every watcher](one-name-twice-panics-a-watcher.md)
 - [A screen that draws after each batch gets one notice for each frame](one-notice-for-each-frame.md)
 - [An entry in `peers` with one port misses a restart on another](one-port-in-peers-misses-a-restart.md)
+- [One healthy program hid a silent one of the same desk](one-program-hides-a-silent-one-of-its-desk.md)
 - [One slow application keeps a whole rack from catching up](one-slow-desk-holds-every-backlog.md)
 - [One slow desk slowed a crowd that was catching up](one-slow-member-slows-a-crowd.md)
 - [One desk behind a tunnel had long packets split for everybody](one-tunnel-splits-everybodys-packets.md)
@@ -414,13 +505,16 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [With a key, unicast that was overtaken was dropped as a replay](overtaken-unicast-taken-for-a-replay.md)
 - [Each try of quicker lanes freezes the desks behind a narrow link](parting-lanes-overflows-a-link.md)
 - [A pattern that is dropped during a pause misses a dead publisher's new topic](pattern-dropped-during-a-pause.md)
+- [A desk with `peers` is never complete while the first LAN is down](peers-incomplete-while-the-first-lan-is-down.md)
 - [A desk without multicast is not told of a publisher in another wire format](peers-miss-another-format.md)
 - [A watcher that draws gets one change a frame, if its pattern also matches a busy plain topic](plain-messages-starve-a-watcher.md)
 - [Another user could take a publisher's port while its socket was renewed](port-open-while-renewed.md)
 - [A printed replay can end on a key's old value](printed-replay-steps-back.md)
 - [`doctor --probe` tests ports that the bus does not use](probe-tests-the-wrong-ports.md)
 - [`pub` gives 0 when its link could not carry its messages within the window](pub-ends-well-on-a-narrow-link.md)
+- [`pub` ignored `history_dir` without `--name`](pub-ignores-history-dir.md)
 - [`pub --rate` bursts after its input was idle](pub-rate-banks-idle-time.md)
+- [`pub` exits with 0 under the wrong key](pub-succeeds-under-the-wrong-key.md)
 - [`pub` gives 0 when a firewall refuses every datagram](pub-with-every-send-refused.md)
 - [After its address changes, a publisher accepts messages that it never sends](publisher-address-changes.md)
 - [A desk misses a publisher that the network shuts out, and is called current](publisher-shut-out.md)
@@ -433,11 +527,17 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A Python watcher with two readers loses updates when they turn slow](python-second-reader-loses-updates.md)
 - [In Python, an exception from a signal's handler loses messages, with no notice](python-signal-loses-events.md)
 - [In Python, a publisher in a `multiprocessing` worker is not closed at exit](python-worker-exit.md)
+- [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [Queued events lean on tables that move on](queued-events-lean-on-tables-that-move-on.md)
 - [Quick lives of one name come out of order](quick-lives-come-out-of-order.md)
 - [A desk that was already fetching got a burst at a twentieth of its speed](ration-slows-a-burst.md)
+- [Readers aborted a publisher, or gave up a history that was only slow](readers-cost-a-publisher-without-bound.md)
 - [Threads that read a `LiveMap` without pause keep it from its feed](readers-starve-a-live-map.md)
 - [A desk that reads in bouts never finds out that a publisher has died](reading-in-bouts-hides-a-death.md)
+- [A receipt confirms a desk that refused half of the messages](receipt-confirms-a-desk-that-refused-messages.md)
+- [A receipt confirms a desk that dropped a topic with a loss](receipt-confirms-a-desk-that-unsubscribed-with-a-loss.md)
+- [A receipt omits a desk that follows no topic at the moment](receipt-omits-desks-between-topics.md)
+- [On a large bus, a receipt omits desks that close before their first report](receipt-omits-desks-that-close-before-reporting.md)
 - [A recording lacks the first changes of each life of a publisher, and ends well](record-drops-a-lifes-first-changes.md)
 - [A recording lacks the changes of an elder twin, and ends well](record-drops-a-twins-changes.md)
 - [A recording lacks the changes that were made while it fetched the state](record-drops-an-older-lifes-changes.md)
@@ -480,17 +580,23 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A replay onto a bus gives `NameConflict` where the recording has only a restart](replay-turns-a-restart-into-twins.md)
 - [A replay of many publishers freezes for a window at one restart](replay-waits-for-a-port.md)
 - [A clean restart after a burst is called a conflict, and the old life's messages come after the new one's](restart-after-a-burst-mixes-epochs.md)
+- [A retired topic gets an open `Loss`, or is `Behind` again](retired-topic-gets-an-open-loss-or-behind.md)
+- [Retired topics push a loss off the web page](retirements-push-a-loss-off-the-page.md)
+- [A reused name's loss comes before the old topic's `Retired`](reused-names-loss-comes-before-retired.md)
 - [A rewind passes over a publisher that has just closed, without a word](rewind-after-closed.md)
 - [A rewind is cancelled in silence if its topic is dropped at once](rewind-cancelled-by-a-quick-drop.md)
 - [A rewind that expires while its publisher is sought is never named](rewind-expires-unnamed.md)
 - [A rewind into a life that has closed is told of losses that it never asked for](rewind-into-a-closed-life-names-too-much.md)
 - [A rewind into a cleanly closed life gives a late desk open notices](rewind-into-a-life-passed-over.md)
+- [A rewind misses a crash in silence once its witness has gone](rewind-misses-a-crash-whose-witness-has-gone.md)
 - [A rewind silently skips messages that its stream has passed](rewind-skips-what-was-passed.md)
 - [`keygen --rotate` drops the key file's access list, so running desks are cut off](rotation-drops-the-access-list.md)
+- [A scope is ignored at a desk that once subscribed inside it](scope-ignored-after-a-look-inside.md)
 - [Forged heartbeats aim the desks' search for publishers at a bystander](search-aimed-at-a-bystander.md)
 - [A rewind on a stream that is followed already gives old messages with no `Behind`](second-rewind-passes-for-current.md)
 - [A second topic of a stream delivers messages that nobody asked for](second-topic-brings-history.md)
 - [An application that reads less than once a second never finds a publisher](seldom-polled.md)
+- [`serve` hangs on a command that leaves a job running, and accepts one that does not exist](serve-waits-for-a-pipe-and-not-its-command.md)
 - [Sick desks in another rack stop a crowd from catching up](sick-desks-starve-a-backlog-elsewhere.md)
 - [A slow application gets `Silent` after the publisher is back](silent-comes-after-the-publisher-is-back.md)
 - [A desk that is finding a tunnel calls a healthy publisher silent](silent-while-a-tunnel-is-found.md)
@@ -500,6 +606,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
 - [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
 - [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
+- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [Desks on slow ports keep a healthy one behind for 20 s after routed publishers start](slow-ports-prolong-a-routed-start.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
@@ -529,12 +636,19 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Successors that waited behind a closed publisher's backlog were called silent, or kept a new watcher waiting](successors-wait-behind-a-closed-backlog.md)
 - [A suspended `sub` that is ended gives 0 without the messages that wait for it](suspended-sub-ends-well.md)
 - [A topic that is taken up again during a long cut loses messages with no notice of its own](taken-up-again-with-no-notice.md)
+- [A history could not be read over paths that live messages could use](tcp-lacks-the-care-that-datagrams-have.md)
 - [Seven tests fail now and then](tests-that-failed-now-and-then.md)
 - [The example board shows a retired signal as live](the-board-shows-a-retired-signal.md)
 - [The dissector can crash tshark](the-dissector-crashes-tshark.md)
 - [The dissector failed on every other start of Wireshark](the-dissector-fails-on-every-other-start.md)
+- [The host is not as the library assumed](the-host-is-not-as-the-library-assumed.md)
 - [The largest `held_bytes` panics a desk](the-largest-held-bytes-panics.md)
 - [A life that a desk has only heard of is never named if its witnesses die too](the-last-witness-dies.md)
+- [The NATS bridge went deaf while desks stayed `Current`](the-nats-bridge-goes-deaf.md)
+- [The page shows an old value as live, or a live one as grey, for good](the-page-keeps-an-old-verdict-on-a-key.md)
+- [The page stays grey for good after the server hangs, or as clocks drift](the-page-stays-grey-after-a-hang.md)
+- [The page stays live after a feed of messages has stopped](the-page-stays-live-without-its-message-feed.md)
+- [The released wheel crashes at exit while a daemon thread waits](the-released-wheel-crashes-at-exit.md)
 - [The documents said that the wall clock is never read, and it is](the-wall-clock-is-read.md)
 - [Many thin streams overflow ports that their messages would only half fill](thin-streams-overflow-half-full-ports.md)
 - [Feeds that tick together leave healthy desks behind for good](ticking-feeds-fall-behind-for-good.md)
@@ -557,17 +671,17 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
 - [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
 - [A loss notice for `>` is not counted, so no alarm fires](unnamed-losses-are-not-counted.md)
-- [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
 - [`watch` and `ls` gave 0 with something left out](watch-and-ls-give-0-with-something-left-out.md)
+- [`watch` gives 0 after whole topics or epochs are lost](watch-gives-0-after-whole-topics-or-epochs-are-lost.md)
 - [`watch` gives 0 when it is stopped while behind](watch-gives-0-when-stopped-while-behind.md)
 - [`watch` guesses what a life's first state hides](watch-guesses-what-a-first-state-hides.md)
+- [`watch --latest` kept a slow reader 11 s behind](watch-latest-keeps-a-slow-reader-behind.md)
 - [A watcher of many topics that draws ten frames a second goes `Stale` and `Fresh` for ever](watcher-judges-before-it-reads.md)
 - [A watcher of a light feed still gets one change for each frame](watcher-of-a-light-feed-gets-one-a-frame.md)
 - [Desks with `peers` and the wrong key that start together take the bus for empty](wrong-key-desks-start-together.md)
 - [With the wrong key, a watch calls itself complete, empty and fresh](wrong-key-passes-for-an-empty-bus.md)
 - [A desk with `peers` and the wrong key is told that there is no publisher](wrong-key-with-peers.md)
-- [A cut counts twice against the way back](a-cut-counts-twice-against-the-way-back.md)
