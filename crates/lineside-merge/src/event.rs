@@ -116,6 +116,8 @@ pub enum Event<'a> {
         member: MemberId,
         /// As in that member's record. Under a `max_age` it can be earlier, if the member was not level.
         published_at: Duration,
+        /// It has not been shown to be within `max_age`, though its date is. The caller must name it in place of handing it over.
+        is_too_old: bool,
     },
     /// Any events of the subject in this range will not be delivered. There may have been none.
     Loss {

@@ -294,7 +294,7 @@ impl Merge {
                 return Err(NotTaken::Full);
             }
         }
-        let mut record = *record;
+        let (mut record, mut is_too_old) = (*record, false);
         if !member.is_level
             && let Some(max_age) = topic.max_age_at_cursor()
         {
@@ -304,8 +304,9 @@ impl Merge {
             // A date from before a subscription began would put the record under an earlier one's limit.
             let since = matching(&self.subscriptions, &self.config, &topic.name).map(|it| it.since).max();
             record.published_at = record.published_at.min(now.saturating_sub(age).max(since.unwrap_or_default()));
+            is_too_old = age > max_age && now.saturating_sub(record.published_at) <= max_age;
         }
-        topic.take((id, member.run), &record, &mut self.delivery, sink);
+        topic.take((id, member.run), (&record, is_too_old), &mut self.delivery, sink);
         Ok(())
     }
 

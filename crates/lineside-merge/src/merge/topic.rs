@@ -36,6 +36,7 @@ struct Held {
     payload: Option<Box<[u8]>>,
     member: MemberId,
     published_at: Duration,
+    is_too_old: bool,
 }
 
 /// What a topic remembers of its subscriptions that have ended.
@@ -151,7 +152,7 @@ impl Topic {
     pub fn take(
         &mut self,
         (member, run): (MemberId, u64),
-        record: &Record<'_>,
+        (record, is_too_old): (&Record<'_>, bool),
         delivery: &mut Delivery,
         sink: &mut impl Sink,
     ) {
@@ -170,10 +171,10 @@ impl Topic {
                 delivery.digests.contradicts(position, digest)
             }
         } else if self.held.is_empty() && self.is_next(position, record.after, delivery) {
-            self.deliver(member, position, (record.payload, record.published_at), delivery, sink);
+            self.deliver(member, position, (record.payload, record.published_at, is_too_old), delivery, sink);
             false
         } else {
-            self.hold(member, position, record, delivery, sink)
+            self.hold(member, position, (record, is_too_old), delivery, sink)
         };
         if differs {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });
@@ -374,7 +375,7 @@ impl Topic {
         &mut self,
         member: MemberId,
         position: Position,
-        &Record { after, payload, published_at, .. }: &Record<'_>,
+        (&Record { after, payload, published_at, .. }, is_too_old): (&Record<'_>, bool),
         delivery: &mut Delivery,
         sink: &mut impl Sink,
     ) -> bool {
@@ -383,10 +384,11 @@ impl Topic {
             held.after = held.after.min(after);
             differs = held.payload.as_deref() != payload;
         } else if self.is_next(position, after, delivery) && self.first_held().is_none_or(|first| position < first) {
-            self.deliver(member, position, (payload, published_at), delivery, sink);
+            self.deliver(member, position, (payload, published_at, is_too_old), delivery, sink);
         } else {
             delivery.held_bytes += held_cost(payload);
-            self.held.insert(position, Held { after, payload: payload.map(Box::from), member, published_at });
+            self.held
+                .insert(position, Held { after, payload: payload.map(Box::from), member, published_at, is_too_old });
         }
         // If members contradict each other, this record can be next although an earlier one is held. Both are delivered.
         let through = if self.is_next(position, after, delivery) { position } else { self.cursor.at };
@@ -407,7 +409,13 @@ impl Topic {
             }
             let (position, held) = self.held.pop_first().expect("a record is held");
             delivery.held_bytes -= held_cost(held.payload.as_deref());
-            self.deliver(held.member, position, (held.payload.as_deref(), held.published_at), delivery, sink);
+            self.deliver(
+                held.member,
+                position,
+                (held.payload.as_deref(), held.published_at, held.is_too_old),
+                delivery,
+                sink,
+            );
         }
     }
 
@@ -416,14 +424,14 @@ impl Topic {
         &mut self,
         member: MemberId,
         position: Position,
-        (payload, published_at): (Option<&[u8]>, Duration),
+        (payload, published_at, is_too_old): (Option<&[u8]>, Duration, bool),
         delivery: &mut Delivery,
         sink: &mut impl Sink,
     ) {
         let previous = self.last_delivered(position.run);
         (self.cursor.at, self.last_told, self.is_live) = (position, position, payload.is_some());
         (self.is_untold, self.is_retired) = (false, payload.is_none());
-        sink.push(Event::Delivered { topic: self.key, position, payload, member, published_at });
+        sink.push(Event::Delivered { topic: self.key, position, payload, member, published_at, is_too_old });
         if delivery.digests.note(position, digest(self.name_hash, payload), previous) {
             sink.push(Event::Disagreement { member, topic: Some(self.key), position });
         }

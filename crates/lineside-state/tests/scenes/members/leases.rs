@@ -150,3 +150,16 @@ fn a_member_ends_the_warning_for_a_plain_publisher_of_its_feeds_name_that_closed
     it.told(desk, 1500);
     assert_eq!(it.desk(desk).subscriber.counters().topics_behind, 0);
 }
+
+#[test]
+fn a_new_subscription_with_max_age_is_given_no_backlog() {
+    let mut it = Signals::new(0);
+    let a = it.bare_member("a", (1, 0));
+    it.hang(a);
+    it.run(1000);
+    let desk = it.subscriber(Some(2000));
+    it.told(desk, 500);
+    it.send(a, "position", 1);
+    let told = it.told(desk, 100);
+    assert_eq!(Vec::from_iter(told.iter().filter(|it| !it.starts_with("behind"))), ["lost position 1..1 TooOld"]);
+}

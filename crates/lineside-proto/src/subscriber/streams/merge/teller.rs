@@ -30,7 +30,8 @@ pub(super) struct Teller<'a, 'b> {
 impl Sink for Teller<'_, '_> {
     #[inline]
     fn push(&mut self, event: Event<'_>) {
-        let Event::Delivered { topic, position, payload: Some(payload), published_at, .. } = event else {
+        let Event::Delivered { topic, position, payload: Some(payload), published_at, is_too_old: false, .. } = event
+        else {
             return self.tell(event);
         };
         self.announce();
@@ -71,6 +72,9 @@ impl Teller<'_, '_> {
             Event::NotOwed { .. } => {}
             Event::Opened { topic, name, kind } => self.open(topic, name, kind),
             Event::Dropped(key) => self.drop_topic(key),
+            Event::Delivered { topic, position, payload: Some(_), .. } => {
+                self.tell_of_topic(topic, (position.number, Some(position.number)), Cause::TooOld);
+            }
             Event::Delivered { topic, position, published_at, .. } => {
                 self.push_event(QueuedEvent::Retired {
                     topic: self.voice.topic(topic).id,

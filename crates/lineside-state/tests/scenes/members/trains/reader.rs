@@ -262,7 +262,9 @@ impl Reader {
             Event::Message(it) if it.source.publisher == "feed" => {
                 let origin = origin_of(Change::of(&it).map_or(it.payload, |it| it.value.unwrap()));
                 let has_stopped = self.judge.accounts.names[name_of(it.topic)].stops_unread > 0;
-                let is_warned = has_stopped || self.is_behind(it.topic) || self.is_behind(Loss::UNNAMED);
+                // A warning for `>` says nothing of a topic that the application knows to exist.
+                let is_known = self.judge.accounts.names[name_of(it.topic)].is_open;
+                let is_warned = has_stopped || self.is_behind(it.topic) || (self.is_behind(Loss::UNNAMED) && !is_known);
                 require!(is_warned || it.age.as_millis() as u64 <= MOST_LAG_MS, OldButCurrent, it);
                 self.require_asked(name_of(it.topic), ms, it.age)?;
                 self.delivered.insert(origin);

@@ -37,7 +37,7 @@ pub struct Viewer {
     pub alarms: Vec<String>,
     /// Its members tell lies, so they may be said to differ, and the story itself says what may be live.
     pub expects_disagreement: bool,
-    /// Its own list has just taken this topic from a member, so it deletes the keys if only that one has held them.
+    /// Its own list has just taken this topic from every open member that it has met, so it deletes the keys.
     pub may_remove: Option<&'static str>,
     /// Its list denies this topic to every member that is open, so the topic has no keys until it is next in step.
     pub refuses: Option<&'static str>,

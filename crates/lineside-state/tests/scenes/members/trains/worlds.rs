@@ -242,7 +242,11 @@ impl World {
         let names = (!self.lists_no_names).then(|| vec!["feed".into()]);
         rights.add(&format!("*{GUARDED}"), Grant { names, addresses: Some(hosts.collect()) }).unwrap();
         let (rights, mut desks) = (Arc::new(rights), self.railway.desks());
-        self.railway.viewers.iter_mut().filter(|_| bars_second).for_each(|it| it.may_remove = Some(GUARDED_STATE));
+        for viewer in &mut self.railway.viewers {
+            let mut met = self.railway.bus.desk(viewer.node).subscriber.state_sources();
+            let has_first = met.any(|it| it.source().publisher == "feed/0" && it.is_current() && !it.is_closed());
+            viewer.may_remove = viewer.may_remove.or((bars_second && !has_first).then_some(GUARDED_STATE));
+        }
         self.bars_second = bars_second;
         self.railway.viewers.iter_mut().filter(|_| !bars_second).for_each(|it| it.refuses = None);
         desks.sort_unstable();
