@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `a_key_that_one_publisher_deleted_before_the_desk_began_is_disputed_until_it_is_put_again`.
 
-**Cost.** Up to 1 KiB for each stream, or an eighth of its keys' size, outside the cap on keys.
+**Cost.** Up to 1 KiB for each stream, or an eighth of its keys' size, outside the cap on keys. A recording lacks such a delete, so a replay still shows the value as live, and now differs from its recorder. That is a known issue, and no fix has been tried. It needs a line for the delete, and a way for a publisher to state the delete of a key that it never had.
