@@ -17,7 +17,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A standby that is heard again turns a healthy feed grey](a-returning-spare-greys-a-healthy-feed.md)
 - [A rewind after a rolling restart gives an open notice](a-rewind-after-a-rolling-restart-gives-an-open-notice.md)
 - [A rewind over two ended runs of a feed names only one](a-rewind-over-two-runs-names-only-one.md)
-- [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
 - [A process that runs in fits catches up slowly if its socket barely holds the feed](a-socket-that-barely-holds-the-feed.md)
 - [With all 1,080 desks on one starved machine, the bus collapses and some notices are wrong](a-thousand-desks-on-eight-cores.md)
 - [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
@@ -39,6 +38,8 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 ## Partly fixed
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
+- [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
+- [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
@@ -47,6 +48,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
 - [A lease climbs from its allowance too slowly for a window of a second](a-lease-climbs-too-slowly-for-a-short-window.md)
 - [After one pause of a publisher, healthy desks lose messages](a-pause-swamps-a-minority.md)
+- [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
 - [A desk behind a shaper is flooded by merged lanes, and stays so](a-shaper-passes-for-a-wide-link.md)
 - [A loss that all desks share draws NAKs from many of them](a-shared-outage-draws-naks-from-everyone.md)
 - [One slow or cut desk makes its healthy neighbours lose messages](a-sick-desk-costs-its-neighbours.md)
@@ -58,16 +60,21 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`TooOld` names a young hole that follows an old one](a-young-hole-follows-an-old-one.md)
 - [On a large bus, ages drift to 12 ms too old](ages-drift-on-a-large-bus.md)
 - [A backlog crawls over a path that has become wide again, and expires](an-empty-path-is-still-narrow.md)
+- [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [Forty busy publishers that start together swamp a router in sparse mode](busy-routed-publishers-start-together.md)
 - [Catch-up crawls after a spell of heavy loss](catch-up-crawls-after-heavy-loss.md)
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
+- [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [Large messages expire on a slow link that several publishers fill](large-messages-expire-on-a-shared-slow-link.md)
+- [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
 - [Loss notices are late on a port that is too narrow for the heartbeats](late-notices-where-heartbeats-do-not-fit.md)
+- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
+- [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [A few desks with very lossy ports make another rack lose messages](lossy-desks-fill-anothers-link.md)
 - [A watcher of a publisher with 32,000 topics falls ever further behind](many-topics-never-current.md)
 - [A train in a member's backlog passes for another, or is dropped unsaid](members-backlogs-pass-for-other-trains.md)
@@ -76,10 +83,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
+- [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [Desks' requests and catch-up hold up `publish`](recovery-holds-up-publish.md)
 - [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
 - [On overloaded cores, desks and publishers never finish meeting](requests-queue-at-a-starved-publisher.md)
 - [A rewind over the only publisher's crash exits with 0](rewind-over-the-only-publishers-crash-gives-0.md)
+- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
@@ -99,7 +108,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
-- [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
 - [A stand-in's folder ends an epoch that is still running](a-backup-ends-an-epoch-that-still-runs.md)
 - [A bad line of JSON made `pub` drop the lines after it](a-bad-line-makes-pub-drop-the-lines-after-it.md)
 - [One bad sector cut off the rest of a history](a-bad-sector-cuts-off-a-history.md)
@@ -121,7 +129,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
 - [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
-- [Over 1,024 desks on its subnet stop a publisher's multicast](a-crowded-subnet-stops-multicast.md)
 - [With 196,608 names known, a rewind or a dropped topic loses messages untold](a-crowded-table-loses-messages-untold.md)
 - [With 196,608 names known, a stream of several topics is a window late](a-crowded-table-stalls-a-stream.md)
 - [A cut counts twice against the way back](a-cut-counts-twice-against-the-way-back.md)
@@ -210,7 +217,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
-- [A queue passes for a frozen clock, and a subscription gets a needless `Overtaken`](a-queue-passes-for-a-frozen-clock.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)
 - [After a publisher has been deaf, desks ration their requests for seconds](a-ration-outlasts-a-publishers-deafness.md)
 - [A recorded close ends a silent publisher whose clock was set back](a-recorded-close-after-a-clock-was-set-back.md)
@@ -242,6 +248,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A member's second jump hides the first](a-second-jump-hides-the-first.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
+- [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [Ctrl-C makes a durable Python desk skip a message](a-signal-costs-a-durable-python-desk-a-message.md)
 - [A silence that ends before a slow application reaches it is not told](a-silence-that-ends-unread-is-not-told.md)
@@ -288,7 +295,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An error quotes the bus key](an-error-quotes-the-key.md)
 - [An expired gap waits another window for a hung member](an-expired-gap-waits-for-a-hung-member.md)
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
-- [Under a key, an old recording brings a false loss notice](an-old-recording-brings-a-notice.md)
 - [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
 - [An open watch is fresh beside a lapsed publisher with no topic](an-open-watch-is-fresh-beside-a-lapsed-publisher.md)
 - [`replay --onto` from the middle of an archive made a disputed value live](an-opening-makes-a-disputed-value-live.md)
@@ -322,7 +328,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
 - [`close` succeeds though a desk was out of reach, and fails after cuts that lost nothing](close-misjudges-what-left.md)
-- [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [On a busy host, a successor that opens just after `close` is taken for a twin](close-takes-effect-late.md)
 - [A quiet publisher with very many topics closes cleanly, and desks get open notices](close-too-short-for-many-streams.md)
 - [A publisher whose address had changed took ten seconds to close](close-waits-with-no-address.md)
@@ -430,15 +435,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Large messages that follow many small ones are fetched too slowly, and expire](large-messages-after-small-ones.md)
 - [A hello that comes late stops a desk's copies](late-hello-stops-copies.md)
 - [A dropped topic whose name comes late is never named](late-name-of-a-dropped-topic.md)
-- [Behind a very deep queue, a loss notice comes late](late-notice-behind-a-deep-queue.md)
-- [At the cheapest price, late wake-ups hold a publisher below its own feed](late-wake-ups-hold-a-gentle-publisher-below-its-feed.md)
 - [With a long window, later desks wait for a large state](later-desks-wait-for-old-snapshots.md)
 - [A `--set` before the subcommand is dropped if another follows it, and the key with it](leading-settings-are-dropped.md)
 - [Desks that catch up behind a link with little room fill it between them, and their neighbours lose messages](leases-fill-a-link-between-them.md)
 - [A desk that could have caught up leaves the lanes, and loses messages](leaving-the-lanes-too-soon.md)
 - [A life that is found after its successor is never told, and holds up the next](life-found-after-its-successor.md)
 - [After a cut of over a minute, a rewind says nothing of a closed life that lingers](lingering-life-forgotten-in-a-long-cut.md)
-- [A publisher overruns its own link through a bridge or a driver with no timestamps](links-that-give-no-reports.md)
 - [Multicast fails during quick restarts, and whole lives are lost though they linger](lives-are-found-out-of-turn-without-multicast.md)
 - [A running watcher is never given the state of a publisher that loads, completes and closes](load-complete-close.md)
 - [A log that cannot be written kills a publisher's thread, and `publish` goes on saying yes](log-kills-publisher.md)
@@ -527,7 +529,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A Python watcher with two readers loses updates when they turn slow](python-second-reader-loses-updates.md)
 - [In Python, an exception from a signal's handler loses messages, with no notice](python-signal-loses-events.md)
 - [In Python, a publisher in a `multiprocessing` worker is not closed at exit](python-worker-exit.md)
-- [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [Queued events lean on tables that move on](queued-events-lean-on-tables-that-move-on.md)
 - [Quick lives of one name come out of order](quick-lives-come-out-of-order.md)
 - [A desk that was already fetching got a burst at a twentieth of its speed](ration-slows-a-burst.md)
@@ -606,7 +607,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk that cannot fetch all its snapshots in one window never gets any](slow-desk-never-in-step.md)
 - [A slow desk can be given messages from a little before its rewind](slow-desk-starts-a-little-early.md)
 - [A key file that is slow to open stops the publisher, and healthy desks lose messages](slow-key-file-stops-the-publisher.md)
-- [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [A watcher that is slow over notices goes stale and fresh for good after one pause](slow-notices-keep-a-desk-flapping.md)
 - [Desks on slow ports keep a healthy one behind for 20 s after routed publishers start](slow-ports-prolong-a-routed-start.md)
 - [A desk without multicast loses messages in a cut well short of the window](slow-return-after-a-cut.md)
