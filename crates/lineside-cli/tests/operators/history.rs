@@ -538,6 +538,28 @@ fn a_history_is_read_although_its_publisher_now_has_another_scope() {
 }
 
 #[test]
+fn an_unheard_epoch_of_other_topics_costs_no_notice_at_later_starts() {
+    let yard = Yard::new("");
+    let mut wanted = yard.publisher(0, "");
+    let unrelated = |number| {
+        let command = format!("pub u.a --name weather --history {} {SHORT}", yard.path("host1"));
+        let mut publisher = start(yard.network.host(1), &command);
+        yard.publish(&mut publisher, 1, number..=number);
+        publisher
+    };
+    close(unrelated(1));
+    let second = unrelated(2);
+    yard.publish(&mut wanted, 0, 1..=1);
+    let notices = || {
+        let events = parse_lines(&finish(yard.desk("--timeout 5s")).1);
+        Vec::from_iter(events.into_iter().filter(|it| it["event"] == "loss"))
+    };
+    assert_eq!(notices(), Vec::<Value>::new());
+    close(second);
+    assert_eq!(notices(), Vec::<Value>::new());
+}
+
+#[test]
 fn an_epoch_goes_on_after_a_stand_in_has_run_from_a_copy_of_its_folder() {
     let yard = Yard::new("");
     let mut usual = yard.publisher(0, "");

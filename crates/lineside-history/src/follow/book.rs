@@ -243,7 +243,9 @@ impl Author {
             life.has_closed = life.is_over && !(may_be_spoilt && life.keeps_history);
             life.has_forgotten |= life.is_over && !is_feed;
         }
-        let latest = self.lives.iter().rfind(|it| it.is_announced);
+        // If a life was still to be read, that time may be its own, and says nothing of the backlog before it.
+        let is_in_backlog = self.lives.iter().any(|it| !it.is_announced && !it.is_over);
+        let latest = self.lives.iter().rfind(|it| it.is_announced && !is_in_backlog);
         self.latest = latest.map(|it| Latest { epoch: it.epoch, at: self.heard_at });
     }
 }

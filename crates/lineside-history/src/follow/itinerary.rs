@@ -50,7 +50,11 @@ impl Plan {
         // The chain orders its own lives.
         let Some(latest) = self.latest.filter(|it| !host.has(it.epoch)) else { return Overtaken::No };
         let so_far = &host.greeting.lives[..=host.greeting.lives.len() - lives.len()];
-        if so_far.iter().any(|it| self.later.contains(&it.epoch)) {
+        // It still does if the latest has been deleted from it.
+        let is_heir = |it: &LifeSummary| matches!(it.follows, Follows::Life { epoch, .. } if epoch == latest.epoch);
+        if so_far.iter().any(|it| self.later.contains(&it.epoch) || is_heir(it))
+            || self.ran_beside(lives[0].epoch, latest.epoch, host)
+        {
             return Overtaken::No;
         }
         let had_gone = self.known(lives[0].epoch).is_some_and(|it| it.heard_at + GRACE < latest.at);
@@ -59,6 +63,13 @@ impl Plan {
         } else {
             Overtaken::Until(latest.at + self.set_back_by(lives, host))
         }
+    }
+
+    /// Whether a life was heard beside a namesake that still runs, as its own successor does. Two such have no order to keep.
+    fn ran_beside(&self, epoch: u64, namesake: u64, host: &Host) -> bool {
+        let born_by = self.peers.iter().find(|it| it.epoch == namesake && it.is_running()).map(|it| it.born_by);
+        self.peers[host.witness.peer].is_running()
+            && self.known(epoch).zip(born_by).is_some_and(|(life, born_by)| life.heard_at > born_by)
     }
 
     /// By how much the first of these lives may seem younger than it is. The births that the desk has timed itself show that.
@@ -201,6 +212,8 @@ pub(super) fn legs_of_feed(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
     let anchor = plan.known.iter().map(|it| it.epoch).filter(|&it| it <= last).max().max(plan.last_run);
     let first = anchor.or_else(|| runs.iter().copied().rfind(began_before_origin)).unwrap_or(0);
     let (mut legs, mut before) = (VecDeque::new(), anchor);
+    let is_unrelated = plan.peers.iter().all(|it| !it.is_of_concern)
+        && plan.known.iter().all(|it| plan.out_of_scope.contains(&it.epoch));
     for &run in runs.range(first..).filter(|&&run| !plan.is_over(run)) {
         let follows_nothing = |(host, life): (usize, &LifeSummary)| match life.follows {
             Follows::Life { epoch, closed_at } => {
@@ -211,8 +224,15 @@ pub(super) fn legs_of_feed(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
         };
         // The run before may have come from a spare that replays it.
         let is_whole = before.is_some_and(|it| it < run) && !hosts.iter().any(|it| plan.was_in_at_origin(it, run));
+        // Runs may be numbered by date. In a feed of other topics, a jump counts only if a folder gives reason for doubt.
+        let follows_on = |before: u64| {
+            lives_in(run).all(|(_, life)| match life.follows {
+                Follows::Life { epoch, .. } => epoch <= before,
+                Follows::Nothing | Follows::Unknown => plan.out_of_scope.contains(&before),
+            })
+        };
         let is_accounted_for = match before.replace(run) {
-            Some(before) => run <= before.saturating_add(1),
+            Some(before) => run <= before.saturating_add(1) || (is_unrelated && follows_on(before)),
             None => run == 1 || began_before_origin(&run) || lives_in(run).all(follows_nothing),
         };
         let is_final = lives_in(run).any(|it| it.1.is_final);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::{Cause, Epoch, Offence, Source, TopicKind};
+use lineside_proto::{Cause, Epoch, Instant, Offence, Source, TopicKind};
 use rustc_hash::FxHashMap;
 
 use super::Peer;
@@ -141,6 +141,10 @@ impl Reader<'_> {
             self.teller.doubt(None, Cause::PublisherGone);
             return false;
         }
+        // A folder does not keep scopes. One that was never heard, and had no wanted topic, takes that of its successors.
+        let life = &mut *self.teller.life;
+        life.is_out_of_scope |=
+            life.born_by == Instant::default() && !life.is_announced && self.peers.iter().all(|it| !it.is_of_concern);
         self.teller.end(has_closed);
         true
     }

@@ -2,6 +2,9 @@
 //!
 //! A visit blocks on its connections, so a process runs it on a thread of its own. It only reports [`Step`]s.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;

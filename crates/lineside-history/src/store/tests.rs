@@ -112,12 +112,31 @@ fn a_clock_that_was_put_right_corrects_its_epochs_times_at_the_next_start() {
     writer.write(NOW).unwrap();
     drop(writer);
 
-    let writer = open(folder.path(), "live", 2, None).unwrap();
+    // This start has the right time.
+    let writer = open(folder.path(), "live", 2 + SLOW_BY / 1000, None).unwrap();
     let (first, mut session) = (lives(&writer)[0], Session::new(Arc::clone(writer.store())));
     assert_eq!([first.born_at, first.through.time], [1000 + SLOW_BY; 2]);
     assert!(matches!(session.answer(NOW, Request::Locate { epoch: 1, time: SLOW_BY }), Ok(Reply::Position(0))));
     let read = session.answer(NOW, Request::Read { epoch: 1, after: 0, through: 3 });
     assert!(matches!(read, Ok(Reply::Block(it)) if it.after.time == 1000 + SLOW_BY));
+}
+
+#[test]
+fn a_clock_that_jumped_ahead_by_mistake_makes_no_earlier_epoch_seem_older() {
+    const HOUR: Time = 3_600_000_000_000;
+    let folder = TempDir::new().unwrap();
+    run_and_close(folder.path(), 1);
+    let mut writer = open(folder.path(), "live", 2, None).unwrap();
+    writer.note_wall_clock(NOW, 2000 + HOUR);
+    publish(&mut writer, 1);
+    drop(writer);
+    for epoch in [3, 4 + HOUR / 1000] {
+        let mut writer = open(folder.path(), "live", epoch, None).unwrap();
+        publish(&mut writer, 1);
+        let births = Vec::from_iter(lives(&writer).iter().map(|it| it.born_at));
+        assert!(births.is_sorted(), "{births:?}");
+        assert_eq!([births[0], births[2], births[births.len() - 1]], [1000, 3000, epoch * 1000]);
+    }
 }
 
 #[test]

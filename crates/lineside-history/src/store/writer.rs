@@ -50,7 +50,7 @@ pub struct Contents {
     stamp: Stamp,
     is_new: bool,
     last_number: Option<u64>,
-    segments: VecDeque<Arc<Segment>>,
+    segments: Vec<Segment>,
     damaged: VecDeque<(u64, u64)>,
     fault: Option<io::Error>,
 }
@@ -84,12 +84,7 @@ impl Contents {
         segments.sort_by_key(|(it, _)| (it.header.born_at, it.header.after.position));
         // A footer would make it last that a part was missed, though the fault may pass.
         let seal = |(segment, is_readable)| if is_readable { sealed(&*disk, segment) } else { segment };
-        let mut segments = Vec::from_iter(segments.into_iter().map(seal));
-        for of_process in segments.chunk_by_mut(|one, next| one.header.process == next.header.process) {
-            let ahead = of_process.last().map_or(0, |it| it.header.clock_ahead);
-            of_process.iter_mut().for_each(|it| it.shift_times(ahead));
-        }
-        let segments = segments.into_iter().map(Arc::new).collect();
+        let segments = segments.into_iter().map(seal).collect();
         disk.touch()?;
         disk.sync()?;
         let (bus, name, last_number) = (bus.to_owned(), name.to_owned(), numbers.last().copied());
@@ -100,7 +95,9 @@ impl Contents {
 impl Writer {
     /// Begins a life after those in the folder.
     pub fn new(contents: Contents, options: Options) -> Self {
-        let Contents { disk, bus, name, stamp, is_new, last_number, segments, damaged, fault } = contents;
+        let Contents { disk, bus, name, stamp, is_new, last_number, mut segments, damaged, fault } = contents;
+        correct_times(&mut segments, options.born_at);
+        let segments = VecDeque::from_iter(segments.into_iter().map(Arc::new));
         let (process, is_member) = (options.epoch, options.run.is_some());
         let last = segments.back().filter(|it| it.header.is_member == is_member);
         let follows = match last.and_then(|it| Some((it.header.epoch, it.footer.ending?))) {
@@ -251,6 +248,18 @@ impl Writer {
             self.fault = Some(io::Error::new(error.kind(), format!("{name} cannot be deleted: {error}")));
             self.undeleted.push_back(number);
         }
+    }
+}
+
+/// Adds to each process's times the step by which its wall clock was put forward. The step may itself have been the mistake, so
+/// none is moved past the birth of the next. That would put the present birth ahead, and make all earlier lives seem too old.
+fn correct_times(segments: &mut [Segment], mut next_birth: Time) {
+    for of_process in segments.chunk_by_mut(|one, next| one.header.process == next.header.process).rev() {
+        let end = of_process.iter().map(Segment::last_time).max().unwrap_or(0);
+        let room = next_birth.saturating_sub(end.saturating_add(1));
+        let ahead = of_process.last().map_or(0, |it| it.header.clock_ahead).min(room);
+        of_process.iter_mut().for_each(|it| it.shift_times(ahead));
+        next_birth = of_process[0].header.born_at;
     }
 }
 
