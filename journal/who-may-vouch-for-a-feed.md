@@ -10,7 +10,7 @@ A member's lease lets its heartbeats vouch between two calls to `alive`. That is
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| How old is a position that is first heard after a cut? | Each announcement records when its member was last heard without it. A reader that lacks it counts another member's voucher only from the later of that time and the voucher's `level_at` | Dating the position at the start of the cut makes every topic `Behind` when a spare returns that is 100 ms ahead |
+| How old is a position that is first heard after a cut? | Each announcement records when its member was last heard without it. A reader that lacks it counts another member's voucher only from the later of that time and the voucher's `level_at` | Dating the position at the start of the cut makes every topic `Behind` when a spare returns that is 100 ms ahead. The chosen rule still does so for 20 to 60 ms, if members call `alive` only every few seconds |
 | The hung member is heard first after the cut | For 200 ms, its vouchers count only from `level_at` while another member is unheard | Waiting for every member would let a dead one freeze the feed |
 | Where does a subscription start? | Every member is asked. It waits only for those that have pledged more than the best answer | Waiting for all costs 200 ms beside a member that has just died |
 | A member that has yet to be heard at all | A watch waits for the desk's first 160 ms, as its completeness did already. A subscriber starts at once, and a late answer moves it forward | The same wait for subscribers would delay every first message |

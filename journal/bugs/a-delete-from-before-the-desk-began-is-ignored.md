@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A snapshot's deletes were kept only for keys that the desk already had.
 
-**Fix.** A replica keeps them, and a lookup counts them.
+**Fix.** A replica keeps them, and a lookup counts one that is surely later than every put of the key. Counting all of them left a key disputed for good that had been handed over within 10 ms.
 
 **Test.** `a_key_that_one_publisher_deleted_before_the_desk_began_is_disputed_until_it_is_put_again`.
 

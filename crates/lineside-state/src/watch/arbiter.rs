@@ -254,7 +254,12 @@ impl Members {
         self.all.iter().filter_map(move |&slot| {
             let (value, turn) = (streams[slot].replica.values().get(key), changes.iter().position(|it| it.0 == slot));
             let date = value.map(|it| it.date).or(turn.map(|turn| changes[turn].1.date));
-            let date = date.or_else(|| streams[slot].replica.deleted_at(key))?;
+            // A snapshot's dates are vague, so its delete counts only if it is surely the last word. The key may have been handed over.
+            let is_last = |delete: &Span| {
+                let mut puts = self.all.iter().filter_map(|&it| streams[it].replica.values().get(key));
+                puts.all(|put| put.date.precedes(*delete))
+            };
+            let date = date.or_else(|| streams[slot].replica.deleted_at(key).filter(is_last))?;
             Some(Word { slot, value, date, turn })
         })
     }

@@ -98,3 +98,18 @@ fn changes_that_expired_with_their_retired_topics_count_as_a_loss() {
     take_events(&mut bus, 2000);
     assert!(bus.desk(desk).subscriber.counters().state_losses > 0);
 }
+
+#[test]
+fn a_key_that_was_handed_over_long_before_the_desk_began_is_live() {
+    let mut bus = Bus::new(0);
+    let north = start_feed(&mut bus, "north", "clear");
+    bus.run(100);
+    bus.delete(north, TOPIC, "N17");
+    bus.run(10);
+    start_feed(&mut bus, "south", "danger");
+    bus.run(20_000);
+    let desk = bus.start_desk(Pace::Every);
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(1000);
+    assert_eq!(look(&bus, desk), "danger live");
+}
