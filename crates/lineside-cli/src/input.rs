@@ -1,10 +1,11 @@
 //! Standard input, for a publisher whose successor may read on from the same source.
 
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::os::fd::AsFd;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -12,6 +13,10 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use crate::interrupt::Interrupt;
 use crate::last_reader::{Remainder, let_go};
 use crate::pipe_view::PipeView;
+use crate::stopping::PATIENCE;
+
+/// After Ctrl-C, `sub` may write for this long before it saves its bookmark and ends.
+const TIME_FOR_SUB: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
 
 /// It ends early on Ctrl-C, so that the publisher can close its stream. Half a line is left in a pipe until the rest has come.
 /// If it has had to begin a line, it takes the rest after Ctrl-C, if that comes in time. It then takes only the lines that
@@ -28,7 +33,10 @@ pub struct Input<'a> {
     most_ahead_bytes: usize,
     /// If it takes one line at a time: the lengths of those that it has seen in the pipe.
     lines_in_view: Option<VecDeque<usize>>,
-    /// Present from Ctrl-C on.
+    is_from_sub: Option<&'a Cell<bool>>,
+    /// When it stops reading. It is set when Ctrl-C is first noticed.
+    ends_at: OnceCell<Instant>,
+    /// Present from then on.
     last_lines: Option<Cursor<Vec<u8>>>,
     has_dropped_any: bool,
 }
@@ -50,6 +58,8 @@ impl<'a> Input<'a> {
             line_bytes: 0,
             most_ahead_bytes: usize::MAX,
             lines_in_view: None,
+            is_from_sub: None,
+            ends_at: OnceCell::new(),
             last_lines: None,
             has_dropped_any: false,
         })
@@ -63,6 +73,23 @@ impl<'a> Input<'a> {
     /// It takes one line of a pipe at a time, so a reader that fails at a line leaves all later ones for its successor.
     pub fn line_by_line(self) -> Self {
         Self { lines_in_view: Some(VecDeque::new()), ..self }
+    }
+
+    /// If this is set at Ctrl-C, it reads a pipe on until `sub` has ended, so that its bookmark is at the last line read.
+    pub fn outlasting_sub(self, is_from_sub: &'a Cell<bool>) -> Self {
+        Self { is_from_sub: Some(is_from_sub), ..self }
+    }
+
+    fn is_paced(&self) -> bool {
+        self.most_ahead_bytes < usize::MAX
+    }
+
+    fn is_ending(&self) -> bool {
+        let end = || {
+            let reads_on = self.pipe.is_some() && !self.is_paced() && self.is_from_sub.is_some_and(Cell::get);
+            Instant::now() + if reads_on { TIME_FOR_SUB } else { Duration::ZERO }
+        };
+        self.interrupt.is_requested() && *self.ends_at.get_or_init(end) <= Instant::now()
     }
 
     /// Whether Ctrl-C made it close a pipe with something in it that nobody will read.
@@ -82,7 +109,7 @@ impl<'a> Input<'a> {
 
     /// How much may be read, or 0 if that is nothing after this long. It overwrites the buffer.
     fn await_input(&mut self, wait: Duration, buffer: &mut [u8]) -> io::Result<usize> {
-        if let Some(pipe) = self.pipe.as_ref().filter(|_| !self.interrupt.is_requested()) {
+        if let Some(pipe) = self.pipe.as_ref().filter(|_| !self.is_ending()) {
             let Some(lines) = &mut self.lines_in_view else {
                 return pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer);
             };
@@ -107,7 +134,7 @@ impl<'a> Input<'a> {
     fn read_last_lines(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.last_lines.is_none() {
             let Remainder { mut lines, is_incomplete } = let_go(&mut self.file)?;
-            let is_paced = self.most_ahead_bytes < usize::MAX;
+            let is_paced = self.is_paced();
             self.has_dropped_any = is_incomplete || (is_paced && !lines.is_empty());
             lines.retain(|_| !is_paced);
             self.last_lines = Some(Cursor::new(lines));
@@ -118,16 +145,16 @@ impl<'a> Input<'a> {
 
 impl Read for Input<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.line_bytes > 0 || !self.interrupt.is_requested() {
-            let is_ending = self.interrupt.is_requested();
+        while self.line_bytes > 0 || !self.is_ending() {
+            let is_ending = self.is_ending();
             let wait = if self.has_read && !is_ending { Duration::ZERO } else { Interrupt::CHECK_INTERVAL };
             match self.await_input(wait, buffer) {
                 Ok(0) if is_ending => self.line_bytes = 0,
                 Ok(0) if self.has_read => self.note_read(0)?,
                 Ok(0) => (self.check)().map_err(io::Error::other)?,
-                Ok(_) if self.interrupt.is_requested() && self.line_bytes == 0 => {}
+                Ok(_) if self.is_ending() && self.line_bytes == 0 => {}
                 Ok(most) => {
-                    let most = if self.interrupt.is_requested() { 1 } else { most };
+                    let most = if self.is_ending() { 1 } else { most };
                     let bytes = (&self.file).take(most as u64).read(buffer)?;
                     let after_newline = buffer[..bytes].iter().rev().position(|&byte| byte == b'\n');
                     self.line_bytes = after_newline.unwrap_or(self.line_bytes + bytes);

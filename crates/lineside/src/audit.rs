@@ -44,7 +44,7 @@ impl Audit {
     /// Begins a log if the settings ask for one. `kind` is part of its folder's name. The application polls `subscriber`.
     pub(crate) fn open(config: &Config, kind: &str, subscriber: &Subscriber) -> Result<Option<Self>> {
         let Some(parent) = &config.audit_dir else { return Ok(None) };
-        let name = [&config.desk_name.clone().unwrap_or_else(program_name), &config.bus, kind].map(file_name).join(".");
+        let name = folder_name(&config.desk_name.clone().unwrap_or_else(program_name), &config.bus, kind);
         let program = program();
         let (path, claim) = claim_folder(parent, &name, &program).map_err(|error| {
             Error::bad_setting("audit_dir", parent.display(), format!("cannot write there: {error}"))
@@ -129,6 +129,21 @@ impl Drop for Audit {
             _ = lock(&self.ended).recv_timeout(LONGEST_CLOSE);
         }
     }
+}
+
+impl Config {
+    /// The folders of the audit logs that this `desk_name` already has, for `lineside doctor`.
+    #[doc(hidden)]
+    pub fn audit_logs(&self) -> Vec<PathBuf> {
+        let (Some(parent), Some(desk)) = (&self.audit_dir, &self.desk_name) else { return Vec::new() };
+        let prefix = folder_name(desk, &self.bus, "");
+        let entries = std::fs::read_dir(parent).into_iter().flatten().flatten();
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)).map(|it| it.path()).collect()
+    }
+}
+
+fn folder_name(desk: &str, bus: &str, kind: &str) -> String {
+    [desk, bus, kind].map(file_name).join(".")
 }
 
 fn keep(mut keeper: Keeper, shared: &Mutex<Shared>, health: &DiskHealth, polled_at: impl Fn() -> Instant) {

@@ -1,6 +1,6 @@
 //! `lineside pub`
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::io::{BufReader, Read};
 use std::process::ExitCode;
@@ -24,6 +24,9 @@ const NUMBER: &str = "{\x1b[0mn}";
 
 /// At a high rate, messages go in bursts this far apart. A sleep costs as much as dozens of messages.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
+
+/// How each line of `sub --json` begins.
+const START_OF_SUBS_LINES: &[u8] = br#"{"event":"#;
 
 #[derive(clap::Args)]
 #[command(after_help = format!("It gives 3 if a desk has lost messages, or has not confirmed them by the end of the close, or if its input has a notice of loss, \
@@ -177,8 +180,9 @@ impl Feed<'_> {
             let mut feed = feed.borrow_mut();
             feed.tell_loss_if_due().map(|()| feed.role.note_drained(feed.publisher()))
         };
+        let is_from_sub = Cell::new(false);
         let input = Input::standard(interrupt, &on_idle)?.checking(&on_idle).reading_ahead(ahead);
-        let mut input = if is_json { input.line_by_line() } else { input };
+        let mut input = if is_json { input.line_by_line().outlasting_sub(&is_from_sub) } else { input };
         let longest = if is_json { json_input::LONGEST_LINE } else { MAX_MESSAGE_BYTES };
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, &mut input), longest);
         while feed.borrow().sent < count {
@@ -186,6 +190,7 @@ impl Feed<'_> {
             let Some(line) = lines.next().context("cannot read standard input as lines")? else { break };
             let mut feed = feed.borrow_mut();
             feed.note_wait(asked_at);
+            is_from_sub.set(is_from_sub.get() || line.bytes.starts_with(START_OF_SUBS_LINES));
             if !is_json {
                 feed.copy_text(&line)?;
             } else if let Err(error) = feed.copy_json(&line) {

@@ -105,24 +105,27 @@ pub fn files(config: &Config) -> Vec<Finding> {
 
 /// The folders that the settings name. A history's is only a warning, since this user may run no publisher.
 pub fn folders(config: &Config) -> impl Iterator<Item = Finding> {
-    let folders = [
-        ("audit", &config.audit_dir, Verdict::Failure, "mend the folder, or `audit_dir`: no desk can start without it"),
-        (
-            "history",
-            &config.history_dir,
-            Verdict::Warning,
-            "mend the folder, or `history_dir`: no publisher can start without it",
-        ),
-    ];
-    folders.into_iter().filter_map(|(check, path, verdict, cure)| {
-        let (check, path) = (Check(check), path.as_ref()?);
-        Some(match check_writable(path) {
-            Ok(()) => check.ok(format!("{} can be written", path.display())),
-            Err(error) => {
-                Finding { verdict, ..check.failure(format!("cannot write in {}: {error}", path.display()), cure) }
+    let audit = config.audit_dir.as_ref().map(|parent| {
+        let (logs, cure) = (config.audit_logs(), "mend the folder, or `audit_dir`: no desk can start without it");
+        let mut own = logs.iter().map(|log| folder("audit", log, Verdict::Failure, cure));
+        own.find(|it| it.verdict == Verdict::Failure).unwrap_or_else(|| {
+            if logs.is_empty() {
+                return folder("audit", parent, Verdict::Failure, cure);
             }
+            folder("audit", parent, Verdict::Warning, "mend the folder: only programs that have a log there can start")
         })
-    })
+    });
+    let cure = "mend the folder, or `history_dir`: no publisher can start without it";
+    audit.into_iter().chain(config.history_dir.as_ref().map(|path| folder("history", path, Verdict::Warning, cure)))
+}
+
+fn folder(check: &'static str, path: &Path, verdict: Verdict, cure: &str) -> Finding {
+    match check_writable(path) {
+        Ok(()) => Check(check).ok(format!("{} can be written", path.display())),
+        Err(error) => {
+            Finding { verdict, ..Check(check).failure(format!("cannot write in {}: {error}", path.display()), cure) }
+        }
+    }
 }
 
 /// Whether this user could make a folder within this one, which need not exist yet.

@@ -394,3 +394,12 @@ fn a_folder_that_cannot_be_made_is_found_and_none_is_made() {
     with("audit_dir", &good).expect("audit", "ok", "can be written");
     assert!(!directory.path().join("new").exists());
 }
+
+#[test]
+fn a_desks_own_audit_log_is_judged_and_no_other_desks() {
+    let (host, directory) = (Namespace::new().unwrap(), tempfile::tempdir().unwrap());
+    std::fs::write(directory.path().join("d1.a.subscriber"), "").unwrap();
+    let options = format!("--interface lo --bus a --set audit_dir={}", directory.path().display());
+    examine(&host, &format!("{options} --set desk_name=d1")).expect("audit", "failure", "d1.a.subscriber");
+    examine(&host, &format!("{options} --set desk_name=d")).expect("audit", "ok", "can be written");
+}

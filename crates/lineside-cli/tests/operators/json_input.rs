@@ -1,6 +1,6 @@
 //! `lineside pub --input jsonl`
 
-use std::io::Write;
+use std::io::{BufRead, Write};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use lineside_testnet::{Namespace, Process, mortal};
@@ -208,6 +208,30 @@ fn ctrl_c_loses_no_line_in_silence_from_a_pipe_that_no_successor_can_read() {
         host.shell(&format!("kill -TERM {pid}; kill -CONT {pid}")).unwrap();
         story(&mut events, last);
         assert_eq!(publisher.wait().unwrap().code(), Some(code));
+    }
+}
+
+/// The pipe's second reader stands for a wrapper such as `timeout`, which holds it and never reads.
+#[test]
+fn ctrl_c_publishes_what_sub_writes_until_it_ends_even_under_a_wrapper() {
+    for has_wrapper in [false, true] {
+        let (host, (reading, mut writing)) = (Namespace::new().unwrap(), std::io::pipe().unwrap());
+        let (mut source, mut upper) = (start(&host, "pub trip.1 --interface lo --bus old"), sub(&host, "old"));
+        feed(&mut source, "first\n");
+        let mut written = std::io::BufReader::new(upper.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let line = written.find(|it| it.contains(r#""first""#)).unwrap() + "\n";
+
+        let (mut desk, _wrapper) = (sub(&host, "a"), has_wrapper.then(|| reading.try_clone().unwrap()));
+        let arguments = "pub trip.> --input jsonl --interface lo --bus a --set close_linger=3s".split(' ');
+        let mut publisher = host.spawn(mortal(LINESIDE).args(arguments).stdin(reading)).unwrap();
+        writing.write_all(line.as_bytes()).unwrap();
+        let mut events = follow(&mut desk);
+        story(&mut events, "first");
+        host.shell(&format!("kill -TERM {}; sleep 0.3", publisher.id())).unwrap();
+        writing.write_all(line.replace(r#""first""#, r#""last""#).as_bytes()).unwrap();
+        drop(writing);
+        assert_eq!(story(&mut events, "last"), ["last"]);
+        assert_eq!(publisher.wait().unwrap().code(), Some(0));
     }
 }
 
