@@ -94,7 +94,8 @@ impl Excerpt {
 
     fn in_file(path: &Path, metadata: &std::fs::Metadata, wanted: &Wanted<'_>) -> Result<Self> {
         let length_bytes = if wanted.is_restaged && metadata.is_file() { metadata.len() } else { u64::MAX };
-        let first = Recording::open(path, length_bytes)?;
+        let mut first = Recording::open(path, length_bytes)?;
+        first.piped_at = (!metadata.is_file()).then(|| time_of(SystemTime::now()));
         let origin = first.origin();
         let bounds = (wanted.period)(wall_time(origin), wall_time(origin) + HALF_A_DAY)?;
         ensure!(

@@ -38,6 +38,9 @@ const MAX_LINE_BYTES: usize = 8 * lineside_proto::MAX_MESSAGE_BYTES;
 /// The default `behind_after` of the releases that did not record theirs.
 const OLD_TOLERANCE: Duration = Duration::from_millis(250);
 
+/// A line that is further ahead of this host's clock does not show that its recorder is running.
+const MOST_SKEW: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Header {
     pub format: String,
@@ -224,6 +227,8 @@ pub struct Recording {
     /// The members of feeds among the lines that have been read, each with its first epoch.
     pub members: BTreeMap<String, Epoch>,
     pub filter: TopicFilter,
+    /// For a pipe, which may follow a recorder for ever: when it was opened, by the wall clock.
+    pub(crate) piped_at: Option<Time>,
     input: Input,
 }
 
@@ -268,7 +273,7 @@ impl Recording {
     }
 
     fn new(header: Header, input: Input) -> Self {
-        Self { header, members: BTreeMap::new(), filter: TopicFilter::default(), input }
+        Self { header, members: BTreeMap::new(), filter: TopicFilter::default(), piped_at: None, input }
     }
 
     /// The time from which its cues count.
@@ -292,10 +297,10 @@ impl Recording {
         visit: &mut dyn FnMut(Cue, Item<'_>) -> Result<bool>,
     ) -> Result<Reading> {
         let (origin, (judge, until)) = (self.origin(), judge.unzip());
-        let (Self { members, filter, input, .. }, until) = (self, until.unwrap_or(Time::MAX));
+        let (Self { members, filter, piped_at, input, .. }, until) = (self, until.unwrap_or(Time::MAX));
         let mut sink = Sink { origin, until, members, filter, judge, last_hole: None, is_sated: false, visit };
         let (reached, has_clock_steps) = match input {
-            Input::Lines(lines) => read_lines(lines, &mut sink)?,
+            Input::Lines(lines) => read_lines(lines, *piped_at, &mut sink)?,
             Input::Archive(reader) => (reader.each(&mut sink)?, false),
         };
         Ok(Reading { reached, last_hole: sink.last_hole, is_sated: sink.is_sated, has_clock_steps })
@@ -320,13 +325,23 @@ impl Recording {
 }
 
 /// Says how far the file reaches, and whether it has a step of the wall clock.
-fn read_lines(lines: &mut Lines<impl io::BufRead>, sink: &mut Sink<'_>) -> Result<(Time, bool)> {
+fn read_lines(
+    lines: &mut Lines<impl io::BufRead>,
+    piped_at: Option<Time>,
+    sink: &mut Sink<'_>,
+) -> Result<(Time, bool)> {
     let (origin, mut reached, mut has_clock_steps, mut payload) = (sink.origin, sink.origin, false, Vec::new());
     let time = |at| origin.saturating_add(nanos(at));
+    let is_live = |time| piped_at.is_some_and(|it| time >= it && time <= time_of(SystemTime::now() + MOST_SKEW));
     while let Some(text) = lines.next()? {
         let is_past = reached > sink.until;
+        let times = is_past.then(|| message_json::times(text.bytes)).flatten();
+        // It has read all that the recorder's file had when the replay began.
+        if is_past && is_live(times.map_or(reached, |it| time(it.0))) {
+            break;
+        }
         // All the rest of the file is read for what it says of the period, and most of it says nothing.
-        if let Some((judge, (at, age))) = sink.judge.as_ref().filter(|_| is_past).zip(message_json::times(text.bytes))
+        if let Some((judge, (at, age))) = sink.judge.as_ref().zip(times)
             && judge.is_prompt(time(at), age)
         {
             continue;

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use lineside_proto::{Behind, Cause, Current, Epoch, Event, Instant, Loss, Message, Seq, Source};
 use lineside_recording::archive::{Keeping, Recorder, Standing};
 use lineside_recording::audit::{Call, Keeper, Queue};
+use lineside_recording::evidence::{Lookout, Surroundings};
 use lineside_recording::excerpt::{Bound, Excerpt, Wanted};
 use lineside_recording::picture::Picture;
 use lineside_recording::recording::{self, Header, Recorded};
@@ -355,4 +356,82 @@ fn a_log_has_each_topic_once_from_whichever_watches_have_it() {
     assert_eq!(state_lines(log.path(), Some([0, 3])).len(), 2);
     assert_eq!(keys(&state_lines(log.path(), Some([3, 3]))), ["north R1", "south R2"]);
     assert_eq!(keys(&state_lines(log.path(), None)), ["north R3", "south R2"]);
+}
+
+#[test]
+fn a_rewind_casts_no_doubt_on_the_time_before_a_desk_wanted_its_topics() {
+    let flaws = |earlier: &[&str], until| {
+        let log = audit(|time, now, queue| {
+            let mut message = Message::new(BOX, "alarm.fire", "alarm.fire", Seq(1), b"");
+            message.age = seconds(12);
+            let earlier = Vec::from_iter(earlier.iter().map(|&it| it.to_owned()));
+            match time {
+                9 => queue.add_call(now, Call::Rewind("alarm.>".to_owned(), earlier)),
+                10 => queue.add_event(now, Event::Behind(Behind::new("alarm.fire", seconds(9)))),
+                13 => queue.add_event(now, Event::Message(message)),
+                14 => queue.add_event(now, Event::Current(Current::new("alarm.fire"))),
+                _ => {}
+            }
+            true
+        });
+        replay(log.path(), 2, until).0
+    };
+    assert_eq!([flaws(&[], 3), flaws(&[], 8), flaws(&["alarm.flood"], 3)], ["", "", ""]);
+    assert!([flaws(&[], 11), flaws(&["*.fire"], 3)].iter().all(|it| it.contains("Behind")));
+}
+
+#[test]
+fn a_run_of_an_earlier_release_is_judged_as_such_after_a_later_one_has_gone_on() {
+    let folder = TempDir::new().unwrap();
+    let header = Header::new(recording::FORMAT, "bus", vec![">".to_owned()], wall(100), BEHIND_AFTER);
+    let mut header = serde_json::to_value(header).unwrap();
+    header.as_object_mut().unwrap().remove("behind_after_us");
+    let header = serde_json::from_value(header).unwrap();
+    let mut old = Recorder::begin(folder.path(), &header, wall(100), keeping(3600), &mut Standing::default()).unwrap();
+    (1..=20).map(|it| seconds(it) / 2).for_each(|at| old.hand_over(at, wall(100) + at).unwrap());
+    old.finish(seconds(10), |line| recording::write_end(line, seconds(10), false, true)).unwrap();
+    record(folder.path(), 120, 130, 3600, |time| time);
+    assert_eq!([(101, 103), (108, 109)].map(|it| replay(folder.path(), it.0, it.1).0), ["CutOff", "CutOff"]);
+    assert_eq!(replay(folder.path(), 121, 125), whole(121, 125));
+}
+
+#[test]
+fn a_short_rewind_is_a_doubt_about_the_very_start_alone() {
+    let folder = TempDir::new().unwrap();
+    let (mut recorder, mut lookout) = (begin(folder.path(), ">", 100, 3600), Lookout::default());
+    for time in 1..=10 {
+        assert!(lookout.begin_turn(seconds(time)).is_none());
+        recorder.hand_over(seconds(time), wall(100 + time)).unwrap();
+    }
+    let notes = lookout.finish(&Surroundings { has_short_rewind: true, ..Surroundings::default() });
+    notes.iter().for_each(|note| recorder.write_note(seconds(10), note).unwrap());
+    finish(recorder, 10);
+    assert!(play(&find(folder.path(), None, None, false).unwrap()).0.contains("Lost"));
+    assert!(replay(folder.path(), 100, 101).0.contains("Lost"));
+    assert_eq!(replay(folder.path(), 101, 105).0, "");
+}
+
+#[test]
+fn a_pipe_is_read_past_the_period_only_until_it_has_caught_up_with_the_present() {
+    use std::io::Write;
+    use std::os::fd::AsRawFd;
+    let flaws = |is_live: bool| {
+        let ((reader, mut writer), started) = (std::io::pipe().unwrap(), SystemTime::now() - seconds(60));
+        let header = Header::new(recording::FORMAT, "bus", vec![">".to_owned()], started, BEHIND_AFTER);
+        writeln!(writer, "{}", serde_json::to_string(&header).unwrap()).unwrap();
+        let period = &|_, _| Ok([None, Some(Bound::Length(seconds(2)))]);
+        let path = PathBuf::from(format!("/proc/self/fd/{}", reader.as_raw_fd()));
+        let excerpt = Excerpt::find(&path, &Wanted { period, patterns: &[], is_restaged: false }).unwrap();
+        let last = if is_live { started.elapsed().unwrap() + Duration::from_millis(1) } else { seconds(4) };
+        for at in [seconds(1), seconds(3), last] {
+            let message = Message::new(BOX, "log", "log", Seq(at.as_secs()), b"");
+            recording::write(&mut writer, at, Recorded::Event(Event::Message(message))).unwrap();
+        }
+        // It shows whether the reading has gone on.
+        recording::write(&mut writer, last, Recorded::Event(Event::Behind(Behind::new("log", last)))).unwrap();
+        drop(writer);
+        play(&excerpt).0
+    };
+    assert_eq!(flaws(true), "");
+    assert!(flaws(false).contains("Behind"));
 }

@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, SystemTime};
 
 use lineside_history::Folder;
-use lineside_proto::{Event, Instant, SubscriptionId};
+use lineside_proto::{Event, Instant, SubscriptionId, topic};
 use lineside_recording::archive::Keeping;
 use lineside_recording::audit::{Call, Keeper, Queue};
 use lineside_recording::state_output::Patterns;
@@ -22,6 +22,9 @@ use crate::{Config, Error, Result, Subscriber, clock, log};
 
 /// A close waits no longer for the disk.
 const LONGEST_CLOSE: Duration = Duration::from_secs(1);
+
+/// A rewind is compared with each subscription, so beyond this many it is not logged.
+const MOST_COMPARED: usize = 1024;
 
 pub(crate) struct Audit {
     /// The thread holds the lock only to swap the queue for an empty one.
@@ -96,7 +99,13 @@ impl Audit {
         self.add(|queue| queue.add_call(clock::now(), Call::Unwatch(watch)));
     }
 
-    pub(crate) fn note_subscription(&mut self, id: SubscriptionId, pattern: &str) {
+    pub(crate) fn note_subscription(&mut self, id: SubscriptionId, pattern: &str, rewind: Duration) {
+        if !rewind.is_zero() && self.subscriptions.len() <= MOST_COMPARED {
+            let earlier = self.subscriptions.iter().map(|it| &it.1).filter(|it| topic::overlap(it, pattern));
+            self.add(|queue| {
+                queue.add_call(clock::now(), Call::Rewind(pattern.to_owned(), earlier.cloned().collect()))
+            });
+        }
         self.subscriptions.push((id, pattern.to_owned()));
     }
 

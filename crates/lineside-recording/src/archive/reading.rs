@@ -155,6 +155,7 @@ impl Pass<'_, '_> {
             self.sink.judge.iter_mut().for_each(|it| it.add(Flaw::Partial));
         }
         self.begin_segment(run, after)?;
+        self.sink.judge.iter_mut().filter(|_| !self.has_stopped).for_each(|it| it.note_header(&label.header));
         while !self.has_stopped
             && let Some(block) = frames.next_block().with_context(|| format!("cannot read {name}"))?
         {

@@ -135,6 +135,7 @@ impl Keeper {
                 lines.iter().for_each(|line| self.write(at, Item::Recorded(Recorded::State(line))));
                 Note::Unsubscribed { remaining: self.watches.patterns() }
             }
+            Call::Rewind(pattern, earlier) => Note::Rewind { pattern, earlier, ago_us: 0 },
             Call::Unsubscribe(remaining) => Note::Unsubscribed { remaining },
         };
         self.write(at, Item::Note(&note));

@@ -37,6 +37,8 @@ pub(super) enum Entry<'a> {
 pub enum Call {
     Watch(WatchId, String),
     Unwatch(WatchId),
+    /// A subscription with a rewind, and the earlier patterns that overlap its own.
+    Rewind(String, Vec<String>),
     /// A subscription has ended, and these patterns remain.
     Unsubscribe(Vec<String>),
 }
@@ -71,10 +73,13 @@ impl Queue {
 
     pub fn add_call(&mut self, now: Instant, call: Call) {
         if self.has_room(false) {
+            let bytes_of =
+                |patterns: &[String]| patterns.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>();
             let bytes = match &call {
                 Call::Watch(_, pattern) => pattern.len(),
                 Call::Unwatch(_) => 0,
-                Call::Unsubscribe(remaining) => remaining.iter().map(|it| size_of::<String>() + it.len()).sum(),
+                Call::Rewind(pattern, earlier) => pattern.len() + bytes_of(earlier),
+                Call::Unsubscribe(remaining) => bytes_of(remaining),
             };
             self.add(now, Entry::Call(call), bytes);
         }

@@ -16,6 +16,9 @@ const ALL: &str = Loss::UNNAMED;
 /// Beyond so many late doubts, the two nearest in time become one, about all topics.
 const MAX_LATE: usize = 256;
 
+/// Only so many of the latest rewinds are kept.
+const MAX_REWINDS: usize = 64;
+
 /// A time in which messages may have been late or lost.
 #[derive(Debug, Clone)]
 pub struct Doubt {
@@ -29,6 +32,14 @@ pub struct Doubt {
     pub until: Time,
     /// It reaches back before the segment in which it was found.
     is_late: bool,
+}
+
+/// A desk's subscription that began in the past. Until it was made, the desk lacked nothing of the topics that it added.
+struct Rewind {
+    at: Time,
+    pattern: String,
+    /// The patterns that the desk had already.
+    earlier: Vec<String>,
 }
 
 #[derive(Default)]
@@ -49,6 +60,7 @@ pub struct Doubts {
     loss_topics: Option<Vec<String>>,
     /// The streams of state whose epochs have ended. Whether a recorder has all of those, its subscriber's notices say.
     final_streams: BTreeSet<String>,
+    rewinds: Vec<Rewind>,
 }
 
 impl Doubt {
@@ -70,8 +82,14 @@ impl Doubt {
 
 impl Doubts {
     pub fn new(header: &Header) -> Self {
-        let (tolerance, is_audit, has_notes) = (nanos(header.tolerance()), header.is_audit(), header.has_notes());
-        Self { tolerance, is_audit, has_notes, ..Self::default() }
+        let mut doubts = Self::default();
+        doubts.note_header(header);
+        doubts
+    }
+
+    pub(super) fn note_header(&mut self, header: &Header) {
+        (self.tolerance, self.is_audit) = (nanos(header.tolerance()), header.is_audit());
+        self.has_notes = header.has_notes();
     }
 
     /// Goes on in another run, whose clock shows `now`.
@@ -95,12 +113,21 @@ impl Doubts {
         now.saturating_sub(nanos(age).saturating_sub(self.tolerance))
     }
 
+    /// The same for one topic, which was not missing before it was wanted.
+    #[inline]
+    pub(super) fn missing_from(&self, now: Time, name: &str, age: Duration) -> Time {
+        let from = self.overdue_from(now, age);
+        let has_added =
+            |it: &Rewind| topic::matches(&it.pattern, name) && !it.earlier.iter().any(|it| topic::overlap(it, name));
+        self.rewinds.iter().rev().take_while(|it| it.at > from).find(|it| has_added(it)).map_or(from, |it| it.at)
+    }
+
     /// For a writer: takes each line.
     #[inline]
     pub(crate) fn keep_up(&mut self, now: Time, item: Item<'_>) {
         if let Some((topic, age)) = item.age() {
             // The judge sees for itself the messages that are late within their own segment.
-            let from = self.overdue_from(now, age);
+            let from = self.missing_from(now, topic, age);
             if from < self.segment_began_at.min(now) {
                 self.note_overdue(topic, from, now);
             }
@@ -120,7 +147,12 @@ impl Doubts {
         });
         let loss_topics = self.loss_topics.clone().map(|topics| Note::LossTopics { topics });
         let late = self.late.iter().map(|it| it.note("", now));
-        late.chain(standing.map(|(subject, it)| it.note(subject, now))).chain(loss_topics).collect()
+        let rewinds = self.rewinds.iter().map(|Rewind { at, pattern, earlier }| Note::Rewind {
+            pattern: pattern.clone(),
+            earlier: earlier.clone(),
+            ago_us: now.saturating_sub(*at).div_ceil(1000),
+        });
+        rewinds.chain(late).chain(standing.map(|(subject, it)| it.note(subject, now))).chain(loss_topics).collect()
     }
 
     pub(super) fn note(&mut self, now: Time, item: Item<'_>) {
@@ -136,7 +168,7 @@ impl Doubts {
             Event::Behind(it) => {
                 // A note may just have said that others give the topics that `>` stands for.
                 let topics = if self.get(Cause::Behind, it.topic).is_some() { &[][..] } else { &[it.topic] };
-                self.open(Cause::Behind, it.topic, topics, false, self.overdue_from(now, it.lag));
+                self.open(Cause::Behind, it.topic, topics, false, self.missing_from(now, it.topic, it.lag));
             }
             Event::Current(it) => self.end(Cause::Behind, it.topic, now),
             // `>` is behind until that publisher has been unheard for a window.
@@ -223,6 +255,11 @@ impl Doubts {
             }
             Note::DoubtEnded { cause, subject } => self.end(*cause, subject, now),
             Note::LossTopics { topics } => self.loss_topics = Some(topics.clone()),
+            Note::Rewind { pattern, earlier, ago_us } => {
+                let at = now.saturating_sub(ago_us.saturating_mul(1000));
+                self.rewinds.drain(..self.rewinds.len().saturating_sub(MAX_REWINDS - 1));
+                self.rewinds.push(Rewind { at, pattern: pattern.clone(), earlier: earlier.clone() });
+            }
             Note::Unsubscribed { remaining } => {
                 let is_dropped = |name: &&String| !is_still_wanted(remaining, name);
                 let behind = self.standing.get(&Cause::Behind).into_iter().flat_map(BTreeMap::keys).filter(is_dropped);

@@ -69,12 +69,18 @@ impl Judge {
         Self { header, patterns, from, is_from_middle: from > origin, until, doubts, flaws, end, changes }
     }
 
+    /// The lines that follow are of a segment with this header. An archive's runs may be of different releases and settings.
+    pub fn note_header(&mut self, header: &Header) {
+        self.header = header.clone();
+        self.doubts.note_header(header);
+    }
+
     /// `is_wanted` says whether the line may concern a topic that was asked for.
     #[inline]
     pub fn note(&mut self, now: Time, item: Item<'_>, is_wanted: bool) {
         let is_inside = (self.from..=self.until).contains(&now);
         if let Some((topic, age)) = item.age().filter(|_| is_wanted) {
-            let from = self.doubts.overdue_from(now, age);
+            let from = self.doubts.missing_from(now, topic, age);
             if (from..now).contains(&self.until) && self.flaws.len() < MAX_DOUBTS {
                 self.weigh(Doubt::new(Cause::Behind, vec![topic.to_owned()], false, from, now));
             }

@@ -19,6 +19,9 @@ const BLACKOUT_WITHIN: Duration = Duration::from_secs(5);
 /// The notice for an epoch that only other publishers have heard does not say when that lived. They tell of it within this time.
 const MISSED_WITHIN: Duration = Duration::from_secs(10);
 
+/// What a rewind lacks belongs at the very start of a recording.
+const FIRST_MOMENT: Duration = Duration::from_millis(1);
+
 /// Beyond so many, the last silence is taken to go on.
 const MAX_SILENCES: usize = 16;
 
@@ -28,6 +31,8 @@ pub struct Surroundings {
     /// How many datagrams have come under another key.
     pub under_other_keys: u64,
     pub has_unanswered_peer: bool,
+    /// Its rewind reaches back to before every publisher that is known.
+    pub has_short_rewind: bool,
     /// The patterns of which the watcher lacks some state.
     pub incomplete: Vec<String>,
 }
@@ -49,6 +54,7 @@ pub struct Lookout {
     silences: Vec<Silence>,
     /// How many blackouts the subscriber has put down to a cut.
     cuts: u32,
+    has_told_of_rewind: bool,
 }
 
 struct Silence {
@@ -149,6 +155,10 @@ impl Lookout {
             self.has_other_format = false;
             notes.push(Note::ended(Cause::Behind, Loss::UNNAMED));
         }
+        if let Some(note) = self.doubt_rewind(around).filter(|_| has_begun) {
+            self.has_told_of_rewind = true;
+            notes.push(note);
+        }
         for (cause, pattern, ago) in doubts {
             let key = (cause, pattern);
             notes.extend((!stood.contains(&key)).then(|| Note::standing(cause, &key.1, ago)));
@@ -170,7 +180,12 @@ impl Lookout {
             ago_us: self.last_turn.as_micros() as u64,
             length_us: None,
         });
-        cut.into_iter().chain(peer).collect()
+        cut.into_iter().chain(peer).chain(self.doubt_rewind(around)).collect()
+    }
+
+    fn doubt_rewind(&self, around: &Surroundings) -> Option<Note> {
+        let (at, is_news) = (self.last_turn, around.has_short_rewind && !self.has_told_of_rewind);
+        is_news.then(|| Note::past(Cause::Lost, at).ended_before(at.saturating_sub(FIRST_MOMENT)))
     }
 
     /// Or goes on with the last.

@@ -56,6 +56,8 @@ pub enum Note {
     },
     /// The next notice of loss concerns only these patterns.
     LossTopics { topics: Vec<String> },
+    /// A desk subscribed with a rewind `ago_us` before this line. `earlier` has those of its patterns that overlap the new one.
+    Rewind { pattern: String, earlier: Vec<String>, ago_us: u64 },
     /// A subscription or a watch has ended, and these patterns remain.
     Unsubscribed { remaining: Vec<String> },
     /// From here on, the wall clock is so far ahead of the time at which a file started plus `at_us`.
@@ -63,7 +65,7 @@ pub enum Note {
 }
 
 impl Note {
-    pub const EVENTS: [&str; 5] = ["doubt", "doubt_ended", "loss_topics", "unsubscribed", "clock"];
+    pub const EVENTS: [&str; 6] = ["doubt", "doubt_ended", "loss_topics", "rewind", "unsubscribed", "clock"];
 
     /// A doubt about one pattern, which began so long ago and stands.
     pub fn standing(cause: Cause, pattern: &str, ago: Duration) -> Self {

@@ -78,6 +78,13 @@ impl Bus {
         self.feeds[index] = Some(Feed { node, publisher, topics: names.into_iter().zip(ids).collect() });
     }
 
+    /// It has no scope, and declares no topic until it publishes.
+    pub fn start_idle_publisher(&mut self, index: usize) {
+        let publisher = Publisher::new(settings(), NAMES[index], self.seed(), self.now()).unwrap();
+        let node = Node { groups: [Group::CONTROL].into(), ..self.new_node() };
+        self.feeds[index] = Some(Feed { node, publisher, topics: BTreeMap::new() });
+    }
+
     pub fn start_subscriber(&mut self) -> Subscriber {
         self.recorder = Node { is_cut: self.recorder.is_cut, ..self.new_node() };
         let mut subscriber = Subscriber::new(settings(), self.seed(), self.now()).unwrap();

@@ -284,3 +284,24 @@ fn a_replay_with_no_flaw_has_exactly_what_was_published_and_a_sound_period_has_n
     let (whole, all) = (whole.into_inner(), seeds.count() * REPLAYS);
     assert!((all / 5..all * 4 / 5).contains(&whole), "{whole} of {all} replays were whole");
 }
+
+#[test]
+fn a_publishers_first_topic_casts_no_doubt_on_the_time_in_which_it_had_none() {
+    let (mut bus, folder) = (Bus::new(fastrand::Rng::with_seed(1)), tempfile::TempDir::new().unwrap());
+    bus.start_idle_publisher(2);
+    let (subscriber, keeping) = (bus.start_subscriber(), Keeping::new(Duration::MAX, u64::MAX, drop));
+    let mut recorder = Recorder::start(subscriber, folder.path(), keeping, bus.now(), true_wall(bus.time));
+    while bus.time < Duration::from_secs(10) {
+        if bus.time == Duration::from_secs(8) {
+            bus.publish(2, "first");
+        }
+        bus.tick(Some(&mut recorder.subscriber));
+        recorder.take_turn(bus.now(), true_wall(bus.time));
+    }
+    recorder.stop(bus.now());
+    for (until, messages) in [(3, 0), (7, 0), (9, 1)] {
+        let period = Duration::from_secs(2)..Duration::from_secs(until);
+        let (got, flaws) = replay(&folder.path().join("archive"), &period, &[]).unwrap();
+        assert!(got.len() == messages && flaws.is_empty(), "{period:?}: {got:?}, {flaws:?}");
+    }
+}

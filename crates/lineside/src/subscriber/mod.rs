@@ -92,7 +92,7 @@ impl Subscriber {
     /// [overtaken](crate::Cause::Overtaken).
     pub fn subscribe_from(&mut self, pattern: &str, rewind: Duration) -> Result<SubscriptionId> {
         let id = self.change(|now, protocol| protocol.subscribe(now, pattern, rewind))??;
-        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern));
+        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern, rewind));
         Ok(id)
     }
 
@@ -102,7 +102,7 @@ impl Subscriber {
     pub fn subscribe_within(&mut self, pattern: &str, max_age: Duration) -> Result<SubscriptionId> {
         self.has_had_max_age = true;
         let id = self.change(|now, protocol| protocol.subscribe_within(now, pattern, max_age))??;
-        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern));
+        self.audit.iter_mut().for_each(|it| it.note_subscription(id, pattern, Duration::ZERO));
         Ok(id)
     }
 
