@@ -285,23 +285,28 @@ fn a_replay_with_no_flaw_has_exactly_what_was_published_and_a_sound_period_has_n
     assert!((all / 5..all * 4 / 5).contains(&whole), "{whole} of {all} replays were whole");
 }
 
+/// The publisher is unheard for a tenth of a second, so that the recorder may have the topic's name and nothing else of it.
 #[test]
 fn a_publishers_first_topic_casts_no_doubt_on_the_time_in_which_it_had_none() {
-    let (mut bus, folder) = (Bus::new(fastrand::Rng::with_seed(1)), tempfile::TempDir::new().unwrap());
-    bus.start_idle_publisher(2);
-    let (subscriber, keeping) = (bus.start_subscriber(), Keeping::new(Duration::MAX, u64::MAX, drop));
-    let mut recorder = Recorder::start(subscriber, folder.path(), keeping, bus.now(), true_wall(bus.time));
-    while bus.time < Duration::from_secs(10) {
-        if bus.time == Duration::from_secs(8) {
-            bus.publish(2, "first");
+    for cut_at in (8000..8100).step_by(5).map(Duration::from_millis) {
+        let (mut bus, folder) = (Bus::new(fastrand::Rng::with_seed(1)), tempfile::TempDir::new().unwrap());
+        bus.start_idle_publisher(2);
+        let (subscriber, keeping) = (bus.start_subscriber(), Keeping::new(Duration::MAX, u64::MAX, drop));
+        let mut recorder = Recorder::start(subscriber, folder.path(), keeping, bus.now(), true_wall(bus.time));
+        while bus.time < Duration::from_secs(10) {
+            if bus.time == Duration::from_secs(8) {
+                bus.publish(2, "first");
+            }
+            let is_cut = (cut_at..cut_at + Duration::from_millis(100)).contains(&bus.time);
+            bus.feeds[2].as_mut().unwrap().node.is_cut = is_cut;
+            bus.tick(Some(&mut recorder.subscriber));
+            recorder.take_turn(bus.now(), true_wall(bus.time));
         }
-        bus.tick(Some(&mut recorder.subscriber));
-        recorder.take_turn(bus.now(), true_wall(bus.time));
-    }
-    recorder.stop(bus.now());
-    for (until, messages) in [(3, 0), (7, 0), (9, 1)] {
-        let period = Duration::from_secs(2)..Duration::from_secs(until);
-        let (got, flaws) = replay(&folder.path().join("archive"), &period, &[]).unwrap();
-        assert!(got.len() == messages && flaws.is_empty(), "{period:?}: {got:?}, {flaws:?}");
+        recorder.stop(bus.now());
+        for (until, messages) in [(3, 0), (7, 0), (9, 1)] {
+            let period = Duration::from_secs(2)..Duration::from_secs(until);
+            let (got, flaws) = replay(&folder.path().join("archive"), &period, &[]).unwrap();
+            assert!(got.len() == messages && flaws.is_empty(), "{period:?}, cut at {cut_at:?}: {got:?}, {flaws:?}");
+        }
     }
 }
