@@ -25,7 +25,7 @@ All runs were on a machine that other work kept full, so real figures are rough.
 - **Reading is limited only while lanes are late.** An earlier trial that always limited it froze healthy desks for 7 to 9 s, since their NAKs wait too.
 - **A lossy desk backs off only once its publisher sends parity unasked.** Otherwise one bad cable would lose its quick repairs for nothing. The first version excused the path's usual loss, and so did nothing for a desk that always loses 15%.
 - **Wrong guess: that the room for a feed can be told by counting packets.** The first fix counted all packets, and not only the lanes', when it asked whether a feed fits. On a bridge a multicast packet costs many times what a unicast one does,
-  and the real feed still fell from 66,000 messages a second to 23,000. Now nothing is estimated, and a feed goes first until it has had its earlier rate.
+  and the real feed still fell from 66,000 messages a second to 23,000. The second estimated nothing, and let a feed go first until it had had its earlier rate. That [cost messages](bugs/a-feed-that-outruns-its-link-starves-catch-up.md), so the first is what ships, and the figures in this entry are the second's.
 
 ## A crowd behind a starved link
 

@@ -20,7 +20,7 @@ Status: partly fixed. The first scene below still shows it on real processes, th
 
 **Fix.**
 
-1. A feed goes first until it has been sent all that its earlier rate calls for (`publisher/arrears.rs`). Only an application that gets at least that rate and still waits counts as a file.
+1. A feed goes first until it has been sent all that its earlier rate calls for (`publisher/arrears.rs`). That holds if it would fit with the turns that recovery has taken. [A version with no such test](a-feed-that-outruns-its-link-starves-catch-up.md) was undone, and the real figures below are that version's.
 2. Once lanes have been late for 100 ms, repairs and replies each get one packet in sixteen, as catch-up does (`publisher/scheduler.rs`).
 3. While lanes are late, reading gets an eighth of the thread (`publisher/reading.rs`).
 4. The driver measures what a read costs, and parity begins when reading NAKs takes a third of the thread (`publisher/live/crush.rs`).
@@ -30,8 +30,7 @@ Status: partly fixed. The first scene below still shows it on real processes, th
 
 **Test.** `lab/lineside-sim/tests/overload.rs`, `a_feed_that_is_owed_its_rate_keeps_four_packets_in_five_whatever_else_is_asked_for`, and the unit tests of the two new files.
 
-**Cost.** Where the thread or the link has no room for both, desks with a backlog now lose what the feed's lateness used to save. A feed whose link has become too narrow for its earlier rate
-leaves catch-up one packet in sixteen until its lanes are on time again. A desk that backs off waits up to 50 ms for a repair.
+**Cost.** Where the thread or the link has no room for both, desks with a backlog now lose what the feed's lateness used to save. A desk that backs off waits up to 50 ms for a repair.
 
 **What is left.** The first scene could not be run at its own rate of 66,000 messages a second, since the machine was too busy to carry that even with no fault. At 45,000 and 50,000, `publish` still waited for 5 to 7 s
 while the desks caught up (two runs). The worst second took 83% of the feed, where 51845137 took 40 to 73%. The counters of such spells show that lanes had 88% of the packets, and that the thread sent half as many packets as before.

@@ -1,7 +1,7 @@
 //! Tells a feed that has fallen behind from an application that outruns its link. Both keep lanes late for long.
 //!
-//! The feed is owed the rate that it had when lanes were last on time, for all the time since. A file had no such rate.
-//! Whether the link or the thread still has room for that rate cannot be told while recovery takes a part of them.
+//! The feed is owed the rate that it had when lanes were last on time, for all the time since, unless the link could
+//! never pay that, even with no recovery. A file had no such rate.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ pub(super) struct Sent {
     pub message_bytes: u64,
     /// The rest are packets. The last has those too that were dropped, or still wait.
     pub data: u64,
+    /// Repairs, parity and catch-up.
+    pub recovery: u64,
     pub copies: u64,
     pub copies_due: u64,
 }
@@ -56,11 +58,31 @@ impl Arrears {
         // Whether the turns that lanes and copies have had would keep up with the feed, if these bytes took so many.
         let fits = |packets| bytes * since(|it| it.data + it.copies) >= feed * running.as_secs_f64() * packets;
         let (fits_alone, fits_with_copies) = (fits(since(|it| it.data)), fits(since(|it| it.data + it.copies_due)));
+        // The turns that recovery has taken are the feed's to have, if they are what it lacks.
+        let could_fit =
+            bytes * since(|it| it.data + it.copies + it.recovery) >= feed * running.as_secs_f64() * since(|it| it.data);
         let is_paid = bytes >= feed * elapsed.as_secs_f64();
         let has_gained = is_paid && lag + LONGEST_BURST < *self.least_lag.get_or_insert(lag);
         if has_gained || !is_paid {
             self.least_lag = is_paid.then_some(lag);
         }
-        Claim { is_owed: !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
+        Claim { is_owed: could_fit && !is_paid, has_gained, excludes_copies: fits_alone && !fits_with_copies }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_feed_is_owed_its_rate_only_if_it_would_fit_without_recovery() {
+        let (began, second) = (Instant::default(), Duration::from_secs(1));
+        // The feed needs 1,000 packets a second, and has had 700.
+        for (recovery, is_owed) in [(50, false), (400, true)] {
+            let mut arrears = Arrears::default();
+            (0..2).for_each(|_| arrears.note_on_time(began, Sent::default(), 1e6));
+            let sent = Sent { message_bytes: 700_000, data: 700, recovery, ..Sent::default() };
+            assert_eq!(arrears.review(began + second, sent, second / 3).is_owed, is_owed);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Once it is never idle, everything takes turns, and lanes make room by filling their packets. If they are late even so,
 //! they go first again, so a feed that fits its link waits for no desk. If they stay late, the application is *outrunning*
 //! the link, and waits for it anyway. All then share: a message's window begins only when it is sent, and sent ones expire.
-//! A feed that has `arrears` is not outrunning anything, so no recovery can hold an application below the rate that it had.
+//! A feed that fits its link and has `arrears` is not outrunning anything.
 
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ pub(super) struct LaneState {
 /// What a feed that has fallen behind may ask for.
 #[derive(Debug, Default, Clone, Copy)]
 pub(super) struct Claim {
-    /// It has not made up for the time that it lost.
+    /// It fits its link, and has not made up for the time that it lost.
     pub is_owed: bool,
     /// It has just been seen to be catching up.
     pub has_gained: bool,

@@ -119,7 +119,8 @@ impl Publisher {
 
     pub(super) fn review_arrears(&mut self, now: Instant) {
         let (pacer, data, copies) = (&self.lanes.playhead.pacer, self.counters.data_sent, self.counters.copies_sent);
-        let sent = Sent { message_bytes: pacer.sent(), data, copies, copies_due: self.copies.due };
+        let recovery = self.counters.repairs_sent + self.counters.parity_sent + self.counters.catch_up_sent;
+        let sent = Sent { message_bytes: pacer.sent(), data, recovery, copies, copies_due: self.copies.due };
         let lag = now - self.lanes.unsent_from(&self.window).unwrap_or(now);
         if lag > CHEAPEST_ROUND || self.lanes.are_late(now) {
             if !self.lanes.may_hold_publish() {
