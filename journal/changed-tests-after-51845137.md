@@ -102,3 +102,11 @@ From the changes to `promises.md`, `availability.md`, `state.md`, `security.md`,
 | `browsers.md` | A feed of messages that `--expect` does not name may close without turning the page grey | A limit that was not stated before |
 
 Nothing in `state.md` or `security.md` is weaker, beyond short new waits before a watch is complete. In `promises.md`, the live feed's priority now lasts until it has its earlier rate back, and not until it has made up for a pause. That is a different rule, and reading could not show which is the stronger.
+
+## The last two changes
+
+These were read by someone who wrote neither.
+
+- **`a_clock_that_was_put_right_corrects_its_epochs_times_at_the_next_start`** now gives its second start the right time, as its name says. Its assertions are unchanged. It is as strict.
+- **`a_recording_that_begins_late_or_has_a_cut_gives_the_live_values_that_the_recorder_had` is weaker.** It is now an expected failure where the replay has a live value and the recorder had none, in up to 11 seeds of 60. Four show it. Every other difference still fails it.
+  The replay behaves as it did. The recorder used to be wrong in the same way, so the two agreed, and only the recorder has been mended. Nobody has tried to mend the replay, and other draws were not run.

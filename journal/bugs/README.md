@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A frozen publisher's old value passes for the later one](a-frozen-publishers-old-value-passes-for-the-later.md)
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
+- [A loss upstream of `pub` costs every topic its repair window](a-loss-upstream-costs-every-topic-its-window.md)
 - [A receipt counts a dead desk that wanted nothing](a-receipt-counts-a-dead-desk-that-wanted-nothing.md)
 - [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
 - [A standby that is heard again turns a healthy feed grey](a-returning-spare-greys-a-healthy-feed.md)
@@ -23,15 +24,18 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An unanswered rewind's notice reaches back before the rewind](an-unanswered-rewinds-notice-is-too-wide.md)
 - [On starved cores, a desk was told late that it was behind](behind-comes-late-on-starved-cores.md)
 - [`close` overlooks one of a bridge's several ports](close-overlooks-one-of-a-bridges-ports.md)
+- [`desks --expect` fails after a restart beside a publisher of 51845137](desks-fails-after-a-restart-beside-an-old-publisher.md)
 - [`get` with `peers` prints a part of the state](get-with-peers-leaves-out-a-publisher.md)
 - [`max_age` drops a member's fresh message after a quiet spell](max-age-drops-a-quiet-members-message.md)
 - [A desk can mistake which life of a name a member's topic is](members-lives-of-a-name-are-mixed.md)
 - [Random loss slows catch-up, which costs small holds messages](random-loss-slows-catch-up.md)
 - [A feed's runs that end within a desk's cut are mixed](runs-that-end-within-a-cut-are-mixed.md)
+- [A silent gap beside a stand-in](silent-gap-beside-a-stand-in.md)
 - [A desk that starts on a path that holds packets up is late for over half a second](slow-start-on-a-reordering-path.md)
 - [With the smallest hold, large messages can freeze a screen](small-hold-freezes-a-screen.md)
 - [Desks that start one after another behind a long, lossy tunnel lose messages](starts-behind-a-long-lossy-tunnel.md)
 - [Two ends of a feed's topic that a desk misses](trains-that-one-member-has-done-with.md)
+- [A desk that is upgraded while a publisher lingers is unheard](upgraded-desk-is-unheard-by-a-lingering-publisher.md)
 - [Worlds of trains in which a desk is still wrong](worlds-of-trains-that-still-fail.md)
 - [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
@@ -43,6 +47,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [The quicker of two LANs dies during a flood, and a desk loses messages](a-dead-quick-lan-costs-a-flood.md)
 - [On a path whose delay swings, a desk that hears only heartbeats never catches up](a-desk-that-hears-only-heartbeats-forgets-its-jitter.md)
 - [A feed that has fallen behind stays behind](a-feed-that-falls-behind-stays-behind.md)
+- [A feed that is faster than its link starves catch-up](a-feed-that-outruns-its-link-starves-catch-up.md)
 - [A publisher whose link or core is full lets what it owes expire](a-full-publisher-starves-what-it-owes.md)
 - [A desk that can never catch up stays a window behind for good](a-hopeless-backlog-is-never-given-up.md)
 - [A large bus falls behind for good, on a network that could carry it](a-large-bus-collapses-with-no-fault.md)
@@ -66,8 +71,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Catch-up yields to bursts on a link that has room, and its backlog expires](catch-up-yields-to-bursts-on-a-link-with-room.md)
 - [`close` overlooks a bridge's uplink, a card's last second and a firewall](close-overlooks-a-bridge-a-card-and-a-firewall.md)
 - [One desk that loses multicast makes its rack lose messages](copies-for-one-desk-fill-its-racks-link.md)
+- [Ctrl-C made a bridge skip messages if `pub` ran under a wrapper](ctrl-c-skips-messages-under-a-wrapper.md)
 - [A replayed close makes a topic current, and a slow clock hides a crash](dates-of-lives-that-never-answered.md)
 - [A desk that polls once a second loses messages after a long cut](desk-that-polls-once-a-second.md)
+- [`doctor` judged `audit_dir`, and not the desk's own log](doctor-judges-audit-dir-and-not-the-desks-log.md)
 - [A desk that fetches a quiet topic's snapshot waits for those that start after it](first-desk-waits-for-latecomers.md)
 - [A crowd that catches up can make a switch flood, and then its neighbours freeze](full-table-floods.md)
 - [Large messages expire on a slow link that several publishers fill](large-messages-expire-on-a-shared-slow-link.md)
@@ -80,6 +87,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A train in a member's backlog passes for another, or is dropped unsaid](members-backlogs-pass-for-other-trains.md)
 - [After several faults a feed repeats, reorders or skips messages](members-guessed-lives.md)
 - [What only an absent member had is lost unsaid, or its replay comes twice](members-that-a-desk-never-heard.md)
+- [Beside a namesake, a restart costs messages that are on disk](namesakes-restart-costs-what-is-on-disk.md)
 - [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
@@ -91,6 +99,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
+- [A step back of the clock costs an epoch that is on disk](step-back-costs-an-epoch-on-disk.md)
 - [On a small bus with slow ports, desks with no fault lose half of their messages](strain-floods-slow-ports.md)
 - [Desks behind a tunnel freeze a healthy desk that shares their shadow](stuck-members-starve-a-shadow.md)
 - [Many desks behind a lossy link that is over half full lose messages with no fault](thin-lanes-fill-a-shared-link.md)
@@ -139,6 +148,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk loses its place in `unicast_budget`](a-desk-loses-its-place-in-the-budget.md)
 - [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
 - [A desk that hears the bus as it leaves takes the wrong network for home](a-desk-takes-the-wrong-network-for-home.md)
+- [A desk that crashed twice stayed silent in `desks`](a-desk-that-crashed-twice-stays-silent.md)
 - [A publisher that has lost its address passes for live, or does not notice](a-displaced-publisher-passes-for-live.md)
 - [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
@@ -153,10 +163,12 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk's tables forget in silence](a-durable-desks-tables-forget-in-silence.md)
 - [A history or an audit log that failed showed in no counter](a-failing-disk-passes-for-healthy.md)
 - [A desk skips the first numbers that one member missed](a-feeds-first-gap-is-skipped.md)
+- [A feed's new topic in a cut puts every earlier period in doubt](a-feeds-new-topic-in-a-cut-spoils-earlier-periods.md)
 - [A feed's numbers are skipped, repeated or misnamed](a-feeds-numbers-are-skipped-repeated-or-misnamed.md)
 - [A few desks with full ports freeze while blocks shorten after a new load](a-few-full-ports-are-outvoted.md)
 - [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
 - [A finalizer or a signal's handler deadlocks a durable Python desk](a-finalizer-deadlocks-a-durable-python-desk.md)
+- [A publisher's first topic puts every earlier period in doubt](a-first-topic-spoils-earlier-periods.md)
 - [With no key, a label that is forged as from a desk takes its answers](a-forged-label-takes-a-desks-answers.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
 - [A forged stamp panicked a debug build](a-forged-stamp-panics-a-debug-build.md)
@@ -232,6 +244,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A renumbered host on two LANs loses its keys, or publishes from an unlisted address](a-renumbered-two-lan-host-and-the-list.md)
 - [A replay by the clock was of another time](a-replay-by-the-clock-is-of-another-time.md)
 - [A replay gave 0 unless it happened to see something bad](a-replay-gives-0-without-evidence.md)
+- [`replay --until` of a live pipe never ends](a-replay-of-a-live-pipe-never-ends.md)
 - [A request ends as `Unknown` at a server that had gone before it was sent](a-request-goes-to-a-server-that-has-gone.md)
 - [A request's waker deadlocks if it starts another call](a-requests-waker-runs-under-its-lock.md)
 - [A restart makes topics `Current` while the source is gone](a-restart-makes-topics-current-while-the-source-is-gone.md)
@@ -243,12 +256,14 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rewind passes over a feed's closed run](a-rewind-passes-over-a-feeds-closed-run.md)
 - [A rewind passes over the earlier train of a feed's name](a-rewind-passes-over-a-feeds-earlier-train.md)
 - [A rewind puts off the open notice that an older subscription is owed](a-rewind-puts-off-an-older-open-notice.md)
+- [A rewind puts earlier periods of an audit log in doubt](a-rewind-spoils-earlier-periods-of-an-audit-log.md)
 - [A rewind's notice begins late if the feed's source skipped a number](a-rewinds-notice-begins-late-after-a-skipped-number.md)
 - [A running process does not reach what a new one would](a-running-process-misses-what-a-new-one-reaches.md)
 - [A member's second jump hides the first](a-second-jump-hides-the-first.md)
 - [A second rewind into a closed life has the whole window named](a-second-rewind-names-the-whole-window.md)
 - [After a cut, a key is live though another publisher has changed it](a-shared-key-is-live-though-changes-are-missing.md)
 - [A queue that several publishers share reports success, and drops](a-shared-queue-reports-success-and-drops.md)
+- [`replay` gives 0 for a rewind that `record` called short](a-short-rewind-replays-as-complete.md)
 - [One sick publisher of other topics keeps every open watch from being fresh](a-sick-feed-greys-open-watches.md)
 - [Ctrl-C makes a durable Python desk skip a message](a-signal-costs-a-durable-python-desk-a-message.md)
 - [A silence that ends before a slow application reaches it is not told](a-silence-that-ends-unread-is-not-told.md)
@@ -295,6 +310,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [An error quotes the bus key](an-error-quotes-the-key.md)
 - [An expired gap waits another window for a hung member](an-expired-gap-waits-for-a-hung-member.md)
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
+- [An old run's cut passes for complete once a new recorder has gone on in its folder](an-old-runs-cut-passes-for-complete.md)
 - [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
 - [An open watch is fresh beside a lapsed publisher with no topic](an-open-watch-is-fresh-beside-a-lapsed-publisher.md)
 - [`replay --onto` from the middle of an archive made a disputed value live](an-opening-makes-a-disputed-value-live.md)
@@ -326,6 +342,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk without multicast that lost packets by chance fell behind for good](chance-loss-stops-a-desks-copies.md)
 - [A screen that seldom asks for changes stays seconds behind](changes-gives-a-part.md)
 - [The checker panics at a paused desk that holds no topic](checker-overflows.md)
+- [A clock that jumps ahead before a close hides earlier epochs](clock-that-jumps-ahead-hides-earlier-epochs.md)
 - [A clean close took the window away after half a second](close-cut-the-window.md)
 - [`close` succeeds though a desk was out of reach, and fails after cuts that lost nothing](close-misjudges-what-left.md)
 - [On a busy host, a successor that opens just after `close` is taken for a twin](close-takes-effect-late.md)
@@ -345,6 +362,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Unicast fallback resumes for a desk that is seconds behind, and overflows its rack's link](copies-resume-for-a-desk-that-is-far-behind.md)
 - [A desk that hears nobody is never told of a routed publisher that crashes as it starts](crash-in-a-quiet-start.md)
 - [Ctrl-C does not end Python's `sync_history`](ctrl-c-does-not-end-sync-history.md)
+- [Ctrl-C made `sub --bookmark | pub` repeat messages](ctrl-c-makes-a-bookmarked-bridge-repeat-messages.md)
 - [Ctrl-C made `sub --bookmark | pub` skip messages](ctrl-c-makes-a-bookmarked-bridge-skip-messages.md)
 - [`Current` comes ahead of a rewind's notice, or of a successor's backlog](current-comes-ahead-of-what-it-covers.md)
 - [A feed of members with over 2,700 names gets `Current` late](current-is-late-for-a-feed-of-many-names.md)
@@ -475,6 +493,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After 900 crashes a desk never finds a publisher again](nine-hundred-crashes.md)
 - [In Python, a poll after a caught Ctrl-C hands over an old batch with no warning](old-batch-after-an-interrupt.md)
 - [A Python loop gets a whole old batch before `Behind`, after waiting for the interpreter's lock](old-batch-after-the-interpreters-lock.md)
+- [A bookmark that 51845137 saved in a backlog gives up an epoch](old-bookmark-in-a-backlog-gives-up-an-epoch.md)
 - [After `unwatch` and `watch`, an old change is called live](old-change-after-a-new-watch.md)
 - [A watcher that turns slow is handed old changes before `Stale`](old-changes-before-stale.md)
 - [A desk that is behind its socket neither fetches nor names a new publisher's first messages](old-heartbeats-told-nothing.md)
@@ -670,8 +689,10 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A topic that is dropped and taken up again while a desk is behind brings the time between too](two-subscriptions-are-joined.md)
 - [Two publishers that wake from a pause in turn can make every screen grey for a window](two-waking-publishers-grey-every-screen.md)
 - [An application whose frames are uneven gets a message or two for each, and loses the rest](uneven-frames-get-one-message.md)
+- [An unheard epoch of other topics gives a `Loss` at every start](unheard-epoch-of-other-topics-gives-a-loss.md)
 - [A loss notice for `>` is not counted, so no alarm fires](unnamed-losses-are-not-counted.md)
 - [A settings file that cannot be reached turned encryption off](unreachable-settings-turn-the-key-off.md)
+- [An unrelated feed's new run gives a `Loss`](unrelated-feeds-new-run-gives-a-loss.md)
 - [One desk's tunnel can have everybody's long packets split for good](unsteady-tunnel-splits-for-all.md)
 - [A successor with no wanted topic costs the life before it its messages](untold-successor-takes-the-turn.md)
 - [`wait_until_complete` waits for ever if another thread ends the watch](wait-for-an-ended-watch.md)
