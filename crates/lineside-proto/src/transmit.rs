@@ -43,7 +43,7 @@ pub enum Purpose {
     Parity,
     /// Live messages once more: the answer to a NAK, or the first of a new stream.
     Repair,
-    /// Says where a lane has stopped, to expose a lost last packet.
+    /// Says where a lane has stopped, to expose a lost last packet, or tests whether trains of datagrams pass.
     Probe,
     /// Asks for a lane's missing packets.
     Nak,
