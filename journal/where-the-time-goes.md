@@ -7,6 +7,11 @@ One machine cannot say. Its 32 cores lose messages with 1,080 subscribers at a t
 
 A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the highest rate that a relay and a desks' machine carry, so that the large cluster is held for two or three runs only.
 
+## The question after the fixes of 0.3.0
+
+Where does a message's time go with all 1,080 subscribers, before the work on speed, and again after it? Is the worst desk within three times the worst path, and do publishers send under two bytes for a byte of payload?
+One machine still cannot carry so many desks at a twentieth of the rate. The last table showed relays and publishers' machines mostly idle, so this one uses 48 relays and 20 publishers' machines, in place of 72 and 40.
+
 ## The answer at cf485d21
 
 **The full size loses nothing at a twentieth of the rate,** as [before](#the-earlier-runs-at-0d76491d), and 0.11% at a tenth, where it lost 3.2%. The machines and the fabric have changed too, so not all of that is the bus's gain.

@@ -227,6 +227,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A position first heard after a cut counts as new](a-position-first-heard-after-a-cut-counts-as-new.md)
 - [A publisher could fill a watcher's memory without bound](a-publisher-can-fill-a-watchers-memory.md)
 - [A publisher's memory grows for as long as it publishes](a-publisher-keeps-the-sizes-of-old-messages.md)
+- [A publisher with nothing to send stops reading its queue](a-publisher-with-nothing-to-send-stops-reading.md)
 - [With its cable pulled, a publisher closes well](a-pulled-cable-closes-well.md)
 - [A queue on the way to one desk holds up all](a-queue-on-the-way-to-one-desk-holds-up-all.md)
 - [Behind a link with 1.3 times the room that it needs, desks that lose multicast cost their neighbours messages](a-rack-with-little-room-loses-messages.md)

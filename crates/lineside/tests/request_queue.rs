@@ -19,7 +19,9 @@ struct Backlog {
     hellos: std::ops::Range<usize>,
     /// How long it waits for a core before each batch that it sends, while any is unread.
     stop: Duration,
-    /// How many it had read by each of those.
+    /// How long it loses its core for, in the middle of its first read.
+    interruption: Duration,
+    /// How many it had read by each of those batches.
     read: mpsc::Sender<usize>,
 }
 
@@ -36,6 +38,7 @@ impl Transport for Backlog {
 
     fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
         let Some(epoch) = self.epoch else { return Ok(0) };
+        std::thread::sleep(std::mem::take(&mut self.interruption));
         let ((stamp, token, report, needs, lanes), mut bytes) = (Default::default(), [0; 200]);
         let hello =
             Hello { nonce: Tag(1), stamp, token, report, needs, interests: &[], lanes, cursors: None, awaited: None };
@@ -78,7 +81,7 @@ fn read_by_sends(hellos: usize, stop: Duration, sends: usize) -> Vec<usize> {
         let ((read, counts), sockets) = (mpsc::channel(), Multicast::open(&config).unwrap());
         // This is never read, so the publisher keeps looking.
         UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"", sockets.local_address()).unwrap();
-        let backlog = Backlog { sockets, epoch: None, hellos: 0..hellos, stop, read };
+        let backlog = Backlog { sockets, epoch: None, hellos: 0..hellos, stop, interruption: stop / 50, read };
         let _publisher = Publisher::with_transport(&config, "box", backlog).unwrap();
         let counts = std::iter::repeat_with(|| counts.recv_timeout(Duration::from_secs(30)).unwrap());
         counts.filter(|&count| count > 0).take(sends).collect()
@@ -86,6 +89,7 @@ fn read_by_sends(hellos: usize, stop: Duration, sends: usize) -> Vec<usize> {
 }
 
 /// With one batch read for each that was sent, the socket became tens of seconds deep, and every answer was stale.
+/// No message waits to be sent, so it does not matter how long the reading takes.
 #[test]
 fn a_publisher_reads_to_the_end_of_a_standing_queue_before_it_answers() {
     assert_eq!(read_by_sends(2000, Duration::from_secs(5), 1), [2000]);

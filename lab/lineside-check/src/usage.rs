@@ -19,7 +19,7 @@ pub enum Purpose {
     Parity,
     /// An answer to a NAK.
     Repair,
-    /// To expose a lost last packet.
+    /// To expose a lost last packet, or to test whether trains of datagrams pass.
     Probe,
     /// A request for live repair.
     Nak,
