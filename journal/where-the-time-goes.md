@@ -12,6 +12,73 @@ A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the 
 Where does a message's time go with all 1,080 subscribers, before the work on speed, and again after it? Is the worst desk within three times the worst path, and do publishers send under two bytes for a byte of payload?
 One machine still cannot carry so many desks at a twentieth of the rate. The last table showed relays and publishers' machines mostly idle, so this one uses 48 relays and 20 publishers' machines, in place of 72 and 40.
 
+## Before the work on speed, at b7a23f1a
+
+**Both that build and 51845137 lost messages at a twentieth of the rate,** on machines whose hosts took up to 73% of their time. All runs are real, over [the UDP fabric](fabric.md), on 158 of 170 machines, and in this order.
+The twelve that were left out had lost the most time in a warm-up. After the first run, its last machine was replaced too. The filler of trains counts as probes, but for 51845137.
+
+| Build | Lost of 685 million | Late notices | The worst desk's p99.9 on the median machine, ms | The fabric's p99.9, ms | Bytes sent for a byte of payload | Repairs, MB | Catch-up, MB | Fetches | Most time stolen: relay, desks' machine |
+|---|---|---|---|---|---|---|---|---|---|
+| b7a23f1a | 887,666 | 1 | 208 | 371 | 3.20 | 1,835 | 177 | 368,000 | 50%, 73% |
+| 51845137 | 63,536 | 0 | 110 | 204 | 3.12 | 1,660 | 121 | 57,000 | 30%, 61% |
+| b7a23f1a | 80,990 | 56 | 487 | 762 | 3.23 | 1,668 | 246 | 526,000 | 68%, 65% |
+
+The fabric differed so much from run to run that these do not rank the builds. Data was 1,270 to 1,340 MB. This is the table of the first run.
+
+```sh
+sed 's/^duration_s = 20/duration_s = 30/' workloads/peak.toml > peak.toml
+# On 48 relays, 20 publishers' machines and 90 desks' machines:
+lineside-lab run peak.toml --net fabric --rate-div 20 --machines FILE --stripes 12 --index N --out DIR
+```
+
+`peak` at 1/20 of its rate for 30 s, with 40 publishers and 1080 subscribers on 158 machines. Healthy desks lost 887666 of 685431719 messages, and there were 1 violations.
+
+| **Latency, ms** | **Median** | **p99** | **p99.9** | **Worst desk's p99.9** | **Longest** |
+| --- | --- | --- | --- | --- | --- |
+| A message | 16 | 8578 | never | never | never |
+| The limit: a packet in the fabric | 6.5 | 124 | 371 | 819 | 885 |
+| Times the limit | 2.4 | 69 | never | never | never |
+| **Phases, ms** | **First machine** | **Half** | **90%** | **Last** | **From 90% to the last** |
+| Opening: subscribed, from the desks' start | 3.5 | 6.3 | 16 | 36 | 21 |
+| Joining: every topic's publisher known, from the same | 72 | 177 | 215 | 342 | 127 |
+| First live: the feeds' first 100 ms delivered, from their start | 150 | 186 | 262 | 2542 | 2280 |
+| Steady load: the worst desk's p99.9 | 73 | 208 | 1759 | never | never |
+| Steady load: the longest freeze | 186 | 794 | 7986 | never | never |
+| Draining: the last delivery, from the feeds' stop | 55 | 238 | 486 | 6163 | 5677 |
+| **A message's time, mean ms** | **Typical** | **Fastest 90%** | **Slowest 1%** | **Slowest 0.1%** | **Last machine's slowest 0.1%** |
+| At the publisher: queue and linger | 6.7 | 7.9 | 561 | 731 | 1162 |
+| On the path | 7.9 | 7.6 | 173 | 189 | 222 |
+| In the desk's socket | 0.57 | 0.57 | 26 | 28 | 19 |
+| Behind a gap | 0.18 | 0.29 | 8422 | 8940 | 8665 |
+| In the inbox | 0.21 | 0.22 | 20 | 21 | 20 |
+| Lost, and then repaired or fetched | 0.06 | 0.18 | 375 | 357 | 900 |
+| **The mean machine, while the feeds ran** | **Publishers** | **Relays** | **Desks: first 90%** | **Last 10%** | **The last (machine 135)** |
+| CPUs | 4 | 4 | 8 | 8 | 8 |
+| Computing: the bus, with the lab's load and checker, % | 5.7 | 0 | 15 | 15 | 18 |
+| Sending, receiving and waking: the kernel, for the bus, % | 4.0 | 0 | 5.4 | 6.0 | 7.6 |
+| Sending: the fabric's switch, % | 3.1 | 2.8 | 2.8 | 2.7 | 2.3 |
+| Sending: tunnels, and any other programs, % | 10 | 13 | 7.4 | 6.9 | 5.0 |
+| Interrupts and kernel threads, % | 1.2 | 8.0 | 0.41 | 0.20 | 0 |
+| Waiting for the disk, % | 0 | 0 | 0 | 0 | 0 |
+| Waiting for the host (stolen), % | 10 | 12 | 22 | 31 | 73 |
+| Waiting for work (idle), % | 65 | 64 | 49 | 40 | 5.7 |
+| A publisher or desk in the run queue, % of its time | 9.1 | 0 | 12 | 20 | 60 |
+| The switch in the run queue, % of its time | 3.1 | 2.5 | 5.9 | 18 | 81 |
+| Mbit/s in | 7.9 | 43 | 167 | 176 | 180 |
+| Mbit/s out | 99 | 318 | 0.70 | 3.0 | 16 |
+| Thousands of deliveries a second |  |  | 251 | 278 | 292 |
+| CPU for a delivery (bus and kernel), µs |  |  | 6.5 | 6.2 | 6.9 |
+| Packets that the fabric itself lost | 0.85 | 6.0 | 86 | 26576 | 200833 |
+| The fabric's p99.9, ms | 442 |  | 98 | 288 | 819 |
+| The longest stall on its paths, ms (0 if under 100) | 84 | 263 | 156 | 328 | 850 |
+
+- **Machines mostly waited.** Nine desks' machines in ten were idle for half of the time, so faster code would not have helped them.
+- **The last desks were on a starved machine, and waited for catch-up.** Its twelve desks used 0.2 of a core each, and yet delivered a quarter of their feed in the first 10 s. Its switch stalled for up to 850 ms, and dropped 200,000 packets.
+  All catch-up came to 177 MB, where that one machine takes 20 MB a second. So recovery was too slow here, and was no storm. We had expected a storm behind a relay, which only the third run showed.
+- **Repairs are larger than the data,** and are half of all bytes.
+
+So the order of work stays, with one addition: catch-up must keep its speed for a desk whose whole machine stalls.
+
 ## The answer at cf485d21
 
 **The full size loses nothing at a twentieth of the rate,** as [before](#the-earlier-runs-at-0d76491d), and 0.11% at a tenth, where it lost 3.2%. The machines and the fabric have changed too, so not all of that is the bus's gain.
