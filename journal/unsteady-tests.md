@@ -83,3 +83,11 @@ That test and `every_promise_is_kept_under_every_fault` must get work done withi
 | `sixteen_publishers_…` | 120 of 120 passed under the same load |
 | `forgeries_cannot_grow_…` | It uses a fake clock and fixed input, so it does not fail by chance. It still takes 255 MiB of 256, so a change that adds a few bytes to each topic will turn it red |
 | The C test | One alarm of 60 s covered all its cases, and under valgrind, with eight copies on four cores, they took 44 to 58 s. Each case now has its own. All 24 such runs passed. It still accepts only the topic's own `Behind`, and not one on `>`, which is the stricter reading |
+
+## After CI refused b7a23f1a
+
+That commit had passed on a quiet machine. [A new limit in wall time](bugs/a-publisher-with-nothing-to-send-stops-reading.md) had made one test depend on its thread keeping its core.
+The real-clock suite was then run again and again, on cores that simulations kept full.
+
+`after_a_write_fails_the_log_goes_on_beyond_a_hole` failed in the first round. It deletes a segment as soon as the file exists. By reading, if that falls between the file's creation and its first sync, the log makes it again, loses nothing, and rightly shows no hole.
+The test now waits until a message is in that segment. Its assertions are the same.

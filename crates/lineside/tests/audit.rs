@@ -177,6 +177,12 @@ fn after_a_write_fails_the_log_goes_on_beyond_a_hole() {
         let topic = publisher.declare("t").unwrap();
         let segment = |number: u32| log.join(format!("{number:012}.history"));
         until(|| desk.poll(WAIT).unwrap().count() == 0 && segment(2).exists());
+        // A segment that is deleted while it is being made is only made again. It is finished once a later message is in the log.
+        until(|| {
+            publisher.publish(topic, b"x").unwrap();
+            desk.poll(WAIT).unwrap().for_each(drop);
+            read(&log).0.iter().any(|it| it.starts_with("t "))
+        });
         // A file that has been deleted cannot be synced.
         std::fs::remove_file(segment(2)).unwrap();
         until(|| {
