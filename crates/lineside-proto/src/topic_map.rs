@@ -43,7 +43,15 @@ impl<T> TopicMap<T> {
         self.values[self.place_of(topic).ok()?].as_ref()
     }
 
-    /// The same, to change.
+    /// Starts to bring a topic's value into the cache, unless that would take a search.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, topic: TopicId) {
+        if let Some(value) = self.values.get(topic.0 as usize).filter(|_| (topic.0 as usize) < self.dense) {
+            lineside_prefetch::whole(value);
+        }
+    }
+
+    /// A topic's value, to change.
     #[inline]
     pub fn get_mut(&mut self, topic: TopicId) -> Option<&mut T> {
         let place = self.place_of(topic).ok()?;

@@ -8,8 +8,8 @@ use super::presence::{Freeze, Standing};
 use super::{freshness, unseen_freeze};
 use crate::other_formats::OtherFormat;
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::wire::{self, Body, Packet};
-use crate::{Instant, Place, Read};
+use crate::wire::{self, Body, Data, LiveData, Packet};
+use crate::{Epoch, Instant, Place, Read};
 
 impl Subscriber {
     /// For how long it has been running and has read all that came.
@@ -54,7 +54,28 @@ impl Subscriber {
             Place::Follower => self.desk.width.note_follower(bytes.len()),
             Place::Alone | Place::Head => self.desk.width.note_datagram(self.desk.came_at, bytes.len()),
         }
-        let Packet { epoch, body } = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
+        match self.read_live_data(bytes) {
+            Some((slot, epoch, data)) => {
+                self.handle_packet(now, from, Some(slot), Packet { epoch, body: Body::Data(data) }, bytes);
+            }
+            None => self.handle_rare_datagram(now, from, bytes),
+        }
+    }
+
+    /// Reads sound live data of a known epoch, and has what it will touch brought into the cache meanwhile. A desk has
+    /// hundreds of lanes and streams, and each is pushed out by the payloads that come between two of its packets.
+    #[inline(always)]
+    fn read_live_data<'a>(&self, bytes: &'a [u8]) -> Option<(usize, Epoch, Data<'a>)> {
+        let begun = LiveData::begin(bytes)?;
+        let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
+        let feed = self.feeds[slot].as_ref()?;
+        feed.live.lane(begun.group).into_iter().for_each(lineside_prefetch::whole);
+        Some((slot, epoch, begun.finish(|topic| feed.streams().prefetch(topic))?))
+    }
+
+    #[inline(never)]
+    fn handle_rare_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
+        let packet = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
                 if !self.desk.groups.hears_beacons || self.slots.contains_key(&epoch) {
                     return;
@@ -69,14 +90,21 @@ impl Subscriber {
                 return self.desk.counters.count_malformed(reason);
             }
         };
+        self.handle_packet(now, from, self.slots.get(&packet.epoch).copied(), packet, bytes);
+    }
+
+    /// This is compiled twice, with the calls that match on the body. The copy for live data keeps its packet in
+    /// registers, and has none of the code for other kinds.
+    #[inline(always)]
+    fn handle_packet(&mut self, now: Instant, from: SocketAddrV4, slot: Option<usize>, Packet { epoch, body }: Packet<'_>, bytes: &[u8]) {
         if matches!(body, Body::Heartbeat(_))
             && now - std::mem::replace(&mut self.beat_heard_at, now) > HEARTBEAT_INTERVAL * 3
             && self.feeds.iter().flatten().any(|feed| feed.should_be_heard(now))
         {
             self.desk.hears_again_at = Some(now);
         }
-        let slot = match (self.slots.get(&epoch), &body) {
-            (Some(&slot), _) => Some(slot),
+        let slot = match (slot, &body) {
+            (Some(slot), _) => Some(slot),
             (None, Body::Heartbeat(beat) | Body::Greeting(beat)) => {
                 self.blackouts.meet(self.desk.came_at, beat.uptime);
                 self.discover(now, from, epoch, beat)

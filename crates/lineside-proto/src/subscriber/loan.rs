@@ -12,6 +12,9 @@ use super::names::Epochs;
 use super::streams::{Author, Chunk, Entries, Inbox, NameTable, Names, QueuedEvent};
 use crate::{Event, Instant, Message};
 
+/// The names of so many events are brought into the cache as they are lent. Later events mostly have the same topics.
+const MOST_PREFETCHED: usize = 256;
+
 /// What [`Subscriber::lend`](crate::Subscriber::lend) fills. Keep one for each subscriber, since it remembers names.
 #[derive(Debug, Default)]
 pub struct Loan {
@@ -72,6 +75,11 @@ impl Loan {
         self.skip = inbox.lend(self.len, &mut self.chunks, &mut self.edition);
         self.read_at_end = inbox.read() + self.len as u64;
         self.names.update(self.len, inbox, epochs);
+        for (author, event, _) in self.events().entries.take(MOST_PREFETCHED) {
+            if let Some((topic, ..)) = event.as_message() {
+                self.names.of(author).topics.prefetch(topic);
+            }
+        }
     }
 
     /// Between loans: lets the inbox rewrite, without a copy, the chunks that were kept for the next.

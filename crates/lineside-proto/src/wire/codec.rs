@@ -223,7 +223,7 @@ impl Field<'_> for DeskName {
 
 /// 0, or 1 and the value.
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         reader.get::<bool>()?.then(|| reader.get()).transpose()
     }
@@ -280,6 +280,19 @@ impl<'a, T: Field<'a>> List<'a, T> {
     }
 }
 
+impl<'a, T: Field<'a>> List<'a, T> {
+    /// Reads one as a field, and lets `glance` see each item as it is checked. A later one may yet be malformed.
+    #[inline(always)]
+    pub(super) fn read_with(reader: &mut Reader<'a>, mut glance: impl FnMut(T)) -> Result<Self, Malformed> {
+        // A datagram is taken whole or not at all, so the items are checked before anyone acts on the first.
+        let (all, mut previous) = (reader.0, Head::default());
+        while reader.0.first().is_some_and(|&byte| byte != 0 || !T::NEVER_STARTS_WITH_ZERO) {
+            glance(T::read_after(reader, &mut previous)?);
+        }
+        Ok(Self::new(&all[..all.len() - reader.0.len()]))
+    }
+}
+
 impl<T> Default for List<'_, T> {
     fn default() -> Self {
         Self::new(&[])
@@ -307,12 +320,7 @@ impl<'a, T: Field<'a>> Iterator for List<'a, T> {
 impl<'a, T: Field<'a>> Field<'a> for List<'a, T> {
     #[inline]
     fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
-        // A datagram is taken whole or not at all, so the items are checked before anyone acts on the first.
-        let (all, mut previous) = (reader.0, Head::default());
-        while reader.0.first().is_some_and(|&byte| byte != 0 || !T::NEVER_STARTS_WITH_ZERO) {
-            T::read_after(reader, &mut previous)?;
-        }
-        Ok(Self::new(&all[..all.len() - reader.0.len()]))
+        Self::read_with(reader, drop)
     }
 
     fn write(&self, writer: &mut Writer<'_>) {

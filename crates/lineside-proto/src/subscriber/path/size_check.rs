@@ -27,7 +27,7 @@ pub struct SizeCheck {
 }
 
 impl SizeCheck {
-    #[inline]
+    #[inline(always)]
     pub fn note_datagram(&mut self, now: Instant, body: &Body<'_>, len: usize) {
         if len >= LONG || matches!(body, Body::Filler(_)) {
             *self = Self { long_came_at: now, ..Self::default() };

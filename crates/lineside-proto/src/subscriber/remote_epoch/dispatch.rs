@@ -11,7 +11,7 @@ use crate::wire::Body;
 use crate::{Instant, SubscriberCounters};
 
 impl RemoteEpoch {
-    #[inline]
+    #[inline(always)]
     pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
         if self.is_unheeded(from) {
             return;
@@ -115,7 +115,7 @@ impl RemoteEpoch {
     }
 
     /// Whether it brings something that we asked for.
-    #[inline]
+    #[inline(always)]
     fn is_answer(&self, body: &Body<'_>, desk: &Desk) -> bool {
         match body {
             Body::Replay(replay) => self.recovery.catch_up.is_answered_by(desk.came_at, replay),

@@ -52,7 +52,7 @@ impl RemoteEpoch {
     }
 
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
         let had_trails = self.live.has_unfollowed_trails();
         let LaneNews { wake_at, recovered } =

@@ -7,7 +7,7 @@ use super::recovery::Recovery;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
-use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lane, Lanes, LossMeter, Symptoms, Vote, Workbench};
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
@@ -16,7 +16,7 @@ use crate::tuning::{
     STARVED_SPEED,
 };
 use crate::wire::{Body, Data, Heartbeat, LaneHeader, LingerStep, Width};
-use crate::{Instant, Place};
+use crate::{Group, Instant, Place};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
 const BY_A_TREE: Duration = ms(100);
@@ -107,6 +107,11 @@ impl LiveReception {
             loss: LossMeter::default(),
             heavy_loss: HeavyLoss::default(),
         }
+    }
+
+    #[inline]
+    pub fn lane(&self, group: Group) -> Option<&Lane> {
+        self.lanes.get(group)
     }
 
     pub(super) fn is_being_heard(&self, now: Instant) -> bool {
@@ -234,7 +239,7 @@ impl LiveReception {
     }
 
     /// Shows a packet to its lane or shadow, and returns what parity recovers by it.
-    #[inline]
+    #[inline(always)]
     pub(super) fn hear_on_lane(
         &mut self,
         now: Instant,
@@ -358,7 +363,10 @@ impl LiveReception {
         if let Body::Parity(parity) = body {
             lane.hear_parity(parity, bench);
         }
-        let recovered = Vec::from_iter(std::iter::from_fn(|| lane.take_recovered(bench)));
+        let mut recovered = Vec::new();
+        while let Some(records) = lane.take_recovered(bench) {
+            recovered.push(records);
+        }
         wake_at = wake_at.min(if lane.has_given_up() { now } else { lane.nak_at() });
         if was_overtaken {
             lanes.refund();

@@ -39,7 +39,9 @@ pub struct NameTable {
     pub topic_count: u32,
 }
 
+/// Every message is read with one of these, so each has a cache line to itself.
 #[derive(Debug, Clone)]
+#[repr(align(64))]
 pub struct TopicNames {
     pub name: CompactString,
     /// Absent if it is the same.

@@ -19,7 +19,7 @@ use crate::subscriber::streams::sink::Outlet;
 use crate::subscriber::streams::turnover::Turnover;
 use crate::subscriber::streams::{Hold, Interest, Sink, Stream};
 use crate::wire::Record;
-use crate::{Group, Instant, StreamId, SubscriptionId};
+use crate::{Group, Instant, StreamId, SubscriptionId, TopicId};
 
 /// How far behind a publisher the subscriber is.
 #[derive(Debug, Clone, Copy, Default)]
@@ -233,6 +233,14 @@ impl Streams {
     pub fn has_forgotten(&self, items: u32) -> bool {
         let (kept, items) = (self.directory.topic_count(), items.max(self.turnover.forgotten));
         (kept >= items || !self.name_scan.may_lack_wanted(kept, items)) && !self.turnover.remembers_any_of(items)
+    }
+
+    /// Starts to bring what a record of this topic will touch into the cache.
+    #[inline(always)]
+    pub fn prefetch(&self, topic: TopicId) {
+        if let Some(stream) = self.directory.prefetch(topic).and_then(|id| self.streams.get(id.index())) {
+            lineside_prefetch::start_of(stream, Stream::BUSY_BYTES);
+        }
     }
 
     /// Says whether any of the records' streams is left with a hole.

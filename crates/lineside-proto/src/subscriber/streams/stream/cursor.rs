@@ -100,6 +100,9 @@ pub struct Stream {
 const _: () = assert!(size_of::<Stream>() <= 7 * 64);
 
 impl Stream {
+    /// Every record needs so many of its first bytes.
+    pub const BUSY_BYTES: usize = std::mem::offset_of!(Self, progress) + size_of::<Stamp>();
+
     /// Whether any of its messages has gone to the application.
     pub fn has_delivered(&self) -> bool {
         self.last_shown.1 > 0
