@@ -5,28 +5,17 @@
 
 const LINE_BYTES: usize = 64;
 
-/// For the first so many bytes of a value. They may reach beyond its end.
+/// For so many bytes from the start of an item. They are fetched for writing, so no other thread should be using them.
+///
+/// Neither the index nor the bytes need lie within the slice, so a guess needs no check.
 #[inline(always)]
-pub fn start_of<T: ?Sized>(value: &T, bytes: usize) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    (0..bytes.div_ceil(LINE_BYTES)).for_each(|index| line(start.wrapping_add(index * LINE_BYTES)));
-}
-
-/// For all of a value.
-#[inline(always)]
-pub fn whole<T>(value: &T) {
-    start_of(value, size_of::<T>());
-    if align_of::<T>() < size_of::<T>().min(LINE_BYTES) {
-        line(std::ptr::from_ref(value).cast::<u8>().wrapping_add(size_of::<T>() - 1));
-    }
-}
-
-/// The line is fetched for writing, so it should be one that no other thread is using.
-#[inline(always)]
-fn line(_address: *const u8) {
-    // SAFETY: a prefetch is only a hint, which changes nothing and cannot fault.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::asm!("prefetchw [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
+pub fn item<T>(items: &[T], index: usize, bytes: usize) {
+    for line in 0..bytes.div_ceil(LINE_BYTES) {
+        let _address = items.as_ptr().wrapping_add(index).wrapping_byte_add(line * LINE_BYTES);
+        // SAFETY: a prefetch is only a hint, which changes nothing and cannot fault.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::asm!("prefetchw [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
+        }
     }
 }

@@ -43,12 +43,10 @@ impl<T> TopicMap<T> {
         self.values[self.place_of(topic).ok()?].as_ref()
     }
 
-    /// Starts to bring a topic's value into the cache, unless that would take a search.
+    /// Starts to bring a topic's value into the cache. It guesses the place, so it is of use only until topics are retired.
     #[inline(always)]
     pub(crate) fn prefetch(&self, topic: TopicId) {
-        if let Some(value) = self.values.get(topic.0 as usize).filter(|_| (topic.0 as usize) < self.dense) {
-            lineside_prefetch::whole(value);
-        }
+        lineside_prefetch::item(&self.values, topic.0 as usize, size_of::<T>());
     }
 
     /// A topic's value, to change.

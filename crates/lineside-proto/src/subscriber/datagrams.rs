@@ -8,8 +8,15 @@ use super::presence::{Freeze, Standing};
 use super::{freshness, unseen_freeze};
 use crate::other_formats::OtherFormat;
 use crate::settings::HEARTBEAT_INTERVAL;
-use crate::wire::{self, Body, Data, LiveData, Packet};
+use crate::wire::{self, Body, Decoded, DecodedRecords, LiveData, Packet};
 use crate::{Epoch, Instant, Place, Read};
+
+/// A packet, with the slot of its epoch if that is known.
+struct Sorted<'a> {
+    epoch: Epoch,
+    slot: Option<usize>,
+    body: Body<'a>,
+}
 
 impl Subscriber {
     /// For how long it has been running and has read all that came.
@@ -54,28 +61,33 @@ impl Subscriber {
             Place::Follower => self.desk.width.note_follower(bytes.len()),
             Place::Alone | Place::Head => self.desk.width.note_datagram(self.desk.came_at, bytes.len()),
         }
-        match self.read_live_data(bytes) {
-            Some((slot, epoch, data)) => {
-                self.handle_packet(now, from, Some(slot), Packet { epoch, body: Body::Data(data) }, bytes);
-            }
+        let mut room = std::mem::take(&mut self.decoded);
+        match self.read_live_data(bytes, &mut room) {
+            Some((packet, decoded)) => self.handle_packet(now, from, bytes, packet, Some(decoded)),
             None => self.handle_rare_datagram(now, from, bytes),
         }
+        self.decoded = room;
     }
 
     /// Reads sound live data of a known epoch, and has what it will touch brought into the cache meanwhile. A desk has
     /// hundreds of lanes and streams, and each is pushed out by the payloads that come between two of its packets.
     #[inline(always)]
-    fn read_live_data<'a>(&self, bytes: &'a [u8]) -> Option<(usize, Epoch, Data<'a>)> {
+    fn read_live_data<'a>(
+        &mut self,
+        bytes: &'a [u8],
+        room: &'a mut Vec<Decoded>,
+    ) -> Option<(Sorted<'a>, DecodedRecords<'a>)> {
         let begun = LiveData::begin(bytes)?;
         let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
-        let feed = self.feeds[slot].as_ref()?;
-        feed.live.lane(begun.group).into_iter().for_each(lineside_prefetch::whole);
-        Some((slot, epoch, begun.finish(|topic| feed.streams().prefetch(topic))?))
+        let feed = self.feeds[slot].as_mut()?;
+        feed.live.prefetch(begun.group);
+        let (data, decoded) = begun.finish(room, |topic| feed.streams().prefetch(topic))?;
+        Some((Sorted { epoch, slot: Some(slot), body: Body::Data(data) }, decoded))
     }
 
     #[inline(never)]
     fn handle_rare_datagram(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8]) {
-        let packet = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
+        let Packet { epoch, body } = match Packet::parse_counting(bytes, &mut self.desk.counters.unknown_sections) {
             Ok(Packet { epoch, body: Body::Beacon(beat) }) => {
                 if !self.desk.groups.hears_beacons || self.slots.contains_key(&epoch) {
                     return;
@@ -90,13 +102,13 @@ impl Subscriber {
                 return self.desk.counters.count_malformed(reason);
             }
         };
-        self.handle_packet(now, from, self.slots.get(&packet.epoch).copied(), packet, bytes);
+        self.handle_packet(now, from, bytes, Sorted { epoch, slot: self.slots.get(&epoch).copied(), body }, None);
     }
 
     /// This is compiled twice, with the calls that match on the body. The copy for live data keeps its packet in
     /// registers, and has none of the code for other kinds.
     #[inline(always)]
-    fn handle_packet(&mut self, now: Instant, from: SocketAddrV4, slot: Option<usize>, Packet { epoch, body }: Packet<'_>, bytes: &[u8]) {
+    fn handle_packet(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8], Sorted { epoch, slot, body }: Sorted<'_>, decoded: Option<DecodedRecords<'_>>) {
         if matches!(body, Body::Heartbeat(_))
             && now - std::mem::replace(&mut self.beat_heard_at, now) > HEARTBEAT_INTERVAL * 3
             && self.feeds.iter().flatten().any(|feed| feed.should_be_heard(now))
@@ -170,7 +182,7 @@ impl Subscriber {
         }
         let (is_welcome, lacked_boot) = (matches!(body, Body::Welcome(_)), feed.life.boot.is_none());
         let is_for_merge = feed.is_member() && (is_welcome || matches!(body, Body::Catalog(_) | Body::Located(_)));
-        feed.handle(now, from, body, &mut self.desk);
+        feed.handle(now, from, body, decoded, &mut self.desk);
         if let Some(voucher) = voucher {
             feed.handle_voucher(now, from, voucher, &mut self.desk);
         }

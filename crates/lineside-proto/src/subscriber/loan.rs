@@ -75,9 +75,10 @@ impl Loan {
         self.skip = inbox.lend(self.len, &mut self.chunks, &mut self.edition);
         self.read_at_end = inbox.read() + self.len as u64;
         self.names.update(self.len, inbox, epochs);
-        for (author, event, _) in self.events().entries.take(MOST_PREFETCHED) {
-            if let Some((topic, ..)) = event.as_message() {
-                self.names.of(author).topics.prefetch(topic);
+        let first = self.chunks.front().map_or(&[][..], |chunk| &chunk.entries[self.skip..]);
+        for entry in &first[..first.len().min(self.len).min(MOST_PREFETCHED)] {
+            if let Some((topic, ..)) = entry.event.as_message() {
+                self.names.of(entry.author).topics.prefetch(topic);
             }
         }
     }

@@ -82,6 +82,8 @@ pub struct Subscriber {
     pub(super) overdue_at: Instant,
     pub(super) too_old: TooOld,
     pub(super) departed: Departed,
+    /// Room for the records of the datagram in hand.
+    pub(super) decoded: Vec<wire::Decoded>,
     pub(super) desk: Desk,
 }
 
@@ -128,6 +130,7 @@ impl Subscriber {
             has_moved_on: false,
             overdue_at: Instant::NEVER,
             too_old: TooOld::default(),
+            decoded: Vec::new(),
             departed: Departed::default(),
             desk: Desk {
                 name: settings.desk_name.as_deref().and_then(DeskName::new),

@@ -36,8 +36,12 @@ impl MaxAges {
     }
 
     /// For a message with this stamp.
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, topic: TopicId, stamp: Stamp) -> Duration {
+        if self.is_empty() { Duration::MAX } else { self.look_up(topic, stamp) }
+    }
+
+    fn look_up(&self, topic: TopicId, stamp: Stamp) -> Duration {
         self.limits(topic).and_then(|limits| limits.since(stamp).next()).unwrap_or(Duration::MAX)
     }
 

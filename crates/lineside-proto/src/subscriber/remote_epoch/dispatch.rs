@@ -7,12 +7,13 @@ use super::parts::RemoteEpoch;
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Liveness;
-use crate::wire::Body;
+use crate::wire::{Body, DecodedRecords};
 use crate::{Instant, SubscriberCounters};
 
 impl RemoteEpoch {
+    /// `decoded` has the body's records, if they have been kept from its parsing.
     #[inline(always)]
-    pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, desk: &mut Desk) {
+    pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, decoded: Option<DecodedRecords<'_>>, desk: &mut Desk) {
         if self.is_unheeded(from) {
             return;
         }
@@ -58,7 +59,10 @@ impl RemoteEpoch {
                     it.records_received.wrapping_sub(it.records_unwanted + it.records_duplicate)
                 };
                 let before = news(&desk.counters);
-                self.receive(now, data.records.clone(), desk);
+                match decoded {
+                    Some(records) => self.receive(now, records, desk),
+                    None => self.receive(now, data.records.clone(), desk),
+                }
                 if desk.groups.is_shadow(data.lane.group) && matches!(body, Body::Data(_)) {
                     // Live messages come in their turn, but another desk's snapshot never will be of use.
                     let is_of_use = self.discovery.snapshots.is_empty() || news(&desk.counters) != before;

@@ -25,7 +25,7 @@ impl RemoteEpoch {
     }
 
     #[inline]
-    pub(super) fn receive(&mut self, now: Instant, records: List<'_, Record<'_>>, desk: &mut Desk) {
+    pub(super) fn receive<'a>(&mut self, now: Instant, records: impl Iterator<Item = Record<'a>>, desk: &mut Desk) {
         self.liveness.note_records(now, desk.came_at);
         // It lives, so its open notice no longer stands in for `Behind`.
         self.notices.has_told_of_unnamed &= self.life.standing != Standing::Current;
@@ -61,8 +61,15 @@ impl RemoteEpoch {
         if !had_trails && self.live.has_unfollowed_trails() {
             desk.unfollowed_trails.push(self.streams.slot);
         }
-        for records in recovered {
-            match Reader(&records).get() {
+        if !recovered.is_empty() {
+            self.receive_recovered(now, recovered, desk);
+        }
+    }
+
+    #[inline(never)]
+    fn receive_recovered(&mut self, now: Instant, packets: Vec<Vec<u8>>, desk: &mut Desk) {
+        for records in packets {
+            match Reader(&records).get::<List<'_, Record<'_>>>() {
                 Ok(records) => self.receive(now, records, desk),
                 Err(reason) => desk.counters.count_malformed(reason),
             }

@@ -7,7 +7,7 @@ use super::recovery::Recovery;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
-use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lane, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lanes, LossMeter, Symptoms, Vote, Workbench};
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
@@ -109,9 +109,10 @@ impl LiveReception {
         }
     }
 
+    /// Starts to bring the lane that a packet has come on into the cache.
     #[inline]
-    pub fn lane(&self, group: Group) -> Option<&Lane> {
-        self.lanes.get(group)
+    pub fn prefetch(&mut self, group: Group) {
+        self.lanes.prefetch(group);
     }
 
     pub(super) fn is_being_heard(&self, now: Instant) -> bool {

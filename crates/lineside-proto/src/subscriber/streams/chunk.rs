@@ -139,10 +139,12 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, author: Author, event: QueuedEvent) {
         self.overtaken += usize::from(matches!(event, QueuedEvent::Loss { cause: Cause::Overtaken, .. }));
-        self.entries.push(Entry { author, offset: self.entries.len() as u32, event });
+        // `push` would build the entry on the stack, in case the vector had to grow, and then copy it.
+        let offset = self.entries.len() as u32;
+        self.entries.extend(std::iter::once_with(|| Entry { author, offset, event }));
     }
 
     #[inline]
@@ -153,7 +155,7 @@ impl Chunk {
     }
 
     /// Keeps the buffer in place of a copy, if the bytes lie in it.
-    #[inline]
+    #[inline(always)]
     pub fn share(&mut self, buffer: &SharedBuffer, bytes: &[u8]) -> Option<Payload> {
         let start = bytes.as_ptr().addr().wrapping_sub(buffer.as_ptr().addr());
         if start >= buffer.len() {

@@ -111,7 +111,7 @@ impl Names for NameTable {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn max_age(&self, topic: TopicId, stamp: Stamp) -> Duration {
         self.max_ages.at(topic, stamp)
     }

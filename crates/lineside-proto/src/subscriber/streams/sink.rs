@@ -92,7 +92,7 @@ impl Outlet<'_> {
     }
 
     /// A stream of several topics is followed whole, and only the wanted ones are passed on. Says whether this was.
-    #[inline]
+    #[inline(always)]
     pub fn message(&mut self, stream: StreamId, record: &Record<'_>, payload: &[u8]) -> bool {
         if self.merger.is_some() && self.merge(stream, (record.topic, record.stamp), payload) {
             return true;

@@ -238,8 +238,8 @@ impl Streams {
     /// Starts to bring what a record of this topic will touch into the cache.
     #[inline(always)]
     pub fn prefetch(&self, topic: TopicId) {
-        if let Some(stream) = self.directory.prefetch(topic).and_then(|id| self.streams.get(id.index())) {
-            lineside_prefetch::start_of(stream, Stream::BUSY_BYTES);
+        if let Some(id) = self.directory.prefetch(topic) {
+            lineside_prefetch::item(&self.streams, id.index(), Stream::BUSY_BYTES);
         }
     }
 

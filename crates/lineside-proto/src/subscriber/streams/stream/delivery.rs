@@ -10,12 +10,32 @@ use crate::wire::Record;
 use crate::{Cause, Position};
 
 impl Stream {
-    #[inline]
+    #[inline(always)]
     pub fn receive(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
-        if self.interest == Interest::None {
-            outlet.counters.records_unwanted += 1;
-            return;
+        match self.interest {
+            Interest::None => outlet.counters.records_unwanted += 1,
+            Interest::Following if self.is_simply_next(record) => {
+                self.known = self.known.max(record.end());
+                self.deliver_whole(record, outlet);
+            }
+            // The copy lets the usual record stay in registers.
+            _ => self.receive_any(&{ *record }, outlet),
         }
+    }
+
+    /// Whether it is a whole message, in its turn, and nothing waits for it.
+    #[inline(always)]
+    fn is_simply_next(&self, record: &Record<'_>) -> bool {
+        (record.position, record.pieces) == (Position::start_of(self.next.seq), 1)
+            && self.next.piece == 0
+            && self.next.seq < self.stop
+            && self.assembly.is_none()
+            && self.held.is_empty()
+    }
+
+    /// For a stream that is wanted.
+    #[inline(never)]
+    pub(super) fn receive_any(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
         let is_news = record.position >= self.known;
         self.known = self.known.max(record.end());
         if record.position.seq > self.next.seq {
@@ -134,15 +154,23 @@ impl Stream {
         if record.position.seq != self.next.seq || record.position < self.next {
             return false;
         }
-        self.progress.note_delivery(record.stamp);
         if record.pieces > 1 || self.assembly.is_some() {
+            self.progress.note_delivery(record.stamp);
             return self.assemble(record, outlet);
         }
+        self.deliver_whole(record, outlet);
+        true
+    }
+
+    #[inline(always)]
+    fn deliver_whole(&mut self, record: &Record<'_>, outlet: &mut Outlet<'_>) {
+        self.progress.note_delivery(record.stamp);
         let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(self.id, record, record.bytes);
         self.note_passed(record, is_told);
         (self.next, self.parked_for) = (record.end(), None);
-        self.pass_endings(outlet);
-        true
+        if self.endings.is_some() {
+            self.pass_endings(outlet);
+        }
     }
 
     #[inline(never)]
@@ -179,7 +207,7 @@ impl Stream {
         true
     }
 
-    #[inline]
+    #[inline(always)]
     fn note_passed(&mut self, record: &Record<'_>, is_told: bool) {
         if is_told {
             (self.last_shown, self.told_until) = ((record.stamp, record.position.seq), record.position.seq + 1);
