@@ -104,12 +104,28 @@ impl StreamId {
 pub struct SubscriptionId(pub u64);
 
 /// A place in a stream. A message too large for a packet is cut into pieces; any other is its own piece 0.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Position {
     /// The message's number.
     pub seq: u64,
     /// The piece within that message.
     pub piece: u16,
+}
+
+/// By message, and then by piece. As one number that takes two instructions and no branch.
+impl Ord for Position {
+    #[inline(always)]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let [ours, theirs] = [self, other].map(|it| u128::from(it.seq) << 64 | u128::from(it.piece));
+        ours.cmp(&theirs)
+    }
+}
+
+impl PartialOrd for Position {
+    #[inline(always)]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Position {

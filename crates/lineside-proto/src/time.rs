@@ -1,6 +1,6 @@
 //! Time as an argument.
 
-use std::ops::{Add, AddAssign, Sub};
+use std::ops::{Add, AddAssign, Div, Mul, Sub};
 use std::time::Duration;
 
 /// A reading of a monotonic clock, in nanoseconds from an origin. Arithmetic saturates, so a subscriber knows the order
@@ -21,18 +21,60 @@ impl Instant {
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
-}
 
-fn nanos(duration: Duration) -> u64 {
-    u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)
-}
-
-impl Add<Duration> for Instant {
-    type Output = Self;
-    #[inline]
-    fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(nanos(duration)))
+    #[inline(always)]
+    pub(crate) fn since(self, earlier: Self) -> Nanos {
+        Nanos(self.0.saturating_sub(earlier.0))
     }
+}
+
+/// A length of time in one word, for what is worked out for each packet. A `Duration` has two, so that a comparison takes
+/// several instructions and a sum ten. Arithmetic saturates, at zero and at 584 years.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Nanos(pub u64);
+
+impl Nanos {
+    pub const ZERO: Self = Self(0);
+
+    #[inline(always)]
+    pub const fn of(duration: Duration) -> Self {
+        let nanos = duration.as_nanos();
+        Self(if nanos > u64::MAX as u128 { u64::MAX } else { nanos as u64 })
+    }
+
+    #[inline(always)]
+    pub const fn get(self) -> Duration {
+        Duration::from_nanos(self.0)
+    }
+
+    /// For differences between two clocks, which may be negative.
+    #[inline(always)]
+    pub fn signed(self) -> i64 {
+        self.0.try_into().unwrap_or(i64::MAX)
+    }
+}
+
+/// Implements an operator by a saturating method of `u64`.
+macro_rules! operators {
+    ($($left:ident $trait:ident::$method:ident($right:ident: $type:ty) = $by:ident($number:expr);)*) => {$(
+        impl $trait<$type> for $left {
+            type Output = Self;
+            #[inline(always)]
+            fn $method(self, $right: $type) -> Self {
+                Self(self.0.$by($number))
+            }
+        }
+    )*};
+}
+
+operators! {
+    Nanos Add::add(other: Nanos) = saturating_add(other.0);
+    Nanos Sub::sub(other: Nanos) = saturating_sub(other.0);
+    Nanos Mul::mul(factor: u64) = saturating_mul(factor);
+    Nanos Div::div(divisor: u64) = saturating_div(divisor);
+    Instant Add::add(length: Nanos) = saturating_add(length.0);
+    Instant Add::add(length: Duration) = saturating_add(Nanos::of(length).0);
+    Instant Sub::sub(length: Duration) = saturating_sub(Nanos::of(length).0);
 }
 
 impl AddAssign<Duration> for Instant {
@@ -42,19 +84,11 @@ impl AddAssign<Duration> for Instant {
     }
 }
 
-impl Sub<Duration> for Instant {
-    type Output = Self;
-    #[inline]
-    fn sub(self, duration: Duration) -> Self {
-        Self(self.0.saturating_sub(nanos(duration)))
-    }
-}
-
 impl Sub for Instant {
     type Output = Duration;
     #[inline]
     fn sub(self, earlier: Self) -> Duration {
-        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+        self.since(earlier).get()
     }
 }
 

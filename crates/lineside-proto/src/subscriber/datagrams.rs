@@ -73,13 +73,13 @@ impl Subscriber {
     /// hundreds of lanes and streams, and each is pushed out by the payloads that come between two of its packets.
     #[inline(always)]
     fn read_live_data<'a>(
-        &mut self,
+        &self,
         bytes: &'a [u8],
         room: &'a mut Vec<Decoded>,
     ) -> Option<(Sorted<'a>, DecodedRecords<'a>)> {
         let begun = LiveData::begin(bytes)?;
         let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
-        let feed = self.feeds[slot].as_mut()?;
+        let feed = self.feeds[slot].as_ref()?;
         feed.live.prefetch(begun.group);
         let (data, decoded) = begun.finish(room, |topic| feed.streams().prefetch(topic))?;
         Some((Sorted { epoch, slot: Some(slot), body: Body::Data(data) }, decoded))
@@ -108,7 +108,14 @@ impl Subscriber {
     /// This is compiled twice, with the calls that match on the body. The copy for live data keeps its packet in
     /// registers, and has none of the code for other kinds.
     #[inline(always)]
-    fn handle_packet(&mut self, now: Instant, from: SocketAddrV4, bytes: &[u8], Sorted { epoch, slot, body }: Sorted<'_>, decoded: Option<DecodedRecords<'_>>) {
+    fn handle_packet(
+        &mut self,
+        now: Instant,
+        from: SocketAddrV4,
+        bytes: &[u8],
+        Sorted { epoch, slot, body }: Sorted<'_>,
+        decoded: Option<DecodedRecords<'_>>,
+    ) {
         if matches!(body, Body::Heartbeat(_))
             && now - std::mem::replace(&mut self.beat_heard_at, now) > HEARTBEAT_INTERVAL * 3
             && self.feeds.iter().flatten().any(|feed| feed.should_be_heard(now))

@@ -13,6 +13,7 @@ use crate::{Cause, Event, Instant};
 impl Subscriber {
     /// Whether another batch of datagrams may be taken in. Events that wait share `held_bytes` with the hold, which keeps
     /// to that by itself.
+    #[inline]
     pub fn has_room(&self) -> bool {
         let Desk { inbox, hold, .. } = &self.desk;
         (inbox.is_empty() && inbox.notices.is_empty() && self.outside_bytes == 0)
@@ -20,6 +21,7 @@ impl Subscriber {
     }
 
     /// What counts against [`Settings::held_bytes`](crate::Settings::held_bytes).
+    #[inline]
     pub fn held_bytes(&self) -> usize {
         self.desk.inbox.used_bytes() + self.departed.bytes + self.outside_bytes + self.desk.hold.bytes()
     }

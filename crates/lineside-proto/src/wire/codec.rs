@@ -10,6 +10,9 @@ use crate::{DeskName, Group, Position, StreamId};
 /// Numbers on the wire stay below this, so adding two of them cannot overflow.
 pub(super) const NUMBER_LIMIT: u64 = 1 << 62;
 
+/// In each byte of a number but the last, this bit is set.
+pub(super) const TOP_BITS: u64 = 0x8080_8080_8080_8080;
+
 /// Something with an encoding. `Reader` and `Writer` are the only code that touches offsets.
 pub trait Field<'a>: Sized {
     /// Whether the encoding never starts with 0, so that a zero byte can end a list of these and padding can follow.
@@ -112,15 +115,13 @@ impl<'a> Writer<'a> {
 impl Field<'_> for u64 {
     #[inline(always)]
     fn read(reader: &mut Reader<'_>) -> Result<Self, Malformed> {
-        let mut value = 0;
-        for shift in (0..63).step_by(7) {
-            let byte = *reader.0.split_off_first().ok_or(Malformed::Truncated)?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 && value < NUMBER_LIMIT {
-                return Ok(value);
-            }
-        }
-        Err(Malformed::Invalid("number too large"))
+        let (value, rest) = match *reader.0 {
+            [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+            _ => read_long_number(reader.0)?,
+        };
+        reader.0 = rest;
+        Ok(value)
     }
 
     #[inline]
@@ -135,6 +136,39 @@ impl Field<'_> for u64 {
         }
         writer.put_bytes(&[rest as u8]);
     }
+}
+
+/// Returns it with the bytes that follow. One of up to eight bytes is read without a branch on its length.
+#[inline]
+fn read_long_number(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    let word = bytes.first_chunk().map_or(u64::MAX, |word| u64::from_le_bytes(*word));
+    match !word & TOP_BITS {
+        0 => read_any_number(bytes),
+        stops => {
+            Ok((without_top_bits(word & (stops ^ (stops - 1))), &bytes[stops.trailing_zeros() as usize / 8 + 1..]))
+        }
+    }
+}
+
+#[inline(never)]
+fn read_any_number(mut bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    let mut value = 0;
+    for shift in (0..63).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or(Malformed::Truncated)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 && value < NUMBER_LIMIT {
+            return Ok((value, bytes));
+        }
+    }
+    Err(Malformed::Invalid("number too large"))
+}
+
+/// Packs the low seven bits of each byte together.
+#[inline(always)]
+pub(super) fn without_top_bits(word: u64) -> u64 {
+    let pairs = (word & 0x007f_007f_007f_007f) | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let fours = (pairs & 0x0000_3fff_0000_3fff) | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+    (fours & 0x0fff_ffff) | (fours & 0x0fff_ffff_0000_0000) >> 4
 }
 
 /// Implements `Field` for a type that travels as a number.
@@ -325,5 +359,24 @@ impl<'a, T: Field<'a>> Field<'a> for List<'a, T> {
 
     fn write(&self, writer: &mut Writer<'_>) {
         writer.put_bytes(self.rest.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(100_000))]
+
+        #[test]
+        fn a_number_is_read_as_it_would_be_byte_by_byte(
+            bytes in proptest::collection::vec(prop_oneof![any::<u8>(), 0x7f..=0xffu8], 0..12),
+        ) {
+            let mut reader = Reader(&bytes);
+            prop_assert_eq!(reader.get::<u64>().map(|value| (value, reader.0)), read_any_number(&bytes));
+        }
     }
 }

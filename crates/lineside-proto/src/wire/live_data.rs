@@ -77,3 +77,72 @@ impl<'a> Iterator for DecodedRecords<'a> {
         Some(Record { stamp, topic, position: Position { seq, piece }, pieces, bytes })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::wire::{Body, Packet, Trail};
+
+    /// Of every length of encoding.
+    fn number(bits: u32) -> impl Strategy<Value = u64> {
+        (any::<u64>(), 64 - bits..64).prop_map(|(value, shift)| value >> shift)
+    }
+
+    fn lane() -> impl Strategy<Value = LaneHeader> {
+        let trail = (any::<Option<u16>>(), any::<u128>(), 0..=128u32).prop_map(|(slot, marks, shift)| {
+            slot.map_or(Trail::default(), |it| Trail::new(it, marks.unbounded_shr(shift)))
+        });
+        (number(16), number(62), number(16), number(62), trail).prop_map(|(group, number, listeners, micros, trail)| {
+            let sent_at = Duration::from_micros(micros);
+            LaneHeader { group: Group(group as u16), number, listeners: listeners as u16, sent_at, trail }
+        })
+    }
+
+    /// Says whether the quick way took it.
+    fn compare(datagram: &[u8], room: &mut Vec<Decoded>) -> bool {
+        let full = Packet::parse(datagram).ok().filter(|_| crate::wire::is_live_data(datagram));
+        let (begun, mut topics) = (LiveData::begin(datagram), Vec::new());
+        let quick = begun.and_then(|it| Some((it.epoch, it.finish(room, |topic| topics.push(topic))?)));
+        let Some((epoch, (data, decoded))) = quick else {
+            assert_eq!(full, None);
+            return false;
+        };
+        assert!(decoded.eq(data.records.clone()) && data.records.clone().map(|it| it.topic).eq(topics));
+        assert_eq!(full, Some(Packet { epoch, body: Body::Data(data) }));
+        true
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn it_reads_live_data_as_the_parser_does_however_that_is_damaged(
+            (lane, patience, is_private) in (lane(), number(20), any::<bool>()),
+            records in vec((number(30), number(20), number(40), 0..3u16, 1..4u16, number(8)), 0..6),
+            damage in vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), 0..3u8, 0x7e..0x83u8]), 1..4),
+            (padding, cut) in (0..3usize, any::<prop::sample::Index>()),
+        ) {
+            let (mut buffer, room, patience) = ([0; 2000], &mut Vec::new(), Duration::from_micros(patience));
+            let body = Body::Data(Data { lane, patience, is_private, records: List::default() });
+            let mut writer = body.start(Epoch(7), &mut buffer);
+            for (stamp, topic, seq, piece, pieces, len) in records {
+                let (position, bytes) = (Position { seq, piece: piece % pieces }, &vec![seq as u8; len as usize]);
+                writer.put(&Record { stamp: Stamp(stamp), topic: TopicId(topic as u32), position, pieces, bytes });
+            }
+            let len = writer.finish() + padding;
+            prop_assert!(compare(&buffer[..len], room));
+            let parsed = Packet::parse(&buffer[..len]).unwrap().body;
+            prop_assert!(matches!(parsed, Body::Data(data) if data.lane == lane));
+            compare(&buffer[..cut.index(len)], room);
+            for (place, byte) in damage {
+                buffer[place.index(len.min(60))] = byte;
+                compare(&buffer[..len], room);
+            }
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use super::codec::NUMBER_LIMIT;
+use super::codec::{NUMBER_LIMIT, TOP_BITS, without_top_bits};
 use super::{Field, Head, Malformed, Reader, Stamp, Writer};
 use crate::{Position, TopicId};
 
@@ -76,7 +76,7 @@ impl<'a> Record<'a> {
         let bytes = reader.0.first_chunk::<10>()?;
         let word = u64::from_le_bytes(*bytes.first_chunk()?);
         // How many bytes lie before the ends of the first three numbers, or 9 for one that ends beyond the word.
-        let mut stops = !word & 0x8080_8080_8080_8080;
+        let mut stops = !word & TOP_BITS;
         let [first_end, topic_end, seq_end] = [(); 3].map(|()| {
             let end = stops.trailing_zeros() / 8 + 1;
             stops &= stops.wrapping_sub(1);
@@ -98,14 +98,6 @@ impl<'a> Record<'a> {
         (reader.0, *previous) = (rest, Head { stamp, topic, seq, is_cut: false });
         Some(Self { stamp, topic: TopicId(topic), position: Position::start_of(seq), pieces: 1, bytes: payload })
     }
-}
-
-/// Packs the low seven bits of each byte together.
-#[inline(always)]
-fn without_top_bits(word: u64) -> u64 {
-    let pairs = (word & 0x007f_007f_007f_007f) | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-    let fours = (pairs & 0x0000_3fff_0000_3fff) | (pairs & 0x3fff_0000_3fff_0000) >> 2;
-    (fours & 0x0fff_ffff) | (fours & 0x0fff_ffff_0000_0000) >> 4
 }
 
 impl<'a> Field<'a> for Record<'a> {

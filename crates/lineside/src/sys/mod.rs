@@ -61,14 +61,5 @@ pub(crate) fn cycles() -> Option<u64> {
 /// Asks the processor to start bringing so many bytes from the start of some memory into its cache, for writing.
 #[inline(always)]
 pub(crate) fn prepare_to_write<T>(memory: &[T], bytes: usize) {
-    if cfg!(target_arch = "x86_64") {
-        for line in 0..bytes / 64 {
-            let _line = memory.as_ptr().wrapping_byte_add(line * 64);
-            // SAFETY: a prefetch is only a hint, which changes nothing and cannot fault.
-            #[cfg(target_arch = "x86_64")]
-            unsafe {
-                std::arch::asm!("prefetchw [{}]", in(reg) _line, options(nostack, readonly, preserves_flags));
-            }
-        }
-    }
+    lineside_prefetch::item(memory, 0, bytes);
 }

@@ -134,7 +134,7 @@ impl Delay {
     }
 
     /// Says how long the packet has waited on its way.
-    #[inline]
+    #[inline(always)]
     pub fn hear(&mut self, arrived_at: Instant, sent_at: Duration, overtaken_by: Duration) -> Duration {
         let stamp = i64::try_from(sent_at.as_nanos()).unwrap_or(i64::MAX);
         let delay = (arrived_at.as_nanos() as i64).saturating_sub(stamp);
@@ -145,8 +145,8 @@ impl Delay {
         // Queues keep their order, so one that was overtaken has waited somewhere else.
         if overtaken_by < STANDING_QUEUE {
             self.most = self.most.max(delay);
-            let wait = delay.saturating_sub(self.route.hear(delay, sent_at).max(self.base)).max(0) as f64;
-            self.waits = (self.waits.0 + wait, self.waits.1 + 1.0);
+            let wait = delay.saturating_sub(self.route.hear(delay, sent_at).max(self.base)).max(0);
+            self.waits = (self.waits.0 + wait as f64, self.waits.1 + 1.0);
             return Duration::from_nanos(wait as u64);
         }
         Duration::ZERO

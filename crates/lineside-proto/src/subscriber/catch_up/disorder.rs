@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::time::Nanos;
 use crate::tuning::STANDING_QUEUE;
 
 /// Each may wait in a queue of its own: a switch may put catching up last, and unicast comes through another socket.
@@ -16,13 +17,13 @@ pub enum Channel {
 #[derive(Debug, Default)]
 pub(super) struct Disorder {
     /// The latest uptime seen on the lanes, and by unicast.
-    latest: [Duration; 2],
+    latest: [Nanos; 2],
     /// The most that a packet was overtaken by since the last review, and how many packets have come.
-    most: Duration,
+    most: Nanos,
     packets: u32,
     /// How many of those were overtaken by more than it explains.
     beyond: u32,
-    mean: Duration,
+    mean: Nanos,
 }
 
 /// Fewer say too little of whether the path still reorders.
@@ -32,23 +33,23 @@ const FEWEST_PACKETS: u32 = 8;
 const NO_STRAGGLERS: u32 = 2;
 
 /// A packet that is later than this is a straggler from an outage, or a recording.
-const LONGEST: Duration = Duration::from_millis(400);
+const LONGEST: Nanos = Nanos::of(Duration::from_millis(400));
 
 impl Disorder {
     #[inline]
-    pub fn hear(&mut self, sent_at: Duration, channel: Channel) {
+    pub fn hear(&mut self, sent_at: Nanos, channel: Channel) {
         let Some(latest) = self.latest.get_mut(channel as usize) else { return };
         *latest = sent_at.max(*latest);
         let late = LONGEST.min(*latest - sent_at);
         (self.most, self.packets) = (self.most.max(late), self.packets.saturating_add(1));
-        if late > STANDING_QUEUE && late > self.get() {
+        if late > Nanos::of(STANDING_QUEUE) && late.get() > self.get() {
             self.beyond = self.beyond.saturating_add(1);
         }
     }
 
     /// The delay that it would explain.
     pub fn get(&self) -> Duration {
-        self.mean * 3 / 2
+        (self.mean * 3 / 2).get()
     }
 
     /// Ends a step, and says whether reordering has set in or grown, so that the latest gaps and delays were its doing.

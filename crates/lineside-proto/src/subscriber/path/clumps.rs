@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::pairs::AMPLE;
 use crate::Instant;
-use crate::time::ms;
+use crate::time::{Nanos, ms};
 
 const SHORTEST_STALL: Duration = ms(2);
 
@@ -44,9 +44,10 @@ pub struct Clumps {
 impl Clumps {
     #[inline]
     pub fn note_datagram(&mut self, came_at: Instant) {
-        let silence = came_at - self.came_at;
+        let silence = came_at.since(self.came_at);
         (self.came_at, self.in_step) = (self.came_at.max(came_at), self.in_step.saturating_add(1));
-        if silence >= SHORTEST_STALL {
+        if silence >= Nanos::of(SHORTEST_STALL) {
+            let silence = silence.get();
             let datagrams =
                 (self.per_second[0].max(self.per_second[1]) * silence.as_secs_f64() / 2.0).max(SMALLEST_CLUMP);
             self.awaited =

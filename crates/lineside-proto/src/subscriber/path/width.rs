@@ -13,7 +13,7 @@ use super::pairs::{
     WIDE_IF_SHARED,
 };
 use crate::Instant;
-use crate::time::ms;
+use crate::time::{Nanos, ms};
 use crate::tuning::STANDING_QUEUE;
 use crate::wire::{FRAMING_BYTES, Width};
 
@@ -69,7 +69,7 @@ impl WidthMeter {
         if came_at < self.came_at {
             return;
         }
-        let gap = came_at - std::mem::replace(&mut self.came_at, came_at) + GAP_ERROR;
+        let gap = (came_at.since(std::mem::replace(&mut self.came_at, came_at)) + Nanos::of(GAP_ERROR)).get();
         if bytes < SHORTEST_BYTES {
             return;
         }

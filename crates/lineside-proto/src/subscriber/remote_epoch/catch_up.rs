@@ -6,7 +6,7 @@ use super::parts::RemoteEpoch;
 use crate::subscriber::catch_up::{self, Plight, Signs};
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
-use crate::time::ms;
+use crate::time::{Nanos, ms};
 use crate::tuning::{LANES_FIRST, LEAST_FEED, ROUND_TRIPS_IN_HOLD, STEP};
 use crate::wire::{BASE_DATAGRAM, Body, Tag, Verdict};
 use crate::{Instant, Position, TopicId, TopicKind};
@@ -56,16 +56,17 @@ impl RemoteEpoch {
             || desk.swamp.has_overflowed_lately(now)
             || desk.swamp.keeps_off_lanes();
         self.recovery.catch_up.note_stalls(now, only_stalls, may_be_full);
-        self.recovery.catch_up.depth = self.live.calm.depth();
+        self.recovery.catch_up.depth = self.live.calm.depth().get();
         self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.recovery.catch_up.review_delay(now, &desk.controller, signs) {
             self.live.calm.start_afresh(now);
             self.contact.note_longer_route(self.recovery.catch_up.delay.detour());
             self.live.backoff.round_trip = self.contact.round_trip();
         }
-        self.live.calm.jitter = self.recovery.catch_up.delay.disorder.max(self.recovery.catch_up.delay.jitter());
+        let jitter = self.recovery.catch_up.delay.disorder.max(self.recovery.catch_up.delay.jitter());
+        self.live.calm.jitter = Nanos::of(jitter);
         self.live.backoff.reorders = self.recovery.catch_up.delay.disorder > STEP / 2;
-        self.contact.way_back.allow_for(self.live.calm.jitter.max(self.contact.pace.request_delay()));
+        self.contact.way_back.allow_for(jitter.max(self.contact.pace.request_delay()));
         if (self.recovery.catch_up.delay.has_widened && self.contact.round_trip() > STEP)
             || (desk.controller.has_widened() && self.contact.way_back.is_full())
         {

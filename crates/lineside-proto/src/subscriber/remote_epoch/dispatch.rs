@@ -13,7 +13,14 @@ use crate::{Instant, SubscriberCounters};
 impl RemoteEpoch {
     /// `decoded` has the body's records, if they have been kept from its parsing.
     #[inline(always)]
-    pub fn handle(&mut self, now: Instant, from: SocketAddrV4, body: Body<'_>, decoded: Option<DecodedRecords<'_>>, desk: &mut Desk) {
+    pub fn handle(
+        &mut self,
+        now: Instant,
+        from: SocketAddrV4,
+        body: Body<'_>,
+        decoded: Option<DecodedRecords<'_>>,
+        desk: &mut Desk,
+    ) {
         if self.is_unheeded(from) {
             return;
         }

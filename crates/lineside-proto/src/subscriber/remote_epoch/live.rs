@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::live_reception::LaneNews;
 use super::parts::RemoteEpoch;
 use crate::Instant;
 use crate::subscriber::catch_up::Channel;
@@ -54,9 +53,9 @@ impl RemoteEpoch {
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline(always)]
     pub(super) fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
-        let had_trails = self.live.has_unfollowed_trails();
-        let LaneNews { wake_at, recovered } =
-            self.live.hear_on_lane(now, (header, body), &mut self.contact, &mut self.recovery.catch_up, desk);
+        let (had_trails, mut recovered) = (self.live.has_unfollowed_trails(), Vec::new());
+        let (contact, catch_up) = (&mut self.contact, &mut self.recovery.catch_up);
+        let wake_at = self.live.hear_on_lane(now, (header, body), contact, catch_up, desk, &mut recovered);
         self.wake_at = self.wake_at.min(wake_at);
         if !had_trails && self.live.has_unfollowed_trails() {
             desk.unfollowed_trails.push(self.streams.slot);

@@ -36,14 +36,6 @@ const MILD_BACKOFF: Duration = ms(2);
 /// Unicast repair for all of a lane's listeners cannot be what fills a path while it is under this share of the lane.
 const SLIGHT_REPAIR: f64 = 0.25;
 
-/// What a packet on a lane calls for.
-pub(super) struct LaneNews {
-    /// When the next NAK or report is due.
-    pub wake_at: Instant,
-    /// The records of each packet that parity has rebuilt.
-    pub recovered: Vec<Vec<u8>>,
-}
-
 #[derive(Debug)]
 pub(in crate::subscriber) struct LiveReception {
     pub(super) lanes: Lanes,
@@ -111,7 +103,7 @@ impl LiveReception {
 
     /// Starts to bring the lane that a packet has come on into the cache.
     #[inline]
-    pub fn prefetch(&mut self, group: Group) {
+    pub fn prefetch(&self, group: Group) {
         self.lanes.prefetch(group);
     }
 
@@ -210,7 +202,7 @@ impl LiveReception {
 
     /// A packet has come in its turn and in a train, whose head has shown all that there is to know of the path.
     #[inline]
-    fn hear_follower(&mut self, now: Instant, data: &Data<'_>, desk: &mut Desk) -> LaneNews {
+    fn hear_follower(&mut self, now: Instant, data: &Data<'_>, desk: &mut Desk) {
         let Desk { ring, rng, counters, controller, .. } = desk;
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
         self.multicast_echo = self.multicast_echo.max(data.lane.sent_at);
@@ -219,7 +211,6 @@ impl LiveReception {
         controller.loss.count(0);
         self.loss.count(false);
         self.heavy_loss.count(0);
-        LaneNews { wake_at: Instant::NEVER, recovered: Vec::new() }
     }
 
     pub(super) fn has_unfollowed_trails(&self) -> bool {
@@ -239,7 +230,8 @@ impl LiveReception {
         lanes.1.min(shadows.1)
     }
 
-    /// Shows a packet to its lane or shadow, and returns what parity recovers by it.
+    /// Shows a packet to its lane or shadow, and returns when the next NAK or report is due. The records of each packet that
+    /// parity rebuilds by it are added to `recovered`.
     #[inline(always)]
     pub(super) fn hear_on_lane(
         &mut self,
@@ -248,11 +240,13 @@ impl LiveReception {
         contact: &mut Contact,
         catch_up: &mut CatchUp,
         desk: &mut Desk,
-    ) -> LaneNews {
+        recovered: &mut Vec<Vec<u8>>,
+    ) -> Instant {
         if let (Place::Follower, Body::Data(data)) = (desk.place, body)
             && self.lanes.is_next(header)
         {
-            return self.hear_follower(now, data, desk);
+            self.hear_follower(now, data, desk);
+            return Instant::NEVER;
         }
         contact.note_arrival(desk.came_at, header.sent_at);
         let is_shadow = desk.groups.is_shadow(header.group);
@@ -275,7 +269,7 @@ impl LiveReception {
         let gap_end = header.number + u64::from(!matches!(body, Body::Data(_) | Body::Resend(_)));
         lanes.returned_at = catch_up.returned_at;
         let (missed_elsewhere, mut wake_at) = lanes.follow_trail(now, header, (gap_end, *place), bench);
-        let Some(lane) = lanes.hear_on(header.group) else { return LaneNews { wake_at, recovered: Vec::new() } };
+        let Some(lane) = lanes.hear_on(header.group) else { return wake_at };
         if let Some(has_tree) = &mut lane.has_tree {
             let delay = contact.uptime_at(now - desk.idle_wait).saturating_sub(header.sent_at);
             if std::mem::replace(has_tree, delay <= contact.round_trip() + BY_A_TREE) != *has_tree {
@@ -322,7 +316,8 @@ impl LiveReception {
             let is_scarce = self.calm.is_tight(now, self.step.is_longest()) || controller.are_shadows_in_use();
             let stays = !self.backoff.is_clear() && is_scarce;
             let least = if stays { self.backoff.caution } else { Duration::ZERO };
-            (self.backoff.caution, self.backoff.disorder) = (self.calm.caution(now).max(least), self.calm.disorder);
+            (self.backoff.caution, self.backoff.disorder) =
+                (self.calm.caution(now).max(least), self.calm.disorder.get());
             // A path that only stalls has room for unicast repair, unless it loses runs of packets even in congestion mode.
             // The stalls then overflow a queue, and a copy for each desk would only fill it sooner.
             if catch_up.has_room && !(self.step.is_longest() && self.heavy_loss.is_recent(now)) {
@@ -364,7 +359,6 @@ impl LiveReception {
         if let Body::Parity(parity) = body {
             lane.hear_parity(parity, bench);
         }
-        let mut recovered = Vec::new();
         while let Some(records) = lane.take_recovered(bench) {
             recovered.push(records);
         }
@@ -372,6 +366,6 @@ impl LiveReception {
         if was_overtaken {
             lanes.refund();
         }
-        LaneNews { wake_at, recovered }
+        wake_at
     }
 }

@@ -142,9 +142,7 @@ impl Chunk {
     #[inline(always)]
     pub fn push(&mut self, author: Author, event: QueuedEvent) {
         self.overtaken += usize::from(matches!(event, QueuedEvent::Loss { cause: Cause::Overtaken, .. }));
-        // `push` would build the entry on the stack, in case the vector had to grow, and then copy it.
-        let offset = self.entries.len() as u32;
-        self.entries.extend(std::iter::once_with(|| Entry { author, offset, event }));
+        self.entries.push(Entry { author, offset: self.entries.len() as u32, event });
     }
 
     #[inline]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::parts::{Contact, Freeze, LONGEST_QUEUE};
 use crate::Instant;
 use crate::settings::NAMES_AGAIN_AT;
+use crate::time::Nanos;
 use crate::time::ms;
 
 /// A new publisher's names come with the first of its quick heartbeats after they are due.
@@ -34,7 +35,7 @@ impl Contact {
     /// Takes in the uptime at which any packet was sent.
     #[inline]
     pub fn note_arrival(&mut self, came_at: Instant, uptime: Duration) {
-        let due_at = self.clock.0 + uptime.saturating_sub(self.clock.1);
+        let due_at = self.clock.0 + (Nanos::of(uptime) - Nanos::of(self.clock.1));
         if came_at <= due_at + LONGEST_QUEUE {
             self.ran_until = self.ran_until.max(due_at.min(came_at));
         }

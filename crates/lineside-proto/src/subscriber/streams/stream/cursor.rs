@@ -177,7 +177,7 @@ impl Stream {
     /// Whether something is owed, has not been delivered, and is worth asking for.
     #[inline]
     pub fn has_hole(&self) -> bool {
-        self.next != self.known
+        self.next < self.known
             && self.next < self.due()
             && self.interest == Interest::Following
             && !self.is_parked()

@@ -15,7 +15,7 @@ impl Stream {
         match self.interest {
             Interest::None => outlet.counters.records_unwanted += 1,
             Interest::Following if self.is_simply_next(record) => {
-                self.known = self.known.max(record.end());
+                self.known = self.known.max(Position::start_of(record.position.seq + 1));
                 self.deliver_whole(record, outlet);
             }
             // The copy lets the usual record stay in registers.
@@ -26,8 +26,8 @@ impl Stream {
     /// Whether it is a whole message, in its turn, and nothing waits for it.
     #[inline(always)]
     fn is_simply_next(&self, record: &Record<'_>) -> bool {
-        (record.position, record.pieces) == (Position::start_of(self.next.seq), 1)
-            && self.next.piece == 0
+        record.position == self.next
+            && record.pieces == 1
             && self.next.seq < self.stop
             && self.assembly.is_none()
             && self.held.is_empty()
@@ -167,7 +167,7 @@ impl Stream {
         self.progress.note_delivery(record.stamp);
         let is_told = self.bounds.admit(record.topic, record.stamp) && outlet.message(self.id, record, record.bytes);
         self.note_passed(record, is_told);
-        (self.next, self.parked_for) = (record.end(), None);
+        (self.next, self.parked_for) = (Position::start_of(record.position.seq + 1), None);
         if self.endings.is_some() {
             self.pass_endings(outlet);
         }

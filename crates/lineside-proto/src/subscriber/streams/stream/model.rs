@@ -1,4 +1,5 @@
 //! A stream against a naive model, which keeps a set of the pieces that have arrived and looks through it.
+//! The short path for a record that is simply next must also leave the stream just as the full path does.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -105,11 +106,13 @@ impl Model {
     }
 }
 
-fn take(stream: &mut Stream, step: &Step, outlet: &mut Outlet<'_>) {
+type Receive = fn(&mut Stream, &Record<'_>, &mut Outlet<'_>);
+
+fn take(stream: &mut Stream, step: &Step, receive: Receive, outlet: &mut Outlet<'_>) {
     match *step {
         Step::Arrives(position) => {
             let (pieces, bytes) = (pieces(position.seq).count() as u16, &bytes_at(position));
-            stream.receive(&Record { stamp: Default::default(), topic: TopicId(0), position, pieces, bytes }, outlet);
+            receive(stream, &Record { stamp: Default::default(), topic: TopicId(0), position, pieces, bytes }, outlet);
         }
         Step::Located(seq) => stream.start_at(seq, outlet),
         Step::ExpiredBefore(seq) => {
@@ -131,6 +134,12 @@ fn outcomes(inbox: &Inbox) -> Vec<Outcome> {
 }
 
 fn compare(steps: &[Step], defers: bool) -> Result<(), TestCaseError> {
+    prop_assert_eq!(follow(steps, defers, Stream::receive)?, follow(steps, defers, Stream::receive_any)?);
+    Ok(())
+}
+
+/// Checks a stream against the model. Returns all of its state, and the counters, as they were before its end.
+fn follow(steps: &[Step], defers: bool, receive: Receive) -> Result<String, TestCaseError> {
     let (mut inbox, mut hold) = (Inbox::default(), Hold::new(Settings::default().held_bytes));
     hold.deliverable_bytes = if defers { 0 } else { usize::MAX };
     let mut sink = Sink {
@@ -154,7 +163,7 @@ fn compare(steps: &[Step], defers: bool) -> Result<(), TestCaseError> {
 
     // The model does not know what is still held while a delivery is put off.
     for step in steps.iter().filter(|step| !(defers && matches!(step, Step::HoldIsDropped))) {
-        take(&mut stream, step, outlet);
+        take(&mut stream, step, receive, outlet);
         model.take(step);
         if stream.is_deferred {
             prop_assert!(model.outcomes.starts_with(&outcomes(outlet.inbox)));
@@ -171,11 +180,12 @@ fn compare(steps: &[Step], defers: bool) -> Result<(), TestCaseError> {
             }
         }
     }
+    let state = format!("{stream:?} {:?}", outlet.counters);
     stream.end(false, outlet);
     model.end();
     prop_assert_eq!(outcomes(&inbox), model.outcomes);
     prop_assert_eq!(hold.bytes(), 0);
-    Ok(())
+    Ok(state)
 }
 
 proptest! {
