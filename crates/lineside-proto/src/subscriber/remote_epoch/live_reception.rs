@@ -70,7 +70,7 @@ pub(in crate::subscriber) struct LiveReception {
     silent_until: Duration,
     pub(super) loss: LossMeter,
     heavy_loss: HeavyLoss,
-    stalls: Stalls,
+    pub(super) stalls: Stalls,
 }
 
 impl LiveReception {
@@ -200,10 +200,16 @@ impl LiveReception {
         desk.width.note_wait(wait);
         if !matches!(channel, Channel::Unicast) {
             self.multicast_echo = self.multicast_echo.max(sent_at);
-            self.stalls.hear(desk.came_at, sent_at);
-            self.backoff.stall = if catch_up.audience >= 8 { self.stalls.longest(now) } else { Duration::ZERO };
             self.backoff.heard_until = self.backoff.heard_until.max(now - desk.idle_wait - wait);
+            self.stalls.hear(desk.came_at, sent_at);
+            self.review_stalls(now);
         }
+    }
+
+    #[inline]
+    fn review_stalls(&mut self, now: Instant) {
+        self.backoff.is_stalled = self.stalls.overflow(now);
+        self.backoff.stall = self.stalls.to_outlast(now, self.backoff.heard_until);
     }
 
     /// A packet has come in its turn and in a train, whose head has shown all that there is to know of the path.
@@ -268,6 +274,10 @@ impl LiveReception {
             if is_shadow && matches!(body, Body::Data(_)) {
                 catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
             }
+        }
+        if self.stalls.is_recent(desk.came_at) && self.lanes.would_miss(header) > 2 {
+            self.stalls.note_overflow(now, catch_up.audience);
+            self.review_stalls(now);
         }
         let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
         let Desk { ring, rng, counters, controller, place, .. } = desk;
@@ -350,7 +360,7 @@ impl LiveReception {
             if matches!(body, Body::Data(data) if !data.patience.is_zero()) {
                 self.heavy_loss.note_parity_ahead(now);
             }
-            if self.heavy_loss.is_recent(now) {
+            if self.stalls.has_stalled_crowd {
                 self.backoff.caution = self.backoff.caution.max(self.backoff.stall.min(CAUTIOUS_BACKOFF));
             }
             if self.heavy_loss.must_back_off(now) {
