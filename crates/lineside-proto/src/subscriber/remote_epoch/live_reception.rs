@@ -70,7 +70,9 @@ pub(in crate::subscriber) struct LiveReception {
     silent_until: Duration,
     pub(super) loss: LossMeter,
     heavy_loss: HeavyLoss,
-    pub(super) stalls: Stalls,
+    stalls: Stalls,
+    /// From the last heartbeat.
+    pub(super) has_stalled_crowd: bool,
 }
 
 impl LiveReception {
@@ -100,6 +102,7 @@ impl LiveReception {
             loss: LossMeter::default(),
             heavy_loss: HeavyLoss::default(),
             stalls: Stalls::default(),
+            has_stalled_crowd: false,
         }
     }
 
@@ -201,15 +204,10 @@ impl LiveReception {
         if !matches!(channel, Channel::Unicast) {
             self.multicast_echo = self.multicast_echo.max(sent_at);
             self.backoff.heard_until = self.backoff.heard_until.max(now - desk.idle_wait - wait);
-            self.stalls.hear(desk.came_at, sent_at);
-            self.review_stalls(now);
+            let stall = self.stalls.hear(desk.came_at, sent_at);
+            self.backoff.is_stalled = !stall.is_zero();
+            self.backoff.stall = if self.has_stalled_crowd { stall } else { Duration::ZERO };
         }
-    }
-
-    #[inline]
-    fn review_stalls(&mut self, now: Instant) {
-        self.backoff.is_stalled = self.stalls.overflow(now);
-        self.backoff.stall = self.stalls.to_outlast(now, self.backoff.heard_until);
     }
 
     /// A packet has come in its turn and in a train, whose head has shown all that there is to know of the path.
@@ -275,10 +273,6 @@ impl LiveReception {
                 catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
             }
         }
-        if self.stalls.is_recent(desk.came_at) && self.lanes.would_miss(header) > 2 {
-            self.stalls.note_overflow(now, catch_up.audience);
-            self.review_stalls(now);
-        }
         let lanes = if is_shadow { &mut self.shadows } else { &mut self.lanes };
         let Desk { ring, rng, counters, controller, place, .. } = desk;
         let bench = &mut Workbench { backoff: self.backoff, ring, rng, counters, is_outage: false };
@@ -308,6 +302,7 @@ impl LiveReception {
         };
         // Many may be back from the same cut, and a copy for each by the fast path would go at no speed of theirs.
         if was_long_away && missed > Some(2) && catch_up.audience >= LARGE_AUDIENCE {
+            crate::tuning::debug(now, "away");
             lane.give_up();
         }
         self.backoff.answers = bench.backoff.answers;
@@ -360,10 +355,7 @@ impl LiveReception {
             if matches!(body, Body::Data(data) if !data.patience.is_zero()) {
                 self.heavy_loss.note_parity_ahead(now);
             }
-            if self.stalls.has_stalled_crowd {
-                self.backoff.caution = self.backoff.caution.max(self.backoff.stall.min(CAUTIOUS_BACKOFF));
-            }
-            if self.heavy_loss.must_back_off(now) {
+            if self.heavy_loss.must_back_off(now) || !self.backoff.stall.is_zero() {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
             }
         }
