@@ -37,7 +37,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 - [Catch-up groups or lanes](shadows-or-lanes.md) · [who gets those groups](who-gets-the-shadows.md) · [many feeds at one rate](many-feeds-one-speed.md) · [rates that were never tried](unproven-speeds.md) · [a floor for catch-up](a-floor-for-catch-up.md)
 - [Jitter or a queue](jitter-or-queue.md) · [delay of others' making](delay-of-others-making.md) · [stalls and bad cables](stalls-and-bad-cables.md) · [the reverse path](way-back.md) · [policers](policed-publishers.md) · [desks behind one link](behind-one-link.md)
 - [What starves catch-up](what-starves-catch-up.md) · [overload that spreads](overload-that-spreads.md) · [a publisher's backlog](backlog-speed.md) · [giving up a backlog](giving-up-a-backlog.md)
-- [A desk that is behind](a-desk-that-is-behind.md) · [each cause of loss, and what has been tried](each-cause-of-loss.md)
+- [A desk that is behind](a-desk-that-is-behind.md) · [a stall should cost its own length](a-stall-costs-its-length.md) · [each cause of loss, and what has been tried](each-cause-of-loss.md)
 
 **Notices and freshness**
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lineside_proto::Instant;
 
-use crate::transport::BATCH;
+use crate::transport::{BATCH, DATAGRAM_CHARGE_BYTES};
 
 const SAMPLE: Duration = Duration::from_millis(10);
 
@@ -43,9 +43,6 @@ const LONGEST_NAP: Duration = Duration::from_millis(20);
 
 /// An idle desk naps no longer than its socket would hold a burst of a gigabit a second.
 const BURST_BYTES_PER_SECOND: f64 = 125e6;
-
-/// What Linux charges a socket for a full datagram.
-const DATAGRAM_CHARGE_BYTES: u64 = 2304;
 
 pub(crate) struct Load {
     sample_began: Instant,

@@ -70,6 +70,24 @@ pub(crate) struct Arrivals<'a, T> {
     pub(crate) buffer: Option<&'a SharedBuffer>,
 }
 
+/// What is known of the last read that brought anything.
+#[derive(Default)]
+struct LastRead {
+    buffer: usize,
+    at: Instant,
+    /// The wall clock's reading then.
+    wall: Duration,
+    slots: [Slot; SLOTS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// When it came, in nanoseconds by the wall clock.
+    stamp: u64,
+    /// Present if it is a train.
+    datagram_bytes: Option<usize>,
+}
+
 /// Room for reading.
 pub(crate) struct Inbox {
     headers: Box<Headers>,
@@ -77,6 +95,8 @@ pub(crate) struct Inbox {
     buffers: Vec<SharedBuffer>,
     /// How many of them have been needed since the last `tend`.
     needed: usize,
+    most_kept: usize,
+    last_read: LastRead,
     slot_bytes: usize,
     longest_datagram: usize,
     wall_clock: WallClock,
@@ -84,6 +104,11 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub(crate) fn new(longest_datagram: usize) -> Self {
+        Self::keeping(MOST_KEPT, longest_datagram)
+    }
+
+    /// One of whose buffers only so many may be kept.
+    pub(crate) fn keeping(most_kept: usize, longest_datagram: usize) -> Self {
         // SAFETY: these are C structures of integers and pointers, valid when zeroed.
         let (mut headers, mut wall_clock): (Box<Headers>, _) =
             (Box::new(unsafe { mem::zeroed() }), WallClock::default());
@@ -95,7 +120,20 @@ impl Inbox {
             message.msg_control = (&raw mut controls[index]).cast();
         }
         wall_clock.read();
-        Self { headers, buffers: Vec::new(), needed: 0, slot_bytes: longest_datagram, longest_datagram, wall_clock }
+        Self {
+            headers,
+            buffers: Vec::new(),
+            needed: 0,
+            most_kept,
+            last_read: LastRead::default(),
+            slot_bytes: longest_datagram,
+            longest_datagram,
+            wall_clock,
+        }
+    }
+
+    pub(crate) fn longest_datagram(&self) -> usize {
+        self.longest_datagram
     }
 
     /// Must come before a socket asks for trains. Only the pages that they reach take memory.
@@ -129,7 +167,7 @@ impl Inbox {
     pub(crate) fn receive(
         &mut self,
         socket: &Socket,
-    ) -> io::Result<Option<Arrivals<'_, impl Iterator<Item = Train<'_>> + use<'_>>>> {
+    ) -> io::Result<Option<Arrivals<'_, impl ExactSizeIterator<Item = Train<'_>> + use<'_>>>> {
         let (index, messages) = (self.aim(), self.headers.messages.as_mut_ptr());
         // SAFETY: each header points at its own address, control and slot, on the heap and exclusively borrowed with `self`.
         let outcome = unsafe { libc::recvmmsg(socket.as_raw_fd(), messages, SLOTS as _, 0, ptr::null_mut()) };
@@ -138,29 +176,51 @@ impl Inbox {
             Err(Errno::EAGAIN | Errno::EINTR) => return Ok(None),
             Err(error) => return Err(error.into()),
         };
-        let ((wall, at), this) = (self.wall_clock.read(), &*self);
-        let buffer = &this.buffers[index];
-        let trains = buffer.chunks_exact(this.slot_bytes).take(count).enumerate();
-        Ok(Some(Arrivals {
-            trains: trains.map(move |(slot, bytes)| this.train(slot, bytes, wall)),
-            at,
-            is_full: count == SLOTS,
-            buffer: (index < MOST_KEPT).then_some(buffer),
-        }))
+        let (wall, at) = self.wall_clock.read();
+        (self.last_read.buffer, self.last_read.wall, self.last_read.at) = (index, wall, at);
+        for (slot, message) in self.last_read.slots.iter_mut().zip(&self.headers.messages).take(count) {
+            let (came_at, datagram_bytes) = read_control(&message.msg_hdr);
+            *slot = Slot { stamp: came_at.unwrap_or(wall).as_nanos() as u64, datagram_bytes };
+        }
+        let this = &*self;
+        let trains = (0..count).map(move |slot| this.train(slot));
+        Ok(Some(Arrivals { trains, at, is_full: count == SLOTS, buffer: this.buffer_to_keep() }))
+    }
+
+    /// When a slot of the last read came, in nanoseconds by the wall clock.
+    #[inline]
+    pub(crate) fn stamp(&self, slot: usize) -> u64 {
+        self.last_read.slots[slot].stamp
+    }
+
+    pub(crate) fn datagrams(&self, slot: usize) -> usize {
+        self.train(slot).datagrams().count()
+    }
+
+    /// A slot of the last read, with its wait as of `now`, and what it lies in if that may be kept.
+    #[inline]
+    pub(crate) fn arrival(&self, slot: usize, now: Instant) -> (Train<'_>, Option<&SharedBuffer>) {
+        let train = self.train(slot);
+        (Train { waited: train.waited + (now - self.last_read.at), ..train }, self.buffer_to_keep())
     }
 
     #[inline]
-    fn train<'a>(&self, slot: usize, bytes: &'a [u8], wall: Duration) -> Train<'a> {
+    fn buffer_to_keep(&self) -> Option<&SharedBuffer> {
+        (self.last_read.buffer < self.most_kept).then(|| &self.buffers[self.last_read.buffer])
+    }
+
+    #[inline]
+    fn train(&self, slot: usize) -> Train<'_> {
         let (message, from) = (&self.headers.messages[slot], &self.headers.addresses[slot]);
-        let bytes = &bytes[..message.msg_len as usize];
-        let (came_at, datagram_bytes) = read_control(&message.msg_hdr);
+        let bytes = &self.buffers[self.last_read.buffer][slot * self.slot_bytes..][..message.msg_len as usize];
+        let Slot { stamp, datagram_bytes } = self.last_read.slots[slot];
         let datagram_bytes = datagram_bytes.unwrap_or(bytes.len());
         Train {
             from: SocketAddrV4::new(
                 Ipv4Addr::from_bits(u32::from_be(from.sin_addr.s_addr)),
                 u16::from_be(from.sin_port),
             ),
-            waited: came_at.map_or(Duration::ZERO, |came_at| self.wall_clock.wait(came_at, wall)),
+            waited: self.wall_clock.wait(Duration::from_nanos(stamp), self.last_read.wall),
             bytes,
             datagram_bytes,
             is_too_long: message.msg_hdr.msg_flags & (libc::MSG_TRUNC | libc::MSG_CTRUNC) != 0

@@ -9,6 +9,7 @@ mod kernel;
 mod memory;
 pub(crate) mod netlink;
 mod options;
+mod poll_set;
 pub(crate) mod process;
 mod shared_words;
 mod signals;
@@ -32,8 +33,9 @@ pub(crate) use self::memory::{MemoryLimit, memory_limit, memory_limits, spare_ad
 pub(crate) use self::options::{
     NetworkNamespace, bound_interface, exclude_sources, interface_flags, interface_mtu, interface_name,
     is_interface_running, is_send_buffer_half_full, join_source, never_fragment, receive_buffer,
-    send_multicast_through, send_unicast_through, unsent_bytes,
+    send_multicast_through, send_unicast_through, size_receive_buffer, unsent_bytes,
 };
+pub(crate) use self::poll_set::PollSet;
 pub(crate) use self::shared_words::SharedWords;
 pub(crate) use self::signals::{HeldSignals, wait_readable};
 pub(crate) use self::tcp::{defer_accept, round_trip};

@@ -57,7 +57,18 @@ pub(super) fn passing_all(interface_index: u32) -> Vec<SockFilter> {
     only_from(interface_index).chain([step(BPF_RET, PASS)]).collect()
 }
 
-/// The program that passes, of those, only datagrams sent to these addresses, ignoring the lowest `shift` bits of each.
+/// The program that passes whatever is sent to a group, in 224.0.0.0/4.
+pub(super) fn passing_multicast() -> Vec<SockFilter> {
+    vec![
+        step(BPF_LD | BPF_W | BPF_ABS, DESTINATION_ADDRESS),
+        step(BPF_ALU | BPF_RSH | BPF_K, 28),
+        branch(BPF_JEQ, 0xe, 0, 1),
+        step(BPF_RET, PASS),
+        step(BPF_RET, DROP),
+    ]
+}
+
+/// The program that passes only datagrams that come in by this interface and are sent to these addresses, ignoring the lowest `shift` bits of each.
 fn passing(interface_index: u32, shift: u32, groups: impl Iterator<Item = Ipv4Addr>) -> Vec<SockFilter> {
     let mut bitmap = BTreeMap::<u32, u32>::new();
     for address in groups.map(|it| it.to_bits() >> shift) {

@@ -13,13 +13,12 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use super::filter::Filter;
-use super::memberships::{Channel, Memberships};
+use super::memberships::{Channel, Layout, Memberships};
 use crate::{log, sys};
 
 /// With this many changes waiting, the caller waits too.
 const MAX_WAITING: usize = 4096;
 
-#[derive(Clone, Copy)]
 pub(super) enum Change {
     Join(Channel),
     Leave(Channel),
@@ -33,6 +32,8 @@ pub(super) enum Change {
     MoveTo(u32),
     /// Attach the latest filter, if that has not been done.
     Filter,
+    /// Have the holders receive, or with no layout, stop that.
+    Rearrange(Option<Layout>),
 }
 
 pub(super) struct Joiner {
@@ -97,7 +98,7 @@ impl Joiner {
             Change::Retry if self.held() >= self.wanted.len() as u64 => return Ok(()),
             // A reminder is repeated for as long as it is needed, and must not be what fills the queue.
             Change::Remind(..) if self.shared.waiting.load(Relaxed) > MAX_WAITING as u64 / 4 => return Ok(()),
-            Change::Retry | Change::MoveTo(..) | Change::Remind(..) | Change::Filter => {}
+            Change::Retry | Change::MoveTo(..) | Change::Remind(..) | Change::Filter | Change::Rearrange(_) => {}
         }
         self.shared.waiting.fetch_add(1, Relaxed);
         match &self.queue {
@@ -140,6 +141,7 @@ impl Joiner {
 impl Shared {
     fn apply(&self, change: Change) -> io::Result<()> {
         let mut memberships = self.memberships.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_leave = matches!(change, Change::Leave(_));
         let outcome = match change {
             Change::Join(group) => memberships.join(group),
             Change::Leave(group) => memberships.leave(group),
@@ -152,9 +154,13 @@ impl Shared {
                 Ok(())
             }
             Change::MoveTo(index) => memberships.move_to(index),
+            Change::Rearrange(layout) => {
+                memberships.rearrange(layout);
+                Ok(())
+            }
         };
         self.held.store(memberships.held() as u64, Relaxed);
-        self.failures.fetch_add(u64::from(outcome.is_err() && !matches!(change, Change::Leave(_))), Relaxed);
+        self.failures.fetch_add(u64::from(outcome.is_err() && !is_leave), Relaxed);
         self.waiting.fetch_sub(1, Relaxed);
         outcome
     }

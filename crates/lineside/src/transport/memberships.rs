@@ -1,14 +1,17 @@
 //! Holding hundreds of groups when a socket may hold only twenty.
 //!
 //! Membership belongs to the interface, not to the socket that asked for it. So the joins are spread over unbound
-//! sockets that never receive anything, and one bound socket reads all the groups.
+//! sockets that never receive anything, and one bound socket reads all the groups. Only while a subscriber is
+//! [busy](super::spread) do the holders receive, each its own groups.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
+use super::spread::{SharedSocket, Spread};
 use super::{Interface, Membership, reminder};
 use crate::sys::{NetworkNamespace, Uninherited};
 use crate::{clock, sys};
@@ -22,6 +25,9 @@ pub(super) struct Channel {
     pub group: Ipv4Addr,
     pub source: Option<Ipv4Addr>,
 }
+
+/// Holders that receive, and how many of them should share the groups.
+pub(super) type Layout = (Arc<Spread>, usize);
 
 /// The groups that this process wants on one interface.
 pub(super) struct Memberships {
@@ -37,7 +43,7 @@ impl Memberships {
         let mut sources = sources.to_vec();
         sources.sort_unstable();
         sources.dedup();
-        let holders = Holders { interface: interface.clone(), namespace: NetworkNamespace::current(), all: Vec::new() };
+        let holders = Holders::new(interface, NetworkNamespace::current(), 1);
         Self { holders, sources, channels: BTreeMap::new(), namings: Default::default() }
     }
 
@@ -100,11 +106,34 @@ impl Memberships {
 
     /// With another index it is another interface, on which every group must be joined again.
     pub(super) fn move_to(&mut self, interface_index: u32) -> io::Result<()> {
-        if std::mem::replace(&mut self.holders.interface.index, interface_index) != interface_index {
-            self.holders.all.clear();
+        if self.holders.interface.index != interface_index {
+            self.holders.all.drain(..).for_each(|holder| holder.retire(&self.holders.interface));
+            self.holders.interface.index = interface_index;
+            self.holders.list_receivers();
             self.channels.values_mut().for_each(Vec::clear);
         }
         self.retry()
+    }
+
+    /// Hands every group to new holders before the old ones let go, so that no switch hears of it. A few datagrams come
+    /// twice, and one that the kernel is delivering at that instant may be lost. If anything is refused, the old holders stay.
+    pub(super) fn rearrange(&mut self, layout: Option<Layout>) {
+        let fewest = layout.as_ref().map_or(1, |it| it.1);
+        let mut new = Self {
+            holders: Holders::new(&self.holders.interface, self.holders.namespace, fewest),
+            sources: self.sources.clone(),
+            channels: self.channels.keys().map(|&channel| (channel, Vec::new())).collect(),
+            namings: Default::default(),
+        };
+        if new.retry().is_err() || layout.is_some_and(|(spread, _)| new.holders.begin_receiving(spread).is_err()) {
+            return new.holders.all.iter().for_each(|holder| holder.retire(&self.holders.interface));
+        }
+        let old = std::mem::replace(&mut self.holders, new.holders);
+        self.channels = new.channels;
+        if let (Some(spread), None) = (&old.spread, &self.holders.spread) {
+            spread.set_sockets(None);
+        }
+        old.all.iter().for_each(|holder| holder.retire(&old.interface));
     }
 }
 
@@ -112,29 +141,55 @@ struct Holders {
     interface: Interface,
     namespace: NetworkNamespace,
     all: Vec<Holder>,
+    /// The groups are shared evenly among at least so many.
+    fewest: usize,
+    /// Present if they receive.
+    spread: Option<Arc<Spread>>,
 }
 
 struct Holder {
-    socket: Uninherited<Socket>,
+    socket: SharedSocket,
     groups: Vec<Ipv4Addr>,
     /// The limit is a sysctl, so it is learnt by running into it.
     is_full: bool,
 }
 
 impl Holders {
+    fn new(interface: &Interface, namespace: NetworkNamespace, fewest: usize) -> Self {
+        Self { interface: interface.clone(), namespace, all: Vec::new(), fewest, spread: None }
+    }
+
+    fn begin_receiving(&mut self, spread: Arc<Spread>) -> io::Result<()> {
+        self.all.iter().try_for_each(|holder| spread.prepare(&holder.socket))?;
+        self.all.iter().try_for_each(|holder| spread.bind(&holder.socket))?;
+        self.spread = Some(spread);
+        self.list_receivers();
+        Ok(())
+    }
+
+    fn list_receivers(&self) {
+        if let Some(spread) = &self.spread {
+            spread.set_sockets(Some(self.all.iter().map(|holder| Arc::clone(&holder.socket)).collect()));
+        }
+    }
+
     /// Joins on a socket that does not hold the group yet, and returns its place.
     fn hold(&mut self, group: Ipv4Addr, sources: &[Ipv4Addr]) -> io::Result<usize> {
-        for (place, holder) in self.all.iter_mut().enumerate() {
-            if !holder.is_full && !holder.groups.contains(&group) {
-                match holder.join(group, sources, &self.interface) {
-                    Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => holder.is_full = true,
-                    outcome => return outcome.map(|()| place),
-                }
+        while self.all.len() >= self.fewest {
+            let open = self.all.iter_mut().enumerate().filter(|(_, it)| !it.is_full && !it.groups.contains(&group));
+            let Some((place, holder)) = open.min_by_key(|(_, it)| it.groups.len()) else { break };
+            match holder.join(group, sources, &self.interface) {
+                Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => holder.is_full = true,
+                outcome => return outcome.map(|()| place),
             }
         }
-        let mut holder = Holder { socket: self.new_socket()?, groups: Vec::new(), is_full: false };
+        let mut holder = Holder { socket: self.new_socket()?.into(), groups: Vec::new(), is_full: false };
+        if let Some(spread) = &self.spread {
+            spread.prepare(&holder.socket).and_then(|()| spread.bind(&holder.socket))?;
+        }
         holder.join(group, sources, &self.interface)?;
         self.all.push(holder);
+        self.list_receivers();
         Ok(self.all.len() - 1)
     }
 
@@ -155,6 +210,12 @@ impl Holders {
 }
 
 impl Holder {
+    /// The thread that reads may be the last to have its socket, and closing one with groups would wait for the kernel's lock.
+    fn retire(&self, interface: &Interface) {
+        let by_index = InterfaceIndexOrAddress::Index(interface.index);
+        self.groups.iter().for_each(|group| _ = self.socket.leave_multicast_v4_n(group, &by_index));
+    }
+
     /// Joins for all the sources, or for none.
     fn join(&mut self, group: Ipv4Addr, sources: &[Ipv4Addr], interface: &Interface) -> io::Result<()> {
         let by_index = InterfaceIndexOrAddress::Index(interface.index);

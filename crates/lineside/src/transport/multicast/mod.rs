@@ -12,6 +12,8 @@ mod scout;
 mod sending;
 mod sockets;
 #[cfg(test)]
+mod spread_tests;
+#[cfg(test)]
 mod tests;
 
 use std::io;
@@ -41,11 +43,13 @@ use super::follower::Follower;
 use super::joiner::{Change, Joiner};
 use super::marking::Marking;
 use super::memberships::{Channel, Memberships};
+use super::merge::Merger;
 use super::neighbours::NeighbourWatch;
 use super::overflow::Overflow;
 use super::parcels::Parcels;
 use super::refusals::Refusals;
 use super::second_choice::SecondChoice;
+use super::spread::{Buffers, Demand};
 use super::{Datagram, DeliverOnLan, Destination, Group, Interface, Room, SocketCounters, Transport};
 use crate::error::Doing;
 use crate::peers::LookUp;
@@ -83,6 +87,10 @@ pub struct Multicast {
     worth_reading: [bool; 2],
     /// Of the same two.
     overflow: [Overflow; 2],
+    /// Only a subscriber has one.
+    demand: Option<Demand>,
+    /// Present while the groups are spread over more sockets. It then reads `from_groups` too.
+    merger: Option<Merger>,
     joiner: Joiner,
     /// It has left the control group for the standby one, and the kernel may not have let it back yet.
     may_be_away: bool,
@@ -128,6 +136,8 @@ impl Multicast {
         let longest_sent = config.max_datagram.min(BASE_DATAGRAM + lineside_seal::OVERHEAD_BYTES);
         let mut sockets = Self::open_with(config, look_up, None, longest_sent)?;
         sockets.coalescing = Coalescing::for_subscriber(config);
+        let buffers = Buffers::new(config, sockets.counters.receive_buffer_bytes as usize);
+        sockets.demand = Some(Demand::new(crate::clock::now(), buffers));
         Ok(sockets.with_times_of_arrival())
     }
 
@@ -169,6 +179,8 @@ impl Multicast {
             buffer_bytes,
             worth_reading: [true; 2],
             overflow: Default::default(),
+            demand: None,
+            merger: None,
             joiner: Joiner::new(Memberships::new(&interface, &config.sources)),
             may_be_away: false,
             is_one_of_two: false,
@@ -305,7 +317,7 @@ impl Transport for Multicast {
     }
 
     fn has_room_to_spare(&self) -> bool {
-        !self.overflow.iter().any(|it| it.is_filling)
+        !self.overflow.iter().any(|it| it.is_filling) && self.merger.as_ref().is_none_or(Merger::has_room_to_spare)
     }
 
     fn join(&mut self, group: Group) -> io::Result<()> {
@@ -373,7 +385,7 @@ impl Transport for Multicast {
     }
 
     fn overflow_drops(&self) -> u64 {
-        self.overflow.iter().map(|it| it.drops).sum()
+        self.overflow.iter().map(|it| it.drops).chain(self.merger.as_ref().map(Merger::overflow_drops)).sum()
     }
 
     fn counters(&self) -> SocketCounters {

@@ -13,7 +13,7 @@ use crate::config::DEFAULT_SOCKET_BUFFER_BYTES;
 use crate::error::Doing;
 use crate::ports::is_leaving;
 use crate::sys::Uninherited;
-use crate::transport::{BATCH, Interface, filter};
+use crate::transport::{BATCH, Interface, filter, spread};
 use crate::{Config, Error, Ports, Result, clock, log, sys};
 
 /// From the end of a close until its port is free.
@@ -110,11 +110,10 @@ pub(super) fn open_group_sender(group_and_port: SocketAddrV4, ttl: u8) -> io::Re
     Ok(socket)
 }
 
-/// The kernel charges up to twice as much for a full buffer, and the desks of one cgroup may all stall together.
+/// The kernel charges up to twice as much for a full buffer.
 pub(super) fn buffer_bytes_for(config: &Config) -> usize {
-    let shared = || sys::memory_limits().into_iter().filter(|it| it.is_shared).map(|it| it.bytes / 64);
     match config.socket_buffer_bytes {
-        DEFAULT_SOCKET_BUFFER_BYTES => shared().fold(DEFAULT_SOCKET_BUFFER_BYTES, usize::min),
+        DEFAULT_SOCKET_BUFFER_BYTES => DEFAULT_SOCKET_BUFFER_BYTES.min(spread::most_in_cgroup()),
         chosen => chosen,
     }
 }
@@ -123,8 +122,7 @@ pub(super) fn buffer_bytes_for(config: &Config) -> usize {
 pub(super) fn size_buffers<const N: usize>(sockets: [&Socket; N], wanted: usize) -> io::Result<usize> {
     let wanted = wanted.min(i32::MAX as usize / 2);
     for socket in sockets {
-        // A privileged process may exceed the host's limit. Any other is given the limit, without an error.
-        setsockopt(socket, sockopt::RcvBufForce, &wanted).or_else(|_| socket.set_recv_buffer_size(wanted))?;
+        sys::size_receive_buffer(socket, wanted)?;
         setsockopt(socket, sockopt::SndBufForce, &wanted).or_else(|_| socket.set_send_buffer_size(wanted))?;
     }
     // The kernel reports twice what it granted, the other half being for its own bookkeeping.

@@ -300,8 +300,8 @@ impl Transport for Pair {
 
     fn wait(&mut self, timeout: Duration) -> io::Result<()> {
         let [Some(first), Some(second)] = &mut self.sides else { return self.on_both(|only| only.wait(timeout)) };
-        let sockets = [&*first.from_groups, &*first.peers, &second.from_groups, &*second.peers];
-        let [a, b, c, d] = sys::wait_readable(sockets.map(AsFd::as_fd), timeout)?;
+        let sockets = [first.group_arrivals(), first.peers.as_fd(), second.group_arrivals(), second.peers.as_fd()];
+        let [a, b, c, d] = sys::wait_readable(sockets, timeout)?;
         (first.worth_reading, second.worth_reading) = ([a, b], [c, d]);
         Ok(())
     }
