@@ -26,6 +26,11 @@ impl LingerStep {
         Self(number.min(Self::LONGEST.index()) as u8)
     }
 
+    /// The last step, short of the longest, whose turns are no further apart than this.
+    pub(crate) fn with_round_within(time: Duration) -> Self {
+        Self::new(ROUNDS[..Self::LONGEST.index()].iter().rposition(|&round| round <= time).unwrap_or_default())
+    }
+
     /// Its number.
     pub const fn index(self) -> usize {
         self.0 as usize

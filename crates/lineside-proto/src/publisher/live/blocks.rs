@@ -6,22 +6,28 @@
 
 use std::time::Duration;
 
+use super::sample::Sample;
 use crate::Instant;
-use crate::tuning::CAUTIOUS_BACKOFF;
+use crate::time::ms;
+use crate::tuning::{CAUTIOUS_BACKOFF, trial};
 
 /// A block is as long as it takes a typical desk to lose so many packets, within these bounds.
 const LOSSES_IN_BLOCK: f64 = 0.12;
 const LONGEST_BLOCK: f64 = 16.0;
 
 /// Shorter blocks cost listeners more than they save the publisher.
-const SHORTEST_WORTHWHILE: u32 = 5;
+const SHORTEST_WORTHWHILE: f32 = 5.0;
 
-/// A lane bears so many NAKs for each packet. Parity begins once it has had the second more, and it remembers the third.
-const NAKS_FOR_A_PACKET: f32 = 0.4;
-const TOO_MANY: f32 = 16.0;
-const MOST_REMEMBERED: f32 = 128.0;
+/// Packets that are this far apart are each followed by a probe. A symbol takes the place of those, so a shorter block will do.
+const PROBED_INTERVAL: Duration = ms(4);
 
-/// A block may take so many times as long as a slow answer.
+/// A symbol is worth sending if it saves so many resends. It is about twice as long as one of them.
+const RESENDS_FOR_A_SYMBOL: f32 = 3.0;
+
+/// Parity that has begun goes on while a lane has this share of what it needed to begin.
+const HYSTERESIS: f32 = 0.75;
+
+/// A block may take so many times as long as an answer.
 const ANSWERS_IN_BLOCK: u32 = 2;
 
 #[derive(Debug, Default)]
@@ -31,45 +37,71 @@ pub(super) struct Blocks {
     packets: u64,
     begun_at: Instant,
     sent_at: Instant,
-    /// The mean time between packets, and the mean of the times that NAKs have stated.
+    /// The mean time between packets.
     interval: Duration,
-    answer_time: Duration,
-    /// A leaky bucket of those NAKs.
-    excess: f32,
+    /// The packets that have followed one within the time that a block may take, when that one was sent, and their usual number.
+    counted: (f32, Instant),
+    usual: f32,
+    /// How long desks should wait for the open block's symbol. It is zero unless the lane's losses call for one.
+    patience: Duration,
 }
 
 impl Blocks {
     pub fn set_typical_loss(&mut self, loss: f64) {
-        self.longest = (LOSSES_IN_BLOCK / loss).clamp(1.0, LONGEST_BLOCK) as u64;
-    }
-
-    /// A desk with room has lost a packet by chance, and its answers take up to this long.
-    pub fn count_slow_nak(&mut self, answer_time: Duration) {
-        self.answer_time = (self.answer_time * 15 + answer_time.min(CAUTIOUS_BACKOFF)) / 16;
-        self.excess = (self.excess + 1.0).min(MOST_REMEMBERED);
+        self.longest = (trial("lib", LOSSES_IN_BLOCK) / loss).clamp(1.0, LONGEST_BLOCK) as u64;
     }
 
     /// Counts a packet. Returns how long desks should wait for its parity, or zero if that is not worth sending.
     #[inline]
-    pub fn count_packet(&mut self, now: Instant) -> Duration {
+    pub fn count_packet(&mut self, now: Instant, listeners: u16, sample: &Sample) -> Duration {
         let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(CAUTIOUS_BACKOFF);
         self.interval = (self.interval * 31 + gap) / 32;
+        let patience = sample.answer_time().mul_f64(trial("aib", ANSWERS_IN_BLOCK.into())).min(CAUTIOUS_BACKOFF);
+        if now - self.counted.1 >= patience {
+            self.usual += (self.counted.0.min(LONGEST_BLOCK as f32) - self.usual) / 8.0;
+            self.counted = (0.0, now);
+        }
+        self.counted.0 += 1.0;
         if self.packets == 0 {
             self.begun_at = now;
+            let is_worthwhile = self.is_worthwhile(f32::from(listeners) * sample.loss());
+            // Packets come unevenly, and a desk that has lost two of a block can wait for the next symbol.
+            let for_longest = self.interval * self.longest as u32 * trial("blocks", 3.0) as u32;
+            self.patience = if is_worthwhile { patience.min(for_longest) } else { Duration::ZERO };
         }
-        (self.packets, self.excess) = (self.packets + 1, (self.excess - NAKS_FOR_A_PACKET).max(0.0));
-        if self.excess < TOO_MANY {
-            return Duration::ZERO;
-        }
-        let patience = (self.answer_time * ANSWERS_IN_BLOCK).min(CAUTIOUS_BACKOFF);
-        // Packets come unevenly, so a block may take twice its mean time.
-        let for_longest = self.interval * self.longest as u32 * 2;
-        if self.interval * SHORTEST_WORTHWHILE <= patience { patience.min(for_longest) } else { Duration::ZERO }
+        self.packets += 1;
+        self.patience
+    }
+
+    /// Each packet is lost by so many listeners.
+    fn is_worthwhile(&self, losers: f32) -> bool {
+        let packets = self.usual.min(self.longest as f32) / if self.patience.is_zero() { 1.0 } else { HYSTERESIS };
+        let shortest = if self.interval >= PROBED_INTERVAL { trial("thin", 2.0) as f32 } else { SHORTEST_WORTHWHILE };
+        packets >= shortest.min(self.longest.max(2) as f32) && packets * losers >= RESENDS_FOR_A_SYMBOL
+    }
+
+    /// How long desks wait for the symbol of the latest packet, if the lane's losses call for one.
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    /// How many packets the open block has.
+    pub fn len(&self) -> u64 {
+        self.packets
+    }
+
+    /// When the open block must end, if desks have been told to wait for it.
+    pub fn ends_at(&self) -> Instant {
+        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.packets >= self.longest
     }
 
     /// Whether the block is full, or a symbol after the next packet might come too late for desks with this patience.
     pub fn is_due(&self, now: Instant, patience: Duration) -> bool {
-        self.packets >= self.longest || now - self.begun_at + self.interval >= patience * 3 / 4
+        self.is_full() || now - self.begun_at + self.interval >= patience * 3 / 4
     }
 
     pub fn begin_next(&mut self) {
