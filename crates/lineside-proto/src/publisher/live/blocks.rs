@@ -27,9 +27,6 @@ const RESENDS_FOR_A_SYMBOL: f32 = 3.0;
 /// Parity that has begun goes on while a lane has this share of what it needed to begin.
 const HYSTERESIS: f32 = 0.75;
 
-/// A block may take so many times as long as an answer.
-const ANSWERS_IN_BLOCK: u32 = 2;
-
 #[derive(Debug, Default)]
 pub(super) struct Blocks {
     longest: u64,
@@ -44,6 +41,8 @@ pub(super) struct Blocks {
     usual: f32,
     /// How long desks should wait for the open block's symbol. It is zero unless the lane's losses call for one.
     patience: Duration,
+    /// They have time to wait for the next symbol too, so that one mixes this block again.
+    is_overlapped: bool,
 }
 
 impl Blocks {
@@ -56,7 +55,7 @@ impl Blocks {
     pub fn count_packet(&mut self, now: Instant, listeners: u16, sample: &Sample) -> Duration {
         let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(CAUTIOUS_BACKOFF);
         self.interval = (self.interval * 31 + gap) / 32;
-        let patience = sample.answer_time().mul_f64(trial("aib", ANSWERS_IN_BLOCK.into())).min(CAUTIOUS_BACKOFF);
+        let patience = sample.slow_answer().min(CAUTIOUS_BACKOFF);
         if now - self.counted.1 >= patience {
             self.usual += (self.counted.0.min(LONGEST_BLOCK as f32) - self.usual) / 8.0;
             self.counted = (0.0, now);
@@ -68,6 +67,9 @@ impl Blocks {
             // Packets come unevenly, and a desk that has lost two of a block can wait for the next symbol.
             let for_longest = self.interval * self.longest as u32 * trial("blocks", 3.0) as u32;
             self.patience = if is_worthwhile { patience.min(for_longest) } else { Duration::ZERO };
+            let losses = self.usual * sample.loss();
+            let twice_unlucky = f32::from(listeners) * losses * losses / 2.0;
+            self.is_overlapped = self.usual >= SHORTEST_WORTHWHILE && twice_unlucky >= trial("twice", 1.0) as f32 || self.interval * self.longest as u32 * 2 <= patience;
         }
         self.packets += 1;
         self.patience
@@ -92,7 +94,11 @@ impl Blocks {
 
     /// When the open block must end, if desks have been told to wait for it.
     pub fn ends_at(&self) -> Instant {
-        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience }
+        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience / if self.is_overlapped { 2 } else { 1 } }
+    }
+
+    pub fn is_overlapped(&self) -> bool {
+        self.is_overlapped
     }
 
     pub fn is_full(&self) -> bool {

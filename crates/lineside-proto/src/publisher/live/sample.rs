@@ -5,25 +5,25 @@
 
 use std::time::Duration;
 
+use crate::tuning::{CAUTIOUS_BACKOFF, trial};
 use crate::wire::Nak;
 
 /// The loss is a mean over about so many chances for a scout to ask, and is never taken from fewer than the second.
 const CHANCES_REMEMBERED: f32 = 25_600.0;
 const FEWEST_CHANCES: f32 = 1600.0;
 
-/// The time of answers is a mean over about so many NAKs.
-const ANSWERS_REMEMBERED: f32 = 32.0;
+/// Round trips are judged so many at a time, and the result is a mean over about the second number of such batches.
+const BATCH: usize = 16;
+const BATCHES_REMEMBERED: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Sample {
     /// How many scouts would have asked if every listener had lost every packet, and how many have.
     chances: f32,
     losses: f32,
-    /// The median of those that listeners report.
-    pub typical_round_trip: Duration,
-    /// It is a geometric mean, so that a few distant desks do not make the rest wait.
-    answer_time: Duration,
-    answers: f32,
+    round_trips: Vec<Duration>,
+    batches: u32,
+    slow_answer: Duration,
 }
 
 /// The packet that a lane's scouts have last asked for, and how many of them have.
@@ -40,7 +40,7 @@ impl Sample {
         }
     }
 
-    pub fn count_nak(&mut self, nak: &Nak<'_>, scouted: &mut Scouted) {
+    pub fn count_nak(&mut self, nak: &Nak<'_>, round_trip: Duration, scouted: &mut Scouted) {
         let is_of_chance = nak.is_scout && nak.is_clear && !nak.is_repeat && !nak.is_of_outage;
         let Some(number) = nak.missing.clone().next().filter(|_| is_of_chance) else { return };
         *scouted = Scouted(number, if scouted.0 == number { scouted.1.saturating_add(1) } else { 1 });
@@ -50,10 +50,20 @@ impl Sample {
             2 => self.losses = (self.losses - 1.0).max(0.0),
             _ => {}
         }
-        let micros = |time: Duration| time.as_micros().clamp(1, 1_000_000) as f32;
-        let (mean, latest) = (micros(self.answer_time), micros(nak.answer_time.max(self.typical_round_trip)));
-        self.answers = (self.answers + 1.0).min(ANSWERS_REMEMBERED);
-        self.answer_time = Duration::from_secs_f32(mean * (latest / mean).powf(1.0 / self.answers) / 1e6);
+        self.round_trips.push(round_trip);
+        if self.round_trips.len() == BATCH {
+            self.judge_round_trips();
+        }
+    }
+
+    /// This is TCP's retransmission timer, but from quartiles, so that a few distant desks do not make the rest wait.
+    fn judge_round_trips(&mut self) {
+        self.round_trips.sort_unstable();
+        let (lower, upper) = (self.round_trips[BATCH / 4], self.round_trips[BATCH * 3 / 4 - 1]);
+        let latest = (lower.mul_f64(trial("rtt", 1.25)) + (upper - lower).mul_f64(trial("iqr", 6.0))).min(CAUTIOUS_BACKOFF * 2);
+        self.batches = (self.batches + 1).min(BATCHES_REMEMBERED);
+        self.slow_answer = (self.slow_answer * (self.batches - 1) + latest) / self.batches;
+        self.round_trips.clear();
     }
 
     /// The share of packets that a listener loses by chance.
@@ -61,9 +71,9 @@ impl Sample {
         self.losses / self.chances.max(FEWEST_CHANCES)
     }
 
-    /// The time within which most NAKs are answered.
+    /// Few NAKs take longer than this to mend a loss.
     #[inline]
-    pub fn answer_time(&self) -> Duration {
-        self.answer_time
+    pub fn slow_answer(&self) -> Duration {
+        self.slow_answer
     }
 }
