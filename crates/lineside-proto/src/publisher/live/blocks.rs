@@ -41,8 +41,6 @@ pub(super) struct Blocks {
     usual: f32,
     /// How long desks should wait for the open block's symbol. It is zero unless the lane's losses call for one.
     patience: Duration,
-    /// They have time to wait for the next symbol too, so that one mixes this block again.
-    is_overlapped: bool,
 }
 
 impl Blocks {
@@ -52,10 +50,10 @@ impl Blocks {
 
     /// Counts a packet. Returns how long desks should wait for its parity, or zero if that is not worth sending.
     #[inline]
-    pub fn count_packet(&mut self, now: Instant, listeners: u16, sample: &Sample) -> Duration {
+    pub fn count_packet(&mut self, now: Instant, listeners: u16, sample: &Sample, for_crush: Duration) -> Duration {
         let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(CAUTIOUS_BACKOFF);
         self.interval = (self.interval * 31 + gap) / 32;
-        let patience = sample.slow_answer().min(CAUTIOUS_BACKOFF);
+        let patience = sample.slow_answer().max(for_crush).max(Duration::from_secs_f64(trial("floor", 0.0) / 1e3)).min(CAUTIOUS_BACKOFF);
         if now - self.counted.1 >= patience {
             self.usual += (self.counted.0.min(LONGEST_BLOCK as f32) - self.usual) / 8.0;
             self.counted = (0.0, now);
@@ -67,9 +65,6 @@ impl Blocks {
             // Packets come unevenly, and a desk that has lost two of a block can wait for the next symbol.
             let for_longest = self.interval * self.longest as u32 * trial("blocks", 3.0) as u32;
             self.patience = if is_worthwhile { patience.min(for_longest) } else { Duration::ZERO };
-            let losses = self.usual * sample.loss();
-            let twice_unlucky = f32::from(listeners) * losses * losses / 2.0;
-            self.is_overlapped = self.usual >= SHORTEST_WORTHWHILE && twice_unlucky >= trial("twice", 1.0) as f32 || self.interval * self.longest as u32 * 2 <= patience;
         }
         self.packets += 1;
         self.patience
@@ -94,11 +89,7 @@ impl Blocks {
 
     /// When the open block must end, if desks have been told to wait for it.
     pub fn ends_at(&self) -> Instant {
-        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience / if self.is_overlapped { 2 } else { 1 } }
-    }
-
-    pub fn is_overlapped(&self) -> bool {
-        self.is_overlapped
+        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience }
     }
 
     pub fn is_full(&self) -> bool {

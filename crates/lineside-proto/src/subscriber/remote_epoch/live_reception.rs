@@ -357,7 +357,7 @@ impl LiveReception {
             self.heavy_loss.count(missed);
         }
         if let Body::Parity(parity) = body {
-            lane.hear_parity(now, parity, bench);
+            lane.hear_parity(parity, bench);
         }
         while let Some(records) = lane.take_recovered(bench) {
             recovered.push(records);
