@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use super::sample::Sample;
 use crate::Instant;
+use crate::publisher::audience::LaneAudience;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, trial};
+use crate::tuning::{CAUTIOUS_BACKOFF, LONGEST_PATIENCE, trial};
 
 /// A block is as long as it takes a typical desk to lose so many packets, within these bounds.
 const LOSSES_IN_BLOCK: f64 = 0.12;
@@ -50,10 +51,12 @@ impl Blocks {
 
     /// Counts a packet. Returns how long desks should wait for its parity, or zero if that is not worth sending.
     #[inline]
-    pub fn count_packet(&mut self, now: Instant, listeners: u16, sample: &Sample, for_crush: Duration) -> Duration {
+    pub fn count_packet(&mut self, now: Instant, audience: &LaneAudience, sample: &Sample, is_cheapest: bool) -> Duration {
         let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(CAUTIOUS_BACKOFF);
         self.interval = (self.interval * 31 + gap) / 32;
-        let patience = sample.slow_answer().max(for_crush).max(Duration::from_secs_f64(trial("floor", 0.0) / 1e3)).min(CAUTIOUS_BACKOFF);
+        let patience = sample.patience().min(LONGEST_PATIENCE / 2);
+        let patience = if is_cheapest { patience.mul_f64(trial("c2", 2.0)) } else { patience };
+        let shortest = if audience.has_full_link || self.interval < PROBED_INTERVAL { SHORTEST_WORTHWHILE } else if is_cheapest { trial("cthin", 3.0) as f32 } else { 2.0 };
         if now - self.counted.1 >= patience {
             self.usual += (self.counted.0.min(LONGEST_BLOCK as f32) - self.usual) / 8.0;
             self.counted = (0.0, now);
@@ -61,7 +64,7 @@ impl Blocks {
         self.counted.0 += 1.0;
         if self.packets == 0 {
             self.begun_at = now;
-            let is_worthwhile = self.is_worthwhile(f32::from(listeners) * sample.loss());
+            let is_worthwhile = self.is_worthwhile(f32::from(audience.listeners) * sample.loss(), shortest);
             // Packets come unevenly, and a desk that has lost two of a block can wait for the next symbol.
             let for_longest = self.interval * self.longest as u32 * trial("blocks", 3.0) as u32;
             self.patience = if is_worthwhile { patience.min(for_longest) } else { Duration::ZERO };
@@ -71,9 +74,8 @@ impl Blocks {
     }
 
     /// Each packet is lost by so many listeners.
-    fn is_worthwhile(&self, losers: f32) -> bool {
+    fn is_worthwhile(&self, losers: f32, shortest: f32) -> bool {
         let packets = self.usual.min(self.longest as f32) / if self.patience.is_zero() { 1.0 } else { HYSTERESIS };
-        let shortest = if self.interval >= PROBED_INTERVAL { trial("thin", 2.0) as f32 } else { SHORTEST_WORTHWHILE };
         packets >= shortest.min(self.longest.max(2) as f32) && packets * losers >= RESENDS_FOR_A_SYMBOL
     }
 

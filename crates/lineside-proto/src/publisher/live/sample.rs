@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::Instant;
 use crate::tuning::{CAUTIOUS_BACKOFF, trial};
 use crate::wire::Nak;
 
@@ -24,6 +25,12 @@ pub(super) struct Sample {
     round_trips: Vec<Duration>,
     batches: u32,
     slow_answer: Duration,
+    /// The packets so far, each counted once for each listener, and how quickly that grows.
+    copies: u64,
+    copy_rate: (f32, u64, Instant),
+    /// What it costs to read a NAK.
+    pub nak_cost: Duration,
+    for_load: Duration,
 }
 
 /// The packet that a lane's scouts have last asked for, and how many of them have.
@@ -33,7 +40,8 @@ pub(super) struct Scouted(u64, u8);
 impl Sample {
     /// A packet has been sent, for whose loss so many listeners would be scouts.
     #[inline]
-    pub fn count_packet(&mut self, scouts: f32) {
+    pub fn count_packet(&mut self, listeners: u16, scouts: f32) {
+        self.copies += u64::from(listeners);
         self.chances += scouts;
         if self.chances > CHANCES_REMEMBERED {
             (self.chances, self.losses) = (self.chances * 0.875, self.losses * 0.875);
@@ -66,6 +74,15 @@ impl Sample {
         self.round_trips.clear();
     }
 
+    pub fn review(&mut self, now: Instant) {
+        let (rate, copies, at) = self.copy_rate;
+        let rate = (rate * 0.1 + (self.copies - copies) as f32) / (0.1 + (now - at).as_secs_f32());
+        self.copy_rate = (rate, self.copies, now);
+        let load = rate * self.loss() * self.nak_cost.as_secs_f32() * trial("part", 4.0) as f32;
+        let is_heavy = load >= if self.for_load.is_zero() { 1.0 } else { 0.75 };
+        self.for_load = if is_heavy { Duration::from_secs_f32(load.min(100.0) * trial("load", 3.0) as f32 / 1e3) } else { Duration::ZERO };
+    }
+
     /// The share of packets that a listener loses by chance.
     pub fn loss(&self) -> f32 {
         self.losses / self.chances.max(FEWEST_CHANCES)
@@ -73,7 +90,7 @@ impl Sample {
 
     /// Few NAKs take longer than this to mend a loss.
     #[inline]
-    pub fn slow_answer(&self) -> Duration {
-        self.slow_answer
+    pub fn patience(&self) -> Duration {
+        self.slow_answer.max(self.for_load)
     }
 }
