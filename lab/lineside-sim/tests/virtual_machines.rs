@@ -79,6 +79,68 @@ fn where_answers_are_slow_a_crowds_losses_are_mended_by_parity() {
     assert!(report.p999_ms.is_some_and(|ms| ms < 60.0), "{report}");
 }
 
+/// A publisher of the peak at a twentieth of its rate, in part. Its lanes have about 150 messages a second each.
+fn thin_lanes(desks: u32, loss: &str) -> (Report, Costs) {
+    let text = format!(
+        r#"
+        duration_s = 4
+        warmup_s = 1
+        network = {{ delay_us = 1200, max_groups = 10 }}
+        feed = [{{ name = "position", publishers = 1, racks = [0, 0], topics = 16, rate = 1200, zipf = 0.8 }}]
+        desks = [{{ name = "dispatch", count = {desks}, racks = [1, 7], topics = 5, interest = "uniform" }}]
+        fault = [
+            {{ kind = "link", on = "desks", dir = "both", stall = 0.2, stall_ms = 3 }},
+            {{ kind = "link", on = "racks", dir = "both", stall = 0.3, stall_ms = 4 }},
+            {{ kind = "link", on = "racks", dir = "both", stall = 0.03, stall_ms = 30 }},
+            {{ kind = "link", {loss} }},
+        ]
+        "#
+    );
+    run(&text, Conditions::default())
+}
+
+/// Resends took twice as many packets as the data, and a probe followed nearly every packet.
+#[test]
+fn on_thin_lanes_a_crowds_repair_takes_less_than_half_as_much_as_the_data() {
+    for desks in [400, 800] {
+        let (report, costs) = thin_lanes(desks, r#"on = "desks", dir = "both", loss = 0.01"#);
+        let [data, parity, repairs, probes] = [Purpose::Data, Purpose::Parity, Purpose::Repair, Purpose::Probe]
+            .map(|it| costs.publishers.outgoing.of(it));
+        assert!(parity.bytes + repairs.bytes + probes.bytes < data.bytes / 2, "{desks} desks: {costs}");
+        assert!(costs.desks.outgoing.of(Purpose::Nak).packets < data.packets * 2 / 3, "{desks} desks: {costs}");
+        assert!(report.p99_ms.is_some_and(|ms| ms < 45.0), "{desks} desks: {report}");
+    }
+}
+
+#[test]
+fn no_parity_is_sent_for_few_desks_or_no_loss_or_a_loss_that_all_share() {
+    for (desks, loss) in [
+        (13, r#"on = "desks", dir = "both", loss = 0.01"#),
+        (200, r#"on = "desks", loss = 0"#),
+        (200, r#"on = "publishers", dir = "up", loss = 0.01"#),
+    ] {
+        let (_, costs) = thin_lanes(desks, loss);
+        assert_eq!(costs.publishers.outgoing.of(Purpose::Parity).packets, 0, "{desks} desks, {loss}: {costs}");
+    }
+}
+
+/// Its NAKs would come at 70,000 a second, which is just within the hard limit.
+#[test]
+fn a_busy_publisher_on_a_quick_network_sends_parity_in_place_of_most_resends() {
+    let text = r#"
+        duration_s = 0.8
+        warmup_s = 0.4
+        network = { max_groups = 8 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 16000, size = [1000, 1200] }]
+        desks = [{ name = "dispatch", count = 440, racks = [1, 11], topics = 8 }]
+        fault = [{ kind = "link", on = "desks", dir = "both", loss = 0.01 }]
+    "#;
+    let (report, costs) = run(text, Conditions::default());
+    let sent = |purpose| costs.publishers.outgoing.of(purpose).packets;
+    assert!(sent(Purpose::Parity) + sent(Purpose::Repair) < sent(Purpose::Data) / 2, "{costs}");
+    assert!(report.p999_ms.is_some_and(|ms| ms < 5.0), "{report}");
+}
+
 /// Twelve desks want a sixth more than their cores can read, so they leave their lanes and fetch the whole feed. They took
 /// the wait in their own sockets for the path's, and so yielded to no queue. The uplink has room for half a feed more.
 #[test]

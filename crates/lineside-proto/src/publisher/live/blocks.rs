@@ -2,7 +2,7 @@
 //!
 //! Among hundreds of listeners, most packets are lost by several, and to resend them takes more than the data does. One
 //! symbol for a block of packets mends them all, but costs every listener a packet, and a lost packet waits for its block.
-//! That is worth it where answers to NAKs take as long anyway, and a block has several packets.
+//! So a block may take as long as a slow answer to a NAK would, and is used if the lane sends several packets in that time.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use super::sample::Sample;
 use crate::Instant;
 use crate::publisher::audience::LaneAudience;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, LONGEST_PATIENCE, trial};
+use crate::tuning::{CAUTIOUS_BACKOFF, LONGEST_WAIT_FOR_PARITY};
 
 /// A block is as long as it takes a typical desk to lose so many packets, within these bounds.
 const LOSSES_IN_BLOCK: f64 = 0.12;
@@ -19,14 +19,19 @@ const LONGEST_BLOCK: f64 = 16.0;
 /// Shorter blocks cost listeners more than they save the publisher.
 const SHORTEST_WORTHWHILE: f32 = 5.0;
 
-/// Packets that are this far apart are each followed by a probe. A symbol takes the place of those, so a shorter block will do.
-const PROBED_INTERVAL: Duration = ms(4);
+/// A lane whose packets are this far apart costs its listeners little, and a symbol takes the place of its probes. So its
+/// blocks may be as short as the first of these while lanes are quick, and as the second at the cheapest price.
+const THIN_INTERVAL: Duration = ms(4);
+const SHORTEST_WHEN_THIN: [f32; 2] = [2.0, 3.0];
 
 /// A symbol is worth sending if it saves so many resends. It is about twice as long as one of them.
 const RESENDS_FOR_A_SYMBOL: f32 = 3.0;
 
 /// Parity that has begun goes on while a lane has this share of what it needed to begin.
 const HYSTERESIS: f32 = 0.75;
+
+/// On a busy lane desks wait for so many blocks at most. A second loss in one block is then mended by the next symbol.
+const BLOCKS_AWAITED: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Blocks {
@@ -37,7 +42,7 @@ pub(super) struct Blocks {
     sent_at: Instant,
     /// The mean time between packets.
     interval: Duration,
-    /// The packets that have followed one within the time that a block may take, when that one was sent, and their usual number.
+    /// How many packets a block would have, whether or not any is in use: the latest count, when that began, and the mean.
     counted: (f32, Instant),
     usual: f32,
     /// How long desks should wait for the open block's symbol. It is zero unless the lane's losses call for one.
@@ -46,17 +51,22 @@ pub(super) struct Blocks {
 
 impl Blocks {
     pub fn set_typical_loss(&mut self, loss: f64) {
-        self.longest = (trial("lib", LOSSES_IN_BLOCK) / loss).clamp(1.0, LONGEST_BLOCK) as u64;
+        self.longest = (LOSSES_IN_BLOCK / loss).clamp(1.0, LONGEST_BLOCK) as u64;
     }
 
     /// Counts a packet. Returns how long desks should wait for its parity, or zero if that is not worth sending.
     #[inline]
-    pub fn count_packet(&mut self, now: Instant, audience: &LaneAudience, sample: &Sample, is_cheapest: bool) -> Duration {
+    pub fn count_packet(
+        &mut self,
+        now: Instant,
+        audience: &LaneAudience,
+        sample: &Sample,
+        is_cheapest: bool,
+    ) -> Duration {
         let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(CAUTIOUS_BACKOFF);
         self.interval = (self.interval * 31 + gap) / 32;
-        let patience = sample.patience().min(LONGEST_PATIENCE / 2);
-        let patience = if is_cheapest { patience.mul_f64(trial("c2", 2.0)) } else { patience };
-        let shortest = if audience.has_full_link || self.interval < PROBED_INTERVAL { SHORTEST_WORTHWHILE } else if is_cheapest { trial("cthin", 3.0) as f32 } else { 2.0 };
+        // At the cheapest price a packet has waited for about as long again, and a thin lane needs several turns for a block.
+        let patience = sample.patience().min(LONGEST_WAIT_FOR_PARITY / 2) * (1 + u32::from(is_cheapest));
         if now - self.counted.1 >= patience {
             self.usual += (self.counted.0.min(LONGEST_BLOCK as f32) - self.usual) / 8.0;
             self.counted = (0.0, now);
@@ -64,24 +74,21 @@ impl Blocks {
         self.counted.0 += 1.0;
         if self.packets == 0 {
             self.begun_at = now;
-            let is_worthwhile = self.is_worthwhile(f32::from(audience.listeners) * sample.loss(), shortest);
-            // Packets come unevenly, and a desk that has lost two of a block can wait for the next symbol.
-            let for_longest = self.interval * self.longest as u32 * trial("blocks", 3.0) as u32;
-            self.patience = if is_worthwhile { patience.min(for_longest) } else { Duration::ZERO };
+            self.patience = match !patience.is_zero() && self.is_worthwhile(audience, sample.loss(), is_cheapest) {
+                true => patience.min(self.interval * self.longest as u32 * BLOCKS_AWAITED),
+                false => Duration::ZERO,
+            };
         }
         self.packets += 1;
         self.patience
     }
 
-    /// Each packet is lost by so many listeners.
-    fn is_worthwhile(&self, losers: f32, shortest: f32) -> bool {
+    fn is_worthwhile(&self, audience: &LaneAudience, loss: f32, is_cheapest: bool) -> bool {
         let packets = self.usual.min(self.longest as f32) / if self.patience.is_zero() { 1.0 } else { HYSTERESIS };
-        packets >= shortest.min(self.longest.max(2) as f32) && packets * losers >= RESENDS_FOR_A_SYMBOL
-    }
-
-    /// How long desks wait for the symbol of the latest packet, if the lane's losses call for one.
-    pub fn patience(&self) -> Duration {
-        self.patience
+        let is_thin = self.interval >= THIN_INTERVAL && !audience.has_full_link;
+        let shortest = if is_thin { SHORTEST_WHEN_THIN[usize::from(is_cheapest)] } else { SHORTEST_WORTHWHILE };
+        packets >= shortest.min(self.longest.max(2) as f32)
+            && packets * f32::from(audience.listeners) * loss >= RESENDS_FOR_A_SYMBOL
     }
 
     /// How many packets the open block has.
@@ -89,9 +96,9 @@ impl Blocks {
         self.packets
     }
 
-    /// When the open block must end, if desks have been told to wait for it.
+    /// When the open block must end, if its losses call for a symbol.
     pub fn ends_at(&self) -> Instant {
-        if self.packets == 0 || self.patience.is_zero() { Instant::NEVER } else { self.begun_at + self.patience }
+        self.begun_at + self.patience
     }
 
     pub fn is_full(&self) -> bool {
