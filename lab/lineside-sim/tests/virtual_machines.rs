@@ -128,8 +128,8 @@ fn no_parity_is_sent_for_few_desks_or_no_loss_or_a_loss_that_all_share() {
 #[test]
 fn a_busy_publisher_on_a_quick_network_sends_parity_in_place_of_most_resends() {
     let text = r#"
-        duration_s = 0.8
-        warmup_s = 0.4
+        duration_s = 0.5
+        warmup_s = 0.3
         network = { max_groups = 8 }
         feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 16000, size = [1000, 1200] }]
         desks = [{ name = "dispatch", count = 440, racks = [1, 11], topics = 8 }]

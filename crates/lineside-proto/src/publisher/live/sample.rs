@@ -27,7 +27,7 @@ const RANGES: u32 = 6;
 
 /// NAKs for all losses would be too many if reading them took this share of the thread. That lasts until it is the second.
 /// Both are below [the hard limit](super::crush), at which delays are far less even.
-const HEAVY_SHARES: [f32; 2] = [0.25, 0.15];
+const HEAVY_SHARES: [f32; 2] = [0.25, 0.17];
 
 /// A loss may then wait this long for parity, however quick a NAK would be. A lane of so busy a publisher fills a block in it.
 const PATIENCE_WHILE_HEAVY: Duration = ms(4);
@@ -87,15 +87,15 @@ impl Sample {
         }
     }
 
-    /// Brings the results up to date.
-    pub fn review(&mut self, now: Instant) {
+    /// Brings the results up to date. If NAKs `are_too_many` already, some scouts back off, and the sample is too low.
+    pub fn review(&mut self, now: Instant, are_too_many: bool) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         // The wait for a load to begin says nothing about its rate.
         self.seconds = if self.copies < 1.0 { 0.0 } else { self.seconds + elapsed.as_secs_f32() };
         // Less than one loss is what is left of some that have long ended.
         self.loss = if self.losses < 1.0 { 0.0 } else { self.losses / self.chances.max(self.losses) };
         let nak_seconds = self.copies * self.loss * self.nak_cost.as_secs_f32();
-        self.is_heavy = nak_seconds > self.seconds * HEAVY_SHARES[usize::from(self.is_heavy)];
+        self.is_heavy = nak_seconds > self.seconds * HEAVY_SHARES[usize::from(self.is_heavy || are_too_many)];
         let kept = MEMORY.div_duration_f32(MEMORY + elapsed);
         for count in [&mut self.copies, &mut self.chances, &mut self.losses, &mut self.seconds] {
             // The floor keeps it out of the subnormal numbers, which are slow.
@@ -148,7 +148,7 @@ mod tests {
                 (0..scouts).for_each(|_| sample.count_nak(&nak, round_trip(number / every), &mut scouted));
             }
             if number % 100 == 0 {
-                sample.review(sample.reviewed_at + ms(50));
+                sample.review(sample.reviewed_at + ms(50), false);
             }
         }
     }
