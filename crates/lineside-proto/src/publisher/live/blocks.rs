@@ -10,7 +10,7 @@ use super::sample::Sample;
 use crate::Instant;
 use crate::publisher::audience::LaneAudience;
 use crate::time::ms;
-use crate::tuning::{CAUTIOUS_BACKOFF, LONGEST_WAIT_FOR_PARITY};
+use crate::tuning::{CAUTIOUS_BACKOFF, LARGE_AUDIENCE, LONGEST_WAIT_FOR_PARITY};
 
 /// A block is as long as it takes a typical desk to lose so many packets, within these bounds.
 const LOSSES_IN_BLOCK: f64 = 0.12;
@@ -87,7 +87,8 @@ impl Blocks {
         let packets = self.usual.min(self.longest as f32) / if self.patience.is_zero() { 1.0 } else { HYSTERESIS };
         let is_thin = self.interval >= THIN_INTERVAL && !audience.has_full_link;
         let shortest = if is_thin { SHORTEST_WHEN_THIN[usize::from(is_cheapest)] } else { SHORTEST_WORTHWHILE };
-        packets >= shortest.min(self.longest.max(2) as f32)
+        audience.listeners >= LARGE_AUDIENCE
+            && packets >= shortest.min(self.longest.max(2) as f32)
             && packets * f32::from(audience.listeners) * loss >= RESENDS_FOR_A_SYMBOL
     }
 
