@@ -266,7 +266,7 @@ impl Lans {
     }
 
     /// Looks at a datagram that reached the host at this time. There is nothing more to do with a second copy.
-    #[inline]
+    #[inline(always)]
     pub fn screen<'a>(
         &mut self,
         arrived_at: Instant,
@@ -339,7 +339,7 @@ impl Lans {
     }
 
     /// Takes in an arrival that has proved authentic, with its contents in the clear. Says whether to pass them on now.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&mut self, now: Instant, arrival: &Arrival<'_>, contents: &[u8]) -> bool {
         // A publisher must know which names are in use, or a label could take a desk's answers.
         if arrival.label_bytes.is_empty() && !self.are_two() && self.role != Role::Publisher {

@@ -81,6 +81,7 @@ impl Subscriber {
         let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
         let feed = self.feeds[slot].as_ref()?;
         feed.live.prefetch(begun.group);
+        self.desk.ring.prefetch(bytes.len());
         let (data, decoded) = begun.finish(room, |topic| feed.streams().prefetch(topic))?;
         Some((Sorted { epoch, slot: Some(slot), body: Body::Data(data) }, decoded))
     }

@@ -66,6 +66,9 @@ impl RemoteEpoch {
                     it.records_received.wrapping_sub(it.records_unwanted + it.records_duplicate)
                 };
                 let before = news(&desk.counters);
+                // The lane is first, since the streams are still on their way into the cache.
+                let mut recovered = Vec::new();
+                self.show_to_lane(now, &data.lane, &body, desk, &mut recovered);
                 match decoded {
                     Some(records) => self.receive(now, records, desk),
                     None => self.receive(now, data.records.clone(), desk),
@@ -75,7 +78,7 @@ impl RemoteEpoch {
                     let is_of_use = self.discovery.snapshots.is_empty() || news(&desk.counters) != before;
                     self.recovery.catch_up.hear_on_shadow(now, data.lane.sent_at, is_of_use);
                 }
-                self.hear_on_lane(now, &data.lane, &body, desk);
+                self.receive_recovered(now, recovered, desk);
             }
             Body::Parity(ref parity) => self.hear_on_lane(now, &parity.lane, &body, desk),
             Body::Probe(ref header) => self.hear_on_lane(now, header, &body, desk),

@@ -53,20 +53,32 @@ impl RemoteEpoch {
     /// Shows a packet to its lane or shadow, and delivers what parity recovers by it.
     #[inline(always)]
     pub(super) fn hear_on_lane(&mut self, now: Instant, header: &LaneHeader, body: &Body<'_>, desk: &mut Desk) {
-        let (had_trails, mut recovered) = (self.live.has_unfollowed_trails(), Vec::new());
+        let mut recovered = Vec::new();
+        self.show_to_lane(now, header, body, desk, &mut recovered);
+        self.receive_recovered(now, recovered, desk);
+    }
+
+    /// The first half of that.
+    #[inline(always)]
+    pub(super) fn show_to_lane(
+        &mut self,
+        now: Instant,
+        header: &LaneHeader,
+        body: &Body<'_>,
+        desk: &mut Desk,
+        recovered: &mut Vec<Vec<u8>>,
+    ) {
+        let had_trails = self.live.has_unfollowed_trails();
         let (contact, catch_up) = (&mut self.contact, &mut self.recovery.catch_up);
-        let wake_at = self.live.hear_on_lane(now, (header, body), contact, catch_up, desk, &mut recovered);
+        let wake_at = self.live.hear_on_lane(now, (header, body), contact, catch_up, desk, recovered);
         self.wake_at = self.wake_at.min(wake_at);
         if !had_trails && self.live.has_unfollowed_trails() {
             desk.unfollowed_trails.push(self.streams.slot);
         }
-        if !recovered.is_empty() {
-            self.receive_recovered(now, recovered, desk);
-        }
     }
 
-    #[inline(never)]
-    fn receive_recovered(&mut self, now: Instant, packets: Vec<Vec<u8>>, desk: &mut Desk) {
+    #[inline(always)]
+    pub(super) fn receive_recovered(&mut self, now: Instant, packets: Vec<Vec<u8>>, desk: &mut Desk) {
         for records in packets {
             match Reader(&records).get::<List<'_, Record<'_>>>() {
                 Ok(records) => self.receive(now, records, desk),
