@@ -6,6 +6,7 @@
 //! With `DRIVE=state` the messages are puts to a few keys, and a watcher takes them. With `DRIVE=members` two members
 //! of one feed each publish them all. With `DRIVE=topics` they are spread unevenly over 300 topics, each with a
 //! subscription of its own, and `DRIVE=durable` is the same with a history and a durable subscriber.
+//! With `DRIVE=backlog` that subscriber is away until all have been published, and then reads them from the history.
 //! With `DRIVE=requests` the subscriber's end sends them as requests, at a RATE of its own, and the publisher echoes them.
 
 use std::process::exit;
@@ -27,7 +28,7 @@ fn main() -> Outcome {
     match (args[1].as_str(), kind.as_str()) {
         ("pub", kind) => publish(kind, &args[5], (count, args[4].parse()?), &payloads),
         (_, "state") => watch(count, &payloads),
-        (_, "topics" | "durable") => follow_topics(kind == "durable", count, &payloads),
+        (_, kind @ ("topics" | "durable" | "backlog")) => follow_topics(kind, (count, args[4].parse()?), &payloads),
         (_, "requests") => call((count, args[4].parse()?), &payloads),
         _ => subscribe(count, &payloads),
     }
@@ -46,7 +47,7 @@ fn pace((count, rate): (usize, f64), mut send: impl FnMut(std::ops::Range<usize>
 
 fn publish(kind: &str, digit: &str, load: (usize, f64), payloads: &[Vec<u8>]) -> Outcome {
     let (mut config, name, topic) = (Config::load()?, format!("p{digit}"), format!("t.{digit}"));
-    config.history_dir = (kind == "durable").then(|| "history".into());
+    config.history_dir = matches!(kind, "durable" | "backlog").then(|| kind.into());
     if kind == "members" {
         let open = |member| {
             let publisher = Publisher::open_as(&config, &name, Role::member(member, 1, Duration::from_secs(1)))?;
@@ -74,7 +75,7 @@ fn publish(kind: &str, digit: &str, load: (usize, f64), payloads: &[Vec<u8>]) ->
             server.receive(PATIENCE)?.iter().try_for_each(|request| request.reply(request.payload()))?;
         }
     }
-    if kind == "topics" || kind == "durable" {
+    if matches!(kind, "topics" | "durable" | "backlog") {
         let topics = (0..TOPICS).map(|n| publisher.declare(&format!("t.{n}.position"))).collect::<Result<Vec<_>, _>>()?;
         let mut sent = [0; TOPICS];
         let mut send = |n: usize| {
@@ -82,7 +83,10 @@ fn publish(kind: &str, digit: &str, load: (usize, f64), payloads: &[Vec<u8>]) ->
             sent[index as usize] += 1;
             publisher.publish(topics[index as usize], &payloads[sent[index as usize] % 26]).map(drop)
         };
-        return pace(load, |mut due| Ok(due.try_for_each(&mut send)?));
+        pace(load, |mut due| Ok(due.try_for_each(&mut send)?))?;
+        // A history is served only while its publisher runs.
+        std::thread::sleep(Duration::from_secs(60));
+        return Ok(());
     }
     let topic = publisher.declare(&topic)?;
     pace(load, |mut due| Ok(due.try_for_each(|n| publisher.publish(topic, &payloads[n % 26]).map(drop))?))
@@ -109,7 +113,7 @@ fn subscribe(count: usize, payloads: &[Vec<u8>]) -> Outcome {
     exit(0)
 }
 
-fn follow_topics(is_durable: bool, count: usize, payloads: &[Vec<u8>]) -> Outcome {
+fn follow_topics(kind: &str, (count, rate): (usize, f64), payloads: &[Vec<u8>]) -> Outcome {
     let (config, patterns) = (Config::load()?, Vec::from_iter((0..TOPICS).map(|n| format!("t.{n}.*"))));
     let (mut done, mut last) = (0, [0; TOPICS]);
     let mut check = |event: Event<'_>| {
@@ -123,10 +127,14 @@ fn follow_topics(is_durable: bool, count: usize, payloads: &[Vec<u8>]) -> Outcom
             exit(0)
         }
     };
-    if is_durable {
+    if kind != "topics" {
         let patterns = Vec::from_iter(patterns.iter().map(String::as_str));
-        let mut desk = DurableSubscriber::open_with_file(&config, &patterns, "bookmark", Start::Now)?;
-        let mut saved_at = Instant::now();
+        let open = || DurableSubscriber::open_with_file(&config, &patterns, format!("{kind}.bookmark"), Start::Now);
+        if kind == "backlog" {
+            drop(open()?);
+            std::thread::sleep(Duration::from_secs_f64(count as f64 / rate + 2.0));
+        }
+        let (mut desk, mut saved_at) = (open()?, Instant::now());
         loop {
             for _ in 0..100 {
                 desk.next(PATIENCE)?.into_iter().for_each(&mut check);
