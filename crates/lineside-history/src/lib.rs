@@ -17,6 +17,7 @@ pub mod channel;
 mod disk;
 pub mod follow;
 pub mod format;
+mod patterns;
 pub mod retention;
 pub mod store;
 pub mod wire;

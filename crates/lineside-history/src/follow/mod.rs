@@ -35,6 +35,7 @@ use self::tending::GRACE;
 use self::track::{Track, source_of};
 pub use self::visit::{Dialler, Plan, Step, Visit};
 use crate::format::Time;
+use crate::patterns::Patterns;
 
 /// How often it must be [tended](Follower::tend).
 pub const TEND_EVERY: Duration = Duration::from_millis(25);
@@ -89,6 +90,7 @@ struct Context<'a> {
     around: &'a mut dyn Surroundings,
     peers: &'a [Peer],
     patterns: &'a [String],
+    selection: &'a Patterns,
     opened_at: Instant,
     taken_until: Instant,
     has_settled: bool,
@@ -103,6 +105,8 @@ struct Context<'a> {
 pub struct Follower {
     /// Without its authors, which the tracks have.
     book: Bookmark,
+    /// The book's patterns, in a form that is quick to match.
+    selection: Patterns,
     tracks: Vec<Track>,
     /// A name has two if it has been both a plain publisher's and a feed's.
     by_name: FxHashMap<String, Vec<usize>>,
@@ -150,6 +154,7 @@ impl Follower {
         let mut follower = Self {
             accounted_for: book.heard.iter().copied().collect(),
             is_rewind_in_doubt: book.is_by_wall_clock,
+            selection: Patterns::new(&book.patterns),
             book,
             tracks,
             by_name,
@@ -464,6 +469,7 @@ impl Follower {
                 around,
                 peers,
                 patterns,
+                selection: &self.selection,
                 opened_at,
                 taken_until,
                 has_settled,

@@ -10,6 +10,7 @@ use super::book::{Cursor, Retirement};
 use super::teller::{Item, Teller};
 use super::visit::Witness;
 use crate::format::{Block, Topic, Walk};
+use crate::patterns::Patterns;
 use crate::wire::TopicSummary;
 
 /// How far a step has been dealt with.
@@ -40,7 +41,7 @@ pub(super) struct Reader<'a> {
     pub peers: &'a [Peer],
     /// All that are known now, with the present list of publishers.
     pub present_peers: &'a [Peer],
-    pub patterns: &'a [String],
+    pub selection: &'a Patterns,
 }
 
 impl Reading {
@@ -211,7 +212,7 @@ impl Reader<'_> {
     }
 
     fn judge(&mut self, topic: &Topic, witness: Witness) -> Verdict {
-        if !topic.is_sound() || !self.patterns.iter().any(|it| lineside_proto::topic::matches(it, &topic.name)) {
+        if !topic.is_sound() || !self.selection.matches(&topic.name) {
             return Verdict::Unwanted;
         }
         let peer = &self.peers[witness.peer];

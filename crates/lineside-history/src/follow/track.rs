@@ -332,8 +332,8 @@ impl Track {
             _ => {}
         }
         let teller = Teller::new(author, stale, visit.epoch, context.out);
-        let (peers, present_peers, patterns) = (&visit.peers[..], context.peers, context.patterns);
-        let mut reader = Reader { teller, reading: &mut visit.reading, peers, present_peers, patterns };
+        let (peers, present_peers, selection) = (&visit.peers[..], context.peers, context.selection);
+        let mut reader = Reader { teller, reading: &mut visit.reading, peers, present_peers, selection };
         let is_dealt_with = match step {
             // If it seemed to have no history, its live events have not waited.
             _ if reader.teller.life.is_over => true,

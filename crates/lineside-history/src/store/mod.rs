@@ -6,7 +6,6 @@
 
 mod bad_sectors;
 mod packer;
-mod patterns;
 mod session;
 mod shelf;
 #[cfg(test)]

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::bad_sectors::{PassingOver, is_shortage};
-use super::patterns::Patterns;
 use super::{Options, Store, lock};
 use crate::Disk;
 use crate::format::{Block, FrameReader, Place, Segment, Time, Walk};
+use crate::patterns::Patterns;
 use crate::wire::{Greeting, Reply, Request};
 
 /// The publisher's end of one connection. An error means that the disk failed, and ends it.

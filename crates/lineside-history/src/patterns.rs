@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 const BYTES_PER_TOKEN: usize = 300;
 
 #[derive(Default)]
-pub(super) struct Patterns {
+pub(crate) struct Patterns {
     root: Node,
     tokens: usize,
 }
