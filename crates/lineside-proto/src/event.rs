@@ -106,6 +106,7 @@ pub enum StepChange {
 impl<'a> Event<'a> {
     /// For a layer that copies events: the same event with this payload, and other text for each of its own, in a fixed order.
     #[doc(hidden)]
+    #[inline(always)]
     pub fn map_text<'b>(self, payload: &'b [u8], mut text: impl FnMut(&'a str) -> &'b str) -> Event<'b> {
         let text = &mut text;
         match self {

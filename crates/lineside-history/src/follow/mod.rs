@@ -32,7 +32,7 @@ use self::parcel::Parcel;
 pub use self::peers::Peer;
 use self::teller::loss_of_unnamed;
 use self::tending::GRACE;
-use self::track::{Track, source_of};
+use self::track::{Track, pass, source_of};
 pub use self::visit::{Dialler, Plan, Step, Visit};
 use crate::format::Time;
 use crate::patterns::Patterns;
@@ -204,8 +204,19 @@ impl Follower {
             self.inbox.retain(|it| !is_undone(it));
             return false;
         }
+        let track = source_of(&event).map(|it| self.track_of(it));
+        if let (Event::Message(message), Some(Some(track)), true) = (&event, track, self.is_hungry())
+            && self.out.held_bytes <= self.limits.held_bytes
+            && self.tracks[track].is_flowing(message.source.epoch.0, self.is_rewind_in_doubt)
+        {
+            // It need not wait, so it is copied only once.
+            self.out.now = now;
+            if pass(&mut self.tracks[track].teller(message.source.epoch.0, &mut self.out), event) {
+                return false;
+            }
+        }
         self.inbox.push_back(self.out.spares.pack(now, event));
-        source_of(&event).is_some_and(|it| self.track_of(it).is_none())
+        track == Some(None)
     }
 
     /// Deals with the live events that it has been given, until one is to be handed over. Says whether it is hungry again.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lineside_proto::{Behind, Current, Event, Handover, Instant, Offence};
+use lineside_proto::{Behind, Current, Event, Handover, Instant, Message, Offence};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::parcel::{Parcel, Spares};
@@ -39,9 +39,15 @@ pub(super) struct Stale {
 }
 
 impl Outbox {
-    #[inline]
     pub fn push(&mut self, event: Event<'_>) {
         let parcel = self.spares.pack(self.now, event);
+        self.events.push_back(parcel);
+    }
+
+    /// The same, compiled for messages alone.
+    #[inline(always)]
+    pub fn push_message(&mut self, message: Message<'_>) {
+        let parcel = self.spares.pack(self.now, Event::Message(message));
         self.events.push_back(parcel);
     }
 
@@ -54,7 +60,7 @@ impl Outbox {
                 _ => true,
             };
             if is_news {
-                self.handover.count(&parcel.event(self.now));
+                self.handover.count(&parcel.shell, parcel.payload_bytes());
                 return Some(parcel);
             }
             self.spares.give_back(parcel);

@@ -46,6 +46,10 @@ impl Parcel {
         event
     }
 
+    pub fn payload_bytes(&self) -> usize {
+        self.payload.len()
+    }
+
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.text.capacity() + self.payload.capacity()
     }
@@ -55,7 +59,7 @@ impl Parcel {
 pub(super) struct Spares(Vec<Parcel>);
 
 impl Spares {
-    #[inline]
+    #[inline(always)]
     pub fn pack(&mut self, now: Instant, event: Event<'_>) -> Parcel {
         let (mut parcel, mut count) = (self.0.pop().unwrap_or_default(), 0);
         parcel.text.clear();

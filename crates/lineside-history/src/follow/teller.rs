@@ -153,7 +153,7 @@ impl<'a> Teller<'a> {
         *self.latest = Some(Latest { epoch: life.epoch, at: self.out.now - item.age });
         let mut message = Message::new(source, item.topic, item.stream, Seq(item.seq), payload);
         (message.topic_id, message.kind, message.age) = (topic_id, kind, item.age);
-        self.out.push(Event::Message(message));
+        self.out.push_message(message);
         true
     }
 

@@ -128,6 +128,16 @@ impl Track {
         Teller::new(&mut self.author, &mut self.stale, epoch, out)
     }
 
+    /// Whether [`take`](Self::take) would do nothing with a message of this life but [pass] it.
+    #[inline]
+    pub fn is_flowing(&self, epoch: u64, is_rewind_in_doubt: bool) -> bool {
+        let needs_bridge = self.author.is_feed && is_rewind_in_doubt && !self.has_bridged_rewind;
+        self.life(epoch).is_some_and(|life| match life.keeps_history {
+            true => life.is_joined && !self.is_busy() && !needs_bridge,
+            false => life.is_joined && life.is_announced && self.unkept.is_empty(),
+        })
+    }
+
     /// Takes a live event of one of its lives. If it gives that back, a notice must be handed over first.
     #[inline]
     pub fn take(&mut self, parcel: Parcel, context: &mut Context<'_>) -> Option<Parcel> {

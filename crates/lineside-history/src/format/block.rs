@@ -266,6 +266,7 @@ impl Topic {
 
     /// Whether its names may go into events.
     pub fn is_sound(&self) -> bool {
-        [&self.name, &self.stream].iter().all(|it| lineside_proto::topic::check_topic(it).is_ok())
+        let is_sound = |name| lineside_proto::topic::check_topic(name).is_ok();
+        is_sound(&self.name) && (self.stream == self.name || is_sound(&self.stream))
     }
 }

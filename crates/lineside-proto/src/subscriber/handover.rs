@@ -38,14 +38,14 @@ pub enum Reading {
 }
 
 impl Handover {
-    /// Counts an event as the application takes it.
+    /// Counts an event as the application takes it. Its payload may be kept apart from it.
     #[inline]
-    pub fn count(&mut self, event: &Event<'_>) {
+    pub fn count(&mut self, event: &Event<'_>, payload_bytes: usize) {
         let counters = &mut self.counters;
         match event {
-            Event::Message(it) => {
+            Event::Message(_) => {
                 counters.messages_delivered += 1;
-                counters.bytes_delivered += it.payload.len() as u64;
+                counters.bytes_delivered += payload_bytes as u64;
             }
             Event::Loss(it) => {
                 counters.count_loss(it.cause, it.last.map_or(0, |last| last.0.saturating_sub(it.first.0) + 1));

@@ -159,10 +159,10 @@ impl DurableSubscriber {
         loop {
             if self.follower.is_hungry() && now - self.tended_at >= TEND_EVERY {
                 self.tend(now);
+                now = clock::now();
             }
             if self.follower.is_hungry() && (self.batch.is_some() || now - self.pulled_at >= PULL_EVERY) {
-                self.pull(now, Duration::ZERO)?;
-                now = clock::now();
+                self.pull(&mut now, Duration::ZERO)?;
             }
             if self.follower.advance(now, &mut self.around) {
                 let event = self.follower.event(now);
@@ -176,8 +176,7 @@ impl DurableSubscriber {
             let (left, is_poll) = (timeout.saturating_sub(now - began_at), self.batch.is_none());
             // From the first wait on, a signal is seen even if it comes between two waits.
             let signals = signals.get_or_insert_with(|| HeldSignals::for_wait(timeout));
-            let has_taken = self.pull(now, left.min(look_every))?;
-            now = clock::now();
+            let has_taken = self.pull(&mut now, left.min(look_every))?;
             is_last_look = (is_poll && !has_taken && left <= look_every)
                 || now - began_at >= timeout.saturating_add(OVERRUN)
                 || (self.follower.is_hungry() && signals.come_within(Duration::ZERO));
@@ -250,12 +249,14 @@ impl DurableSubscriber {
 
     /// Takes live events one at a time, until one is to be handed over or their batch ends. The rest stay with the live
     /// subscriber, which so judges their freshness as it does for any application. Says whether there were any.
+    ///
+    /// It keeps `now` up to date, but reads no clock if the first event is to be handed over, as it usually is.
     #[inline]
-    fn pull(&mut self, mut now: Instant, timeout: Duration) -> Result<bool> {
+    fn pull(&mut self, now: &mut Instant, timeout: Duration) -> Result<bool> {
         if self.batch.is_none() {
             self.follower.note_poll();
             let has_all = self.around.live.poll_at_most(PULL_AT_MOST, timeout)?.left() < PULL_AT_MOST;
-            (self.batch, now) = (Some(Lent { has_all }), clock::now());
+            (self.batch, *now) = (Some(Lent { has_all }), clock::now());
         }
         let mut has_taken = false;
         loop {
@@ -264,16 +265,18 @@ impl DurableSubscriber {
                 if self.batch.take().is_some_and(|it| it.has_all) && batch.is_used_up() {
                     self.follower.note_none_waits();
                 }
-                self.pulled_at = clock::now();
+                *now = clock::now();
+                self.pulled_at = *now;
                 return Ok(has_taken);
             };
             has_taken = true;
-            if self.follower.take_live(now, event) {
+            if self.follower.take_live(*now, event) {
                 self.list_peers();
             }
-            if !self.follower.digest(now, &mut self.around) {
+            if !self.follower.digest(*now, &mut self.around) {
                 return Ok(true);
             }
+            *now = clock::now();
         }
     }
 }
