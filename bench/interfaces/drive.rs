@@ -12,9 +12,7 @@
 use std::process::exit;
 use std::time::{Duration, Instant};
 
-use lineside::{
-    Answer, Caller, Config, DurableSubscriber, Event, Publisher, Role, Start, Subscriber, Update, Watcher,
-};
+use lineside::{Answer, Caller, Config, DurableSubscriber, Event, Publisher, Role, Start, Subscriber, Update, Watcher};
 
 const TOPICS: usize = 300;
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -76,7 +74,8 @@ fn publish(kind: &str, digit: &str, load: (usize, f64), payloads: &[Vec<u8>]) ->
         }
     }
     if matches!(kind, "topics" | "durable" | "backlog") {
-        let topics = (0..TOPICS).map(|n| publisher.declare(&format!("t.{n}.position"))).collect::<Result<Vec<_>, _>>()?;
+        let topics =
+            (0..TOPICS).map(|n| publisher.declare(&format!("t.{n}.position"))).collect::<Result<Vec<_>, _>>()?;
         let mut sent = [0; TOPICS];
         let mut send = |n: usize| {
             let index = ((n * 7919 % 1009) as f64 / 1009.0).powi(3) * TOPICS as f64;
@@ -121,7 +120,10 @@ fn follow_topics(kind: &str, (count, rate): (usize, f64), payloads: &[Vec<u8>]) 
         if let Event::Message(message) = event {
             let seq = &mut last[message.topic[2..].split('.').next().and_then(|it| it.parse().ok()).unwrap_or(TOPICS)];
             (*seq, done) = (*seq + 1, done + 1);
-            assert!(message.seq.0 == *seq && message.payload == payloads[*seq as usize % 26], "message {done} is wrong");
+            assert!(
+                message.seq.0 == *seq && message.payload == payloads[*seq as usize % 26],
+                "message {done} is wrong"
+            );
         }
         if done == count {
             exit(0)
