@@ -51,9 +51,11 @@ int publish(uint32_t topic, const void *data, size_t size) {
     return 0;
 }
 
+const bool flushes = tune("FLUSH", 1);
+
 void flush(uint64_t) {
     publish_batch();
-    OK(lineside_flush(publisher));
+    if (flushes) OK(lineside_flush(publisher));
 }
 
 int open_subscriber(const so_config *c, const so_sink *s) {

@@ -41,10 +41,19 @@ impl Publisher {
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again. Any other call may bring it forward.
     pub fn next_deadline(&self) -> Instant {
+        self.deadline_with(self.lanes.deadline())
+    }
+
+    /// The same, for a driver that expects another flush within a millisecond or two. It leaves out what can wait for that.
+    pub fn urgent_deadline(&self) -> Instant {
+        self.deadline_with(self.lanes.urgent_deadline())
+    }
+
+    fn deadline_with(&self, lanes_at: Instant) -> Instant {
         let announce_at = if self.digest.is_due() { self.born_at } else { self.heartbeat_timer.deadline() };
         let replies_at = if self.witness.is_due() { self.born_at } else { self.replies.deadline() };
         let answers_at = replies_at.min(self.catch_up.deadline());
-        let lanes_at = self.lanes.deadline().max(self.max_rate.ready_at());
+        let lanes_at = lanes_at.max(self.max_rate.ready_at());
         announce_at.min(lanes_at).min(self.roster.deadline()).min(answers_at).min(self.copies.deadline())
     }
 

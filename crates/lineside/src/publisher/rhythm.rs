@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use lineside_proto::Instant;
+use lineside_proto::{self as proto, Instant};
 
 use crate::clock::Alarm;
 
@@ -28,13 +28,16 @@ const FLUSH_PATIENCE: Duration = Duration::from_millis(1);
 /// An application that flushes this often runs the protocol's timers too. When it stops, one is late by [`FLUSH_PATIENCE`].
 const PROMPT_FLUSHES: Duration = Duration::from_micros(250);
 
+/// One that flushes this often still runs the timers that are not urgent. When it stops, they are late by up to twice this.
+const REGULAR_FLUSHES: Duration = Duration::from_millis(2);
+
 /// However often the application flushes, the thread does its housekeeping this often.
 const LONGEST_LEFT_TO_FLUSHES: Duration = Duration::from_millis(5);
 
 pub(super) struct Rhythm {
     /// While this is in the past, the thread is awake or about to be.
     wake_at: Instant,
-    alarm_is_set: bool,
+    alarm_at: Option<Instant>,
     expects_flush: bool,
     /// When the last flush ended, and about the longest that the latest have been apart.
     flushed_at: Instant,
@@ -49,9 +52,22 @@ pub(super) struct Rhythm {
 #[derive(Clone, Copy)]
 pub(super) struct Due {
     /// What a flush would do as well.
-    pub(super) sending: Instant,
+    pub(super) sending: SendingDue,
     /// What only the background thread does.
     pub(super) other: Instant,
+}
+
+/// When the protocol next has something to send, and something that should not wait for a flush.
+#[derive(Clone, Copy)]
+pub(super) struct SendingDue {
+    any: Instant,
+    urgent: Instant,
+}
+
+impl SendingDue {
+    pub(super) fn of(protocol: &proto::Publisher, earliest: Instant) -> Self {
+        Self { any: protocol.next_deadline().max(earliest), urgent: protocol.urgent_deadline().max(earliest) }
+    }
 }
 
 /// How the background thread is to sleep.
@@ -67,7 +83,7 @@ impl Rhythm {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             wake_at: now,
-            alarm_is_set: false,
+            alarm_at: None,
             expects_flush: false,
             flushed_at: Instant::default(),
             flush_gap: Duration::ZERO,
@@ -89,20 +105,21 @@ impl Rhythm {
     }
 
     /// The protocol next has something to send at `due`, and other threads' messages may be waiting.
-    pub(super) fn end_flush(&mut self, now: Instant, due: Instant, waiting_since: Option<Instant>, alarm: &Alarm) {
-        let gap = (now - std::mem::replace(&mut self.flushed_at, now)).min(2 * FLUSH_PATIENCE);
+    pub(super) fn end_flush(&mut self, now: Instant, due: SendingDue, waiting_since: Option<Instant>, alarm: &Alarm) {
+        let gap = (now - std::mem::replace(&mut self.flushed_at, now)).min(2 * REGULAR_FLUSHES);
         self.flush_gap = gap.max(self.flush_gap - self.flush_gap / 8);
         match self.unless_flushed(now, due, waiting_since) {
             Some(at) if self.wake_at < now + self.flush_gap * 3 / 2 => self.set_alarm(at, alarm),
-            at => self.wake_by(at.unwrap_or(due.max(now + ROUND)), alarm),
+            at => self.wake_by(at.unwrap_or(due.any.max(now + ROUND)), alarm),
         }
     }
 
     /// If the next flush is likely to make a wake-up needless: when to wake, should it not come.
-    fn unless_flushed(&self, now: Instant, due: Instant, waiting_since: Option<Instant>) -> Option<Instant> {
-        let latest = self.flushed_at.min(waiting_since.unwrap_or(now)) + FLUSH_PATIENCE;
-        let at = if self.flush_gap <= PROMPT_FLUSHES { latest } else { latest.min(due.max(now + ROUND)) };
-        (self.expects_flush && self.flush_gap < FLUSH_PATIENCE && now < due.min(latest)).then_some(at)
+    fn unless_flushed(&self, now: Instant, due: SendingDue, waiting_since: Option<Instant>) -> Option<Instant> {
+        let flushed_by = self.flushed_at + FLUSH_PATIENCE.max(2 * self.flush_gap);
+        let latest = waiting_since.map_or(flushed_by, |since| flushed_by.min(since + FLUSH_PATIENCE));
+        let at = if self.flush_gap <= PROMPT_FLUSHES { latest } else { latest.min(due.urgent.max(now + ROUND)) };
+        (self.expects_flush && self.flush_gap <= REGULAR_FLUSHES && now < due.urgent.min(latest)).then_some(at)
     }
 
     /// Whether the background thread should take messages that have waited since `since`, or leave them to a flush.
@@ -118,8 +135,10 @@ impl Rhythm {
     }
 
     fn set_alarm(&mut self, at: Instant, alarm: &Alarm) {
-        (self.wake_at, self.alarm_is_set) = (at, true);
-        alarm.set(at);
+        self.wake_at = at;
+        if self.alarm_at.replace(at) != Some(at) {
+            alarm.set(at);
+        }
     }
 
     /// Plans the sleep after a round that began at `began`.
@@ -130,10 +149,10 @@ impl Rhythm {
             self.set_alarm(at, alarm);
             return Sleep { until: due.other.min(began + LONGEST_LEFT_TO_FLUSHES), listens: true, is_busy };
         }
-        let due = due.sending.min(due.other);
+        let due = due.sending.any.min(due.other);
         let next_messages = waiting_since.or(is_busy.then_some(began));
         self.wake_at = next_messages.map_or(due, |since| due.min(since + self.patience()));
-        if std::mem::take(&mut self.alarm_is_set) {
+        if self.alarm_at.take().is_some() {
             alarm.clear();
         }
         Sleep { until: self.wake_at, listens: !is_busy || self.patience() > BUSY_PATIENCE, is_busy }
