@@ -66,7 +66,7 @@ impl Publisher {
     /// How long a driver may let new messages gather before it passes them on, since their packets would wait anyway.
     pub fn messages_may_wait(&self) -> Duration {
         let bytes_per_second = self.published.per_second() * f64::from(self.mean_message_bytes());
-        let for_burst = Duration::from_secs_f64(GATHERED_BYTES * crate::trial!("TRIAL_GATHER", 1) as f64 / bytes_per_second.max(1.0));
+        let for_burst = Duration::from_secs_f64(GATHERED_BYTES / bytes_per_second.max(1.0));
         self.lanes.linger_step().round().min(for_burst).min(LingerStep::new(1).round())
     }
 

@@ -120,7 +120,7 @@ impl Hold {
 
     /// The least time from one round to the next.
     pub(super) fn pause(&self, now: Instant) -> Duration {
-        self.held_since.map_or(Duration::from_micros(lineside_proto::trial!("TRIAL_ROUND", 100)), |since| ((now - since) / 8).clamp(ROUND, LONGEST_PAUSE))
+        self.held_since.map_or(ROUND, |since| ((now - since) / 8).clamp(ROUND, LONGEST_PAUSE))
     }
 }
 

@@ -160,8 +160,7 @@ impl Rhythm {
 
     #[inline]
     fn patience(&self) -> Duration {
-        let round = Duration::from_micros(lineside_proto::trial!("TRIAL_ROUND", 100));
-        if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE.max(self.messages_may_wait).max(round) }
+        if self.expects_flush { FLUSH_PATIENCE } else { BUSY_PATIENCE.max(self.messages_may_wait) }
     }
 }
 

@@ -36,7 +36,7 @@ pub(super) fn cost(routes: &[Group], profiles: &[Profile], judges: &[&Listener],
     listening / judges.len().max(1) as f64 + cost_of(&heard) * SENDING_COST / audience_size.max(1) as f64
 }
 
-pub(super) fn lane_cost(rate: f64) -> f64 {
+fn lane_cost(rate: f64) -> f64 {
     // A lane sends a batch about every millisecond, or for every message if they are rarer than that.
     let batches = rate / (1.0 + rate / 1000.0);
     rate + batches * BATCH_COST + IDLE_LANE_COST
