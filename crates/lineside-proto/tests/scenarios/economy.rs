@@ -38,6 +38,30 @@ fn a_hard_pressed_publisher_merges_flushed_packets() {
     desks.iter().enumerate().for_each(|(topic, &desk)| bus.assert_got_all(desk, feed, &format!("t.{topic}")));
 }
 
+/// Returns how many probes left with the flushes and how many between them, and whether a driver could ever have slept on.
+fn probes_of_flushes(gap: Duration) -> ([u64; 2], bool) {
+    let (mut bus, feed, _) = Bus::pair();
+    let (mut probes, mut could_sleep) = ([0; 2], false);
+    for flush in 0..2000 {
+        bus.try_publish(feed, "a", 300).unwrap();
+        bus.publisher(feed).0.flush();
+        for (count, time) in probes.iter_mut().zip([Duration::from_micros(1), gap]) {
+            let before = bus.publisher(feed).0.counters().probes_sent;
+            bus.run(time);
+            let publisher = bus.publisher(feed).0;
+            *count += (publisher.counters().probes_sent - before) * u64::from(flush >= 1900);
+            could_sleep |= flush >= 1900 && publisher.urgent_deadline() > publisher.next_deadline();
+        }
+    }
+    (probes, could_sleep)
+}
+
+#[test]
+fn an_early_probe_leaves_with_a_flush_unless_the_next_flush_will_do_as_well() {
+    assert_eq!(probes_of_flushes(Duration::from_micros(500)), ([100, 0], true));
+    assert_eq!(probes_of_flushes(Duration::from_micros(100)), ([0, 0], false));
+}
+
 #[test]
 fn a_lane_that_nobody_hears_fills_its_packets() {
     let mut bus = Bus::new();

@@ -169,22 +169,23 @@ mod tests {
     use super::*;
 
     /// The application publishes and flushes so many times, so many microseconds apart, and each flush leaves a timer that is
-    /// due after `timer_us`. Returns how often the thread woke meanwhile, and how long after the last flush it next does.
-    fn wake_ups(flushes: u64, gap_us: u64, timer_us: u64) -> (usize, Duration) {
+    /// due after `timer_us`, and may be urgent. Returns how often the thread woke meanwhile, and how long after the last flush it next does.
+    fn wake_ups(flushes: u64, gap_us: u64, timer_us: u64, is_urgent: bool) -> (usize, Duration) {
         let (alarm, at) =
             (Alarm::new().unwrap(), |micros| Instant::from_nanos(1 << 60) + Duration::from_micros(micros));
         let (mut rhythm, mut until, mut count) = (Rhythm::new(at(0)), at(0), 0);
-        let mut due = Due { sending: Instant::NEVER, other: Instant::NEVER };
+        let timer = |any| SendingDue { any, urgent: if is_urgent { any } else { Instant::NEVER } };
+        let mut due = Due { sending: timer(Instant::NEVER), other: Instant::NEVER };
         for micros in (1..=flushes).map(|flush| flush * gap_us) {
             while let woke_at = until.min(rhythm.wake_at)
                 && woke_at < at(micros)
             {
-                due.sending = if due.sending <= woke_at { Instant::NEVER } else { due.sending };
+                due.sending = if due.sending.any <= woke_at { timer(Instant::NEVER) } else { due.sending };
                 (until, count) = (rhythm.plan(woke_at, due, None, &alarm).until, count + 1);
             }
             rhythm.published(at(micros), &alarm);
             rhythm.begin_flush();
-            due.sending = at(micros + timer_us);
+            due.sending = timer(at(micros + timer_us));
             rhythm.end_flush(at(micros), due.sending, None, &alarm);
         }
         (count, until.min(rhythm.wake_at) - at(flushes * gap_us))
@@ -193,15 +194,24 @@ mod tests {
     #[test]
     fn regular_flushes_spare_the_thread_its_wake_ups_but_it_takes_over_when_they_stop() {
         for (gap_us, timer_us) in [(100, 250), (500, 4000)] {
-            let (count, wait) = wake_ups(1_000_000 / gap_us, gap_us, timer_us);
+            let (count, wait) = wake_ups(1_000_000 / gap_us, gap_us, timer_us, true);
             assert!(count < 220 && wait <= FLUSH_PATIENCE, "{count} wake-ups, then {wait:?}");
         }
     }
 
     #[test]
+    fn a_timer_that_is_not_urgent_is_left_to_flushes_that_come_every_millisecond_or_two() {
+        for gap_us in [500, 1000, 2000] {
+            let (count, wait) = wake_ups(1_000_000 / gap_us, gap_us, 250, false);
+            assert!(count < 260 && wait <= Duration::from_micros(2 * gap_us), "{count} wake-ups, then {wait:?}");
+        }
+        assert!(wake_ups(200, 5000, 250, false).1 <= Duration::from_micros(250));
+    }
+
+    #[test]
     fn a_timer_is_not_left_to_a_flush_that_would_come_much_later() {
         for gap_us in [500, 5000] {
-            let (count, wait) = wake_ups(1000, gap_us, 250);
+            let (count, wait) = wake_ups(1000, gap_us, 250, true);
             assert!(count >= 1000 && wait <= Duration::from_micros(250), "{count} wake-ups, then {wait:?}");
         }
     }
