@@ -15,7 +15,7 @@ use crate::{Destination, Instant, Transmit};
 const STOPPED: Duration = ms(100);
 
 /// Messages that have gathered in a driver leave in one burst, so no more than so many bytes may gather.
-const GATHERED_BYTES: f64 = 6000.0;
+const GATHERED_BYTES: f64 = 12_000.0;
 
 impl Publisher {
     /// Runs timers and writes the most urgent datagram, if any is due, into a buffer of at least `max_datagram` bytes.
