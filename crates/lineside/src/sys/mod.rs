@@ -23,7 +23,7 @@ use std::os::fd::BorrowedFd;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub(crate) use self::arrivals::{Inbox, Train};
-pub(crate) use self::batch::{Outbox, Savings};
+pub(crate) use self::batch::{Outbox, Reported, Savings};
 pub(crate) use self::departures::{Departure, DepartureReader};
 pub(crate) use self::forks::Uninherited;
 pub use self::forks::{Birthplace, PerProcess};

@@ -81,6 +81,8 @@ pub(super) struct OwnQueue {
     last_size: usize,
     /// Whether messages have been sent since the queue was last empty.
     holds_messages: bool,
+    /// Whether the socket may still hold messages of a batch that asked for no report.
+    may_hold_unwatched: bool,
     /// When it was last empty, or a flight ended.
     short_at: Instant,
     moved_at: Instant,
@@ -130,6 +132,10 @@ impl Flight {
     }
 }
 
+fn has_messages(sent: &[Datagram<'_>]) -> bool {
+    sent.iter().any(|it| it.purpose == Purpose::Data)
+}
+
 fn is_before(id: u32, other: u32) -> bool {
     (id.wrapping_sub(other) as i32) < 0
 }
@@ -143,6 +149,7 @@ impl OwnQueue {
             loaded: (0, now),
             last_size: 0,
             holds_messages: false,
+            may_hold_unwatched: false,
             short_at: now,
             moved_at: now,
             wary_until: now,
@@ -175,7 +182,17 @@ impl OwnQueue {
         (self.next_id, self.has_newest_left) = (self.next_id.wrapping_add(packets as u32), false);
         let load = sent.iter().filter(|it| it.purpose != Purpose::Control).count().min(packets);
         self.loaded = (self.loaded.0 + load, if self.loaded.0 == 0 { now } else { self.loaded.1 });
-        self.holds_messages |= sent.iter().any(|it| it.purpose == Purpose::Data);
+        self.holds_messages |= std::mem::take(&mut self.may_hold_unwatched) || has_messages(sent);
+    }
+
+    /// The kernel has taken these into an empty socket, with no report. Those of the next that has one stand for theirs.
+    pub(super) fn note_unwatched(&mut self, sent: &[Datagram<'_>]) {
+        self.may_hold_unwatched = has_messages(sent);
+    }
+
+    /// Such messages have left once the socket is empty.
+    pub(super) fn follow_unwatched(&mut self, is_socket_empty: impl FnOnce() -> bool) {
+        self.may_hold_unwatched = self.may_hold_unwatched && !is_socket_empty();
     }
 
     /// So many more went before the last of those, whose report stands for theirs.
@@ -314,7 +331,8 @@ impl OwnQueue {
         self.is_empty() && self.reports == Reports::Complete
     }
 
-    /// Whether the driver had reported every packet at the last review, so that no more than one batch is queued.
+    /// Whether the driver had reported every packet at the last review, so that no more than one batch is queued, or two
+    /// if the first was unwatched.
     pub(super) fn was_seen_empty(&self) -> bool {
         self.was_seen_empty
     }
@@ -519,5 +537,16 @@ mod tests {
         queue.note_sent(at(100), &[DATA], 8);
         queue.note_departure(at(100), departure(1, 100));
         assert!(!queue.note_socket_empty(at(100), true));
+    }
+
+    #[test]
+    fn a_queue_that_sticks_behind_an_unwatched_batch_holds_messages_unless_the_socket_was_seen_empty() {
+        for was_seen_empty in [false, true] {
+            let mut gauge = OwnQueue::new(at(0));
+            gauge.note_unwatched(&[DATA; 5]);
+            gauge.follow_unwatched(|| was_seen_empty);
+            gauge.note_sent(at(0), &[Datagram { purpose: Purpose::Control, ..DATA }], 1);
+            assert_eq!(gauge.room(at(2_000_000), true), Room::Stuck { holds_messages: !was_seen_empty });
+        }
     }
 }

@@ -65,6 +65,7 @@ impl Multicast {
         }
         let is_traced = matches!(self.ground.way, Way::Shared { .. });
         self.gauge.iter_mut().for_each(|it| it.reader.trace(&self.to_groups, is_traced));
+        self.gauge.iter_mut().for_each(|it| it.queue.follow_unwatched(|| sys::unsent_bytes(&self.to_groups) == 0));
         let Some(Gauge { reader, queue, has_all_reports }) = self.gauge.as_mut().filter(|it| !it.queue.is_empty())
         else {
             return;

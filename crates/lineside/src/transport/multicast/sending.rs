@@ -12,10 +12,10 @@ use socket2::Socket;
 use super::Multicast;
 use super::sockets::open_group_sender;
 use crate::sys::netlink::Way;
-use crate::sys::{Savings, Uninherited};
+use crate::sys::{Reported, Savings, Uninherited};
 use crate::transport::own_queue::OwnQueue;
 use crate::transport::refusals::is_multicast;
-use crate::transport::{Datagram, Destination, clog, egress};
+use crate::transport::{Datagram, Destination, Purpose, clog, egress};
 use crate::{clock, sys};
 
 /// How far a batch has got.
@@ -100,6 +100,7 @@ impl Multicast {
     }
 
     /// A report costs a seventh of a packet. Where a train could go, a batch is therefore reported as one packet too.
+    /// While each has left the socket before the next is sent, only those with heartbeats are reported at all.
     fn savings(&self, offered: &[Datagram<'_>]) -> Savings {
         let unsent_bytes = LazyCell::new(|| sys::unsent_bytes(&self.to_groups));
         // Those bytes include what the driver has taken, which no shaper of this host can cut any more.
@@ -112,7 +113,17 @@ impl Multicast {
             && !matches!(self.ground.way, Way::Shared { .. })
             && self.gauge.as_ref().is_some_and(|it| it.queue.was_seen_empty())
             && self.egress.may_make_trains(false, || *unsent_bytes);
-        Savings { makes_trains, reports_once }
+        let needs_none = || {
+            *unsent_bytes == 0
+                && self.queue_is(OwnQueue::is_empty)
+                && offered.iter().all(|it| it.purpose != Purpose::Control)
+        };
+        let reported = match reports_once {
+            false => Reported::All,
+            true if needs_none() => Reported::None,
+            true => Reported::Last,
+        };
+        Savings { makes_trains, reported }
     }
 
     /// Keeps track of what the kernel has made of the last call, which offered it these datagrams for groups.
@@ -133,9 +144,11 @@ impl Multicast {
         let is_refused_by_queue = outcome.as_ref().is_err_and(|it| it.raw_os_error() == Some(libc::ENOBUFS));
         match &mut self.gauge {
             // Only a packet that asks for a report uses up a number.
-            Some(gauge) if is_refused_by_queue && !savings.reports_once => gauge.queue.note_refused(),
+            Some(gauge) if is_refused_by_queue && savings.reported == Reported::All => gauge.queue.note_refused(),
+            Some(gauge) if savings.reported == Reported::None => gauge.queue.note_unwatched(&offered[..count]),
             Some(gauge) if count > 0 && self.has_carrier => {
-                let reported = if savings.reports_once { usize::from(count == offered.len()) } else { taken };
+                let reported =
+                    if savings.reported == Reported::Last { usize::from(count == offered.len()) } else { taken };
                 gauge.queue.note_sent(now, &offered[..count], reported);
                 gauge.queue.note_unreported(taken - reported);
             }
