@@ -262,6 +262,9 @@ impl Streams {
         }
         self.streams[id.index()].forget_ending(topic);
         self.directory.forget(topic);
+        if let Some(&latest) = self.directory.topics_of(id).back().filter(|_| self.is_member) {
+            sink.outlet(&self.directory, self.slot).relink(id, topic, latest);
+        }
         if !is_kept {
             self.turnover.note_forgotten(topic);
         }

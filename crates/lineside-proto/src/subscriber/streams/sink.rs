@@ -189,6 +189,11 @@ impl Outlet<'_> {
         self.reader().iter_mut().for_each(|reader| reader.forget(stream));
     }
 
+    /// For a member of a feed: one topic of a stream is forgotten, and a later one remains.
+    pub fn relink(&mut self, stream: StreamId, forgotten: TopicId, latest: TopicId) {
+        self.reader().iter_mut().for_each(|reader| reader.relink(stream, forgotten, latest));
+    }
+
     /// For a member of a feed: the first of a stream's messages, after `next` and up to this one, that the merge may lack.
     #[inline]
     pub fn first_needed(&mut self, stream: StreamId, next: u64, record: &Record<'_>) -> Option<u64> {

@@ -5,7 +5,7 @@ use lineside_proto::{Event, Settings};
 
 use super::members::{feed, publish, start_in_run, start_member};
 use super::{start_desk, take_events, told};
-use crate::harness::{Bus, NOW, Node, ms};
+use crate::harness::{Bus, Datagram, NOW, Node, ms};
 
 /// As [`told`], with the feed's own news and every warning.
 fn story(bus: &mut Bus, desk: Node) -> Vec<String> {
@@ -193,6 +193,37 @@ fn records_that_find_the_merge_full_are_fetched_again_once_the_gap_is_filled() {
         all.extend(told(&mut bus, desk));
     }
     assert!(all == messages("t", 1..=20_001), "{} events, ending with {:?}", all.len(), all.last());
+}
+
+/// The desk went on knowing that member's topic by its first number, whose names it had dropped. Telling of a
+/// disagreement then panicked. The merge now asserts that every such number has a name.
+#[test]
+fn a_forged_name_for_a_members_second_topic_of_a_stream_does_not_crash_a_desk() {
+    let mut bus = Bus::new();
+    let ([a, b], desk) = (["feed/a", "feed/b"].map(|it| start_member(&mut bus, it)), start_desk(&mut bus, "first"));
+    [a, b].into_iter().for_each(|member| publish(&mut bus, member, "first", &[1], false));
+    bus.run(ms(500));
+    let is_catalog = move |it: &Datagram| (it.from, it.to) == (b, desk) && matches!(it.body(), Body::Catalog(_));
+    let pages = bus.net.record(is_catalog);
+    bus.net.lose(is_catalog);
+    for member in [a, b] {
+        publish(&mut bus, member, "first", &[2], true);
+        publish(&mut bus, member, "first", &[4], false);
+    }
+    bus.run(ms(200));
+    bus.net.heal();
+    for mut page in pages.take() {
+        let mut bytes = page.bytes.to_vec();
+        let place = bytes.windows(5).rposition(|it| it == b"first");
+        place.into_iter().for_each(|at| bytes[at..at + 5].copy_from_slice(b"other"));
+        page.bytes = bytes.into();
+        bus.net.inject(bus.now(), page);
+    }
+    bus.run(ms(40_000));
+    [a, b].into_iter().for_each(|member| publish(&mut bus, member, "first", &[5], false));
+    bus.run(ms(2000));
+    let story = story(&mut bus, desk);
+    assert!(story.contains(&"first 1:5".to_owned()), "{story:?}");
 }
 
 #[test]

@@ -165,6 +165,10 @@ impl Member {
         *self.links.get(stream.index())?
     }
 
+    pub(super) fn link_mut(&mut self, stream: StreamId) -> Option<&mut Link> {
+        self.links.get_mut(stream.index())?.as_mut()
+    }
+
     pub(super) fn stream_count(&self) -> u32 {
         self.links.len() as u32
     }

@@ -140,6 +140,13 @@ impl Reader<'_> {
         }
     }
 
+    /// A forgotten topic's names will go, so no link may stay with it, even if the merge has not taken the latest.
+    pub fn relink(&mut self, stream: StreamId, forgotten: TopicId, latest: TopicId) {
+        if let Some(link) = self.member.link_mut(stream).filter(|it| it.topic == forgotten) {
+            link.topic = latest;
+        }
+    }
+
     /// The desk's list no longer lets the member publish a stream's topic.
     pub fn refuse(&mut self, stream: StreamId) {
         if let Some(link) = self.member.remove_link(stream) {
@@ -199,6 +206,7 @@ impl Reader<'_> {
         let (mut are_steady, mut range) = (true, (Duration::MAX, None));
         for stream in (0..self.member.stream_count()).map(StreamId) {
             let Some(Link { key, topic, flow }) = self.member.link(stream) else { continue };
+            debug_assert!(streams.directory().has_name_for(topic), "a disagreement would be told by this number");
             let Some(cursor) = self.feed.merge.position(key) else {
                 self.member.remove_link(stream);
                 continue;
