@@ -34,6 +34,9 @@ const WIDE_ENOUGH_FOR_TRAINS: (usize, Duration) = (128, Duration::from_millis(10
 /// Nor does a train join a queue that is building up. Once that is full, it would take the first datagram of each.
 const MOST_QUEUED_BEFORE_A_TRAIN: u32 = 64 << 10;
 
+/// A batch that asks for no report may still be queued when a train follows, so it must be well under that.
+pub(super) const MOST_UNWATCHED_BYTES: usize = 32 << 10;
+
 #[derive(Default)]
 pub(super) struct Egress {
     /// How long the datagram in hand has waited, and when it was last tried.

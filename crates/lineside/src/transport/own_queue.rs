@@ -331,8 +331,8 @@ impl OwnQueue {
         self.is_empty() && self.reports == Reports::Complete
     }
 
-    /// Whether the driver had reported every packet at the last review, so that no more than one batch is queued, or two
-    /// if the first was unwatched.
+    /// Whether the driver had reported every packet at the last review, so that no more than one batch is queued, besides
+    /// one that is unwatched.
     pub(super) fn was_seen_empty(&self) -> bool {
         self.was_seen_empty
     }

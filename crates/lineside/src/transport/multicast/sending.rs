@@ -100,7 +100,7 @@ impl Multicast {
     }
 
     /// A report costs a seventh of a packet. Where a train could go, a batch is therefore reported as one packet too.
-    /// While each has left the socket before the next is sent, only those with heartbeats are reported at all.
+    /// A small one that enters an empty socket is not reported at all, unless it has a heartbeat.
     fn savings(&self, offered: &[Datagram<'_>]) -> Savings {
         let unsent_bytes = LazyCell::new(|| sys::unsent_bytes(&self.to_groups));
         // Those bytes include what the driver has taken, which no shaper of this host can cut any more.
@@ -108,20 +108,20 @@ impl Multicast {
         let makes_trains =
             offered.len() > 1 && self.egress.may_make_trains(self.interface.address.is_loopback(), queued_bytes);
         // A fair queue may let the last packet go first, so here the socket must be nearly empty as well.
-        let reports_once = is_multicast(&offered[0])
-            && offered.chunk_by(|a, b| a.to == b.to).nth(2).is_some()
-            && !matches!(self.ground.way, Way::Shared { .. })
-            && self.gauge.as_ref().is_some_and(|it| it.queue.was_seen_empty())
-            && self.egress.may_make_trains(false, || *unsent_bytes);
-        let needs_none = || {
-            *unsent_bytes == 0
-                && self.queue_is(OwnQueue::is_empty)
-                && offered.iter().all(|it| it.purpose != Purpose::Control)
+        let may_report_fewer = || {
+            is_multicast(&offered[0])
+                && !matches!(self.ground.way, Way::Shared { .. })
+                && self.gauge.as_ref().is_some_and(|it| it.queue.was_seen_empty())
+                && self.egress.may_make_trains(false, || *unsent_bytes)
         };
-        let reported = match reports_once {
-            false => Reported::All,
-            true if needs_none() => Reported::None,
-            true => Reported::Last,
+        let is_slight = offered.iter().all(|it| it.purpose != Purpose::Control)
+            && offered.iter().map(|it| it.bytes.len()).sum::<usize>() <= egress::MOST_UNWATCHED_BYTES;
+        let reported = if is_slight && self.queue_is(OwnQueue::is_empty) && may_report_fewer() && *unsent_bytes == 0 {
+            Reported::None
+        } else if offered.chunk_by(|a, b| a.to == b.to).nth(2).is_some() && may_report_fewer() {
+            Reported::Last
+        } else {
+            Reported::All
         };
         Savings { makes_trains, reported }
     }
