@@ -340,6 +340,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A publisher's first topic puts every earlier period in doubt](a-first-topic-spoils-earlier-periods.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A forged catalog crashes a desk that follows a feed with members](a-forged-catalog-crashes-a-desk-of-members.md)
 - [With no key, a label that is forged as from a desk takes its answers](a-forged-label-takes-a-desks-answers.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
