@@ -83,6 +83,25 @@ fn a_cut_further_off_gives_3_if_the_next_publisher_is_heard_long_after_its_birth
     assert_eq!(codes, [3, 3]);
 }
 
+#[test]
+fn a_crash_during_a_partition_is_a_loss_for_a_desk_that_began_on_the_other_side() {
+    let network = Network::with_hosts(2).unwrap();
+    let (near, far) = (network.host(0), network.host(1));
+    let (_witness, hidden) = (start(near, "pub news.a --name witness"), start(far, "pub news.b --name hidden"));
+    let onlooker = start(near, "sub news.> --timeout 2min");
+    eventually("both run", || (counter(&onlooker, "publishers") == 2).then_some(()));
+    drop(onlooker);
+    sleep(Duration::from_secs(3));
+    network.cut(Link::Host(1)).unwrap();
+    sleep(Duration::from_secs(3));
+    let mut desk = start(near, "sub news.> --json --timeout 2min");
+    let mut events = follow(&mut desk);
+    assert!(events.any(|it| it["event"] == "new_epoch" || it["event"] == "hearing"));
+    drop(hidden);
+    network.heal(Link::Host(1)).unwrap();
+    assert!(events.any(|it| it["event"] == "loss" && it["publisher"] == "hidden"));
+}
+
 /// The host sees just what it does on a quiet bus, so the codes are the same.
 #[test]
 fn a_cut_further_off_that_hides_a_whole_publisher_is_recorded_as_a_blackout() {

@@ -91,6 +91,22 @@ impl Publisher {
         self.witness.note_addresses(lans);
     }
 
+    /// Whether another publisher has fallen silent, and has yet to be shown dead.
+    pub fn has_ports_to_check(&self) -> bool {
+        self.witness.has_ports_to_check()
+    }
+
+    /// Writes a datagram for such a publisher. If its host refuses that, call [`hear_closed_port`](Self::hear_closed_port).
+    /// Any other answer may be dropped. Without these checks, a crash during a partition is dated at the partition's start.
+    pub fn poll_port_check(&mut self, now: Instant, buffer: &mut [u8]) -> Option<crate::Transmit> {
+        self.witness.poll_port_check(now, buffer)
+    }
+
+    /// A host has said that nothing listens at this address.
+    pub fn hear_closed_port(&mut self, now: Instant, address: SocketAddrV4) {
+        self.witness.hear_closed_port(now, address);
+    }
+
     /// Whether it hears a publisher whose `ttl` is above 1, which does not listen to the control group.
     pub fn hears_a_routed_publisher(&self, now: Instant) -> bool {
         self.roll_call.hears_a_routed_host(now)

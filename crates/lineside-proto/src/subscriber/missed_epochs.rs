@@ -86,6 +86,9 @@ impl Subscriber {
         let (epoch, state_topics) = (Epoch(last.epoch.0), last.state.map_or(0, |it| it.topics));
         let is_known = self.untold_since(epoch).is_none() && !self.has_unheard_state(epoch, state_topics);
         let Some(feed) = &mut self.feeds[slot] else { return };
+        // An end may be told again with a later date, which concerns the subscriptions that were made after its notice.
+        let is_known =
+            is_known && self.hearsay.named_at(epoch).is_none_or(|at| feed.contact.uptime_at(at) >= last.gone_by);
         let was_owed = || self.desk.subscriptions.spans().any(|(join, _)| join.uptime(&feed.contact) <= last.gone_by);
         let is_settled = is_known || (feed.life.ends_read.is_unread(last) && !was_owed());
         if feed.life.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
@@ -122,7 +125,7 @@ impl Subscriber {
             // A life that is no longer in the table has told nothing to the rewinds that have been made since its end.
             let ended_at =
                 witness.filter(|_| !self.slots.contains_key(&epoch)).map(|it| it.contact.time_of(end.gone_by));
-            let rewound_since = ended_at.map(|at| at.max(self.hearsay.named_at(epoch)));
+            let rewound_since = ended_at.map(|at| self.hearsay.named_at(epoch).unwrap_or(at));
             if self.untold_since(epoch).or(rewound_since).is_some_and(was_owed) {
                 self.hearsay.note_named(now, epoch);
                 self.desk.tell_of_missed(Source { publisher: end.name, epoch });

@@ -4,6 +4,7 @@
 
 mod blackouts;
 mod chaos;
+mod crash_dates;
 mod crowds;
 mod delivery;
 mod digests;

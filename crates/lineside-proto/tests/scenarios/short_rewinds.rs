@@ -259,27 +259,6 @@ fn a_rewind_over_the_only_publishers_crash_gets_a_loss() {
 }
 
 #[test]
-fn a_rewind_over_a_crash_that_its_witness_was_cut_off_from_gets_a_notice() {
-    KnownBug::new("A witness that was cut off dates a crash too early").breaks("no notice", 1).in_script(|| {
-        let mut bus = Bus::new();
-        bus.run(MINUTE);
-        let (witness, old) = (bus.start_publisher("witness"), bus.start_publisher("feed"));
-        bus.run(ms(2000));
-        bus.net.cut(witness);
-        bus.run(ms(3000));
-        bus.publish(old, "a", 5);
-        bus.run(ms(1000));
-        bus.crash(old);
-        bus.net.heal();
-        bus.run(ms(1000));
-        let desk = bus.start_subscriber("other");
-        bus.subscribe(desk, "a", ms(2500));
-        bus.run(ms(12_000));
-        assert!(!bus.story_of(desk, old).is_empty() || !bus.screen(desk).blackouts.is_empty(), "no notice");
-    });
-}
-
-#[test]
 fn an_unanswered_rewinds_notice_names_nothing_from_before_the_rewind() {
     KnownBug::new("An unanswered rewind is taken to reach the whole window").breaks("too wide", 1).in_script(|| {
         let mut bus = Bus::new();

@@ -11,6 +11,7 @@ mod rate_limiter;
 mod replies;
 mod request_pace;
 mod retirements;
+mod silences;
 mod status;
 mod witness;
 

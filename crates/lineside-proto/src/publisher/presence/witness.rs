@@ -14,6 +14,7 @@ use rand_chacha::ChaCha12Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reply;
+use super::silences::Silences;
 use crate::budget::Budget;
 use crate::lans::Lans;
 use crate::scope::Scope;
@@ -89,9 +90,11 @@ struct Life {
     is_news: bool,
     /// How many of our own have gone since we last read a sign of life, however old that seemed.
     missed_beats: u8,
+    /// Present from when it is asked for being unheard, until it is heard. It may have been alive until then.
+    unheard_until: Option<Instant>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Ended {
     epoch: Epoch,
     name: CompactString,
@@ -101,8 +104,8 @@ struct Ended {
     lived: Duration,
     lingered: Duration,
     state_topics: u32,
-    /// It has answered again since.
-    is_back: bool,
+    /// It has answered again since, or has been given a later end.
+    is_withdrawn: bool,
 }
 
 #[derive(Debug)]
@@ -112,6 +115,7 @@ pub struct Witness {
     lives: BTreeMap<Epoch, Life>,
     ends: VecDeque<Ended>,
     forgotten_ends: u64,
+    silences: Silences,
     hellos_due: VecDeque<Epoch>,
     hellos_in_beat: usize,
     first_hellos: Budget,
@@ -135,6 +139,7 @@ impl Witness {
             lives: BTreeMap::new(),
             ends: VecDeque::new(),
             forgotten_ends: 0,
+            silences: Silences::default(),
             hellos_due: VecDeque::new(),
             hellos_in_beat: 0,
             first_hellos: Budget::new(FIRST_HELLOS_PER_SECOND, FIRST_HELLOS_AT_ONCE),
@@ -185,11 +190,45 @@ impl Witness {
     pub fn hear_welcome(&mut self, now: Instant, epoch: Epoch, welcome: &Welcome) {
         let asked_at = Instant::from_nanos(welcome.stamp.0);
         let Some(life) = self.lives.get_mut(&epoch).filter(|it| it.nonce == welcome.nonce) else { return };
-        if life.proof.replace((now.min(asked_at + LONGEST_ROUND_TRIP), welcome.uptime)).is_none() {
-            self.ends.iter_mut().filter(|end| end.epoch == epoch).for_each(|end| end.is_back = true);
-        }
+        let answered_by = now.min(asked_at + LONGEST_ROUND_TRIP);
+        let is_new = life.proof.replace((answered_by, welcome.uptime)).is_none();
         life.hear(now, life.uptime.max(welcome.uptime));
         (life.nonce, life.unanswered) = (Tag(self.rng.random()), 0);
+        if is_new {
+            self.ends.iter_mut().filter(|end| end.epoch == epoch).for_each(|end| end.is_withdrawn = true);
+            self.silences.end(epoch);
+            for replaced in self.silences.hear_successor(&life.name, life.address) {
+                self.put_off_end(replaced, answered_by - welcome.uptime);
+            }
+        }
+    }
+
+    pub fn has_ports_to_check(&self) -> bool {
+        !self.silences.is_empty()
+    }
+
+    pub fn poll_port_check(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Transmit> {
+        let (epoch, address) = self.silences.poll_check(now)?;
+        Some(write_hello(now, (epoch, address), Tag(0), buffer))
+    }
+
+    pub fn hear_closed_port(&mut self, now: Instant, address: SocketAddrV4) {
+        for (epoch, until) in self.silences.hear_refusal(now, address) {
+            self.put_off_end(epoch, until);
+        }
+    }
+
+    /// A life may have gone on unheard until this time. If its end has been told already, it is told again.
+    fn put_off_end(&mut self, epoch: Epoch, until: Instant) {
+        if let Some(life) = self.lives.get_mut(&epoch).filter(|it| it.proof.is_some()) {
+            return life.unheard_until = life.unheard_until.map(|it| it.max(until));
+        }
+        let gone_by = until - self.born_at;
+        if let Some(end) = self.ends.iter_mut().rfind(|it| it.epoch == epoch).filter(|it| it.gone_by < gone_by) {
+            let later = Ended { gone_by, lived: end.lived + (gone_by - end.gone_by), ..end.clone() };
+            end.is_withdrawn = true;
+            self.ends.push_back(later);
+        }
     }
 
     pub fn note_addresses(&mut self, lans: &Lans) {
@@ -206,6 +245,9 @@ impl Witness {
             }
             let is_heard = now - life.alive_at < ASK_AFTER + life.extra_interval || life.missed_beats < ASK_AFTER_BEATS;
             if is_heard {
+                if life.unheard_until.take().is_some() {
+                    self.silences.end(epoch);
+                }
                 let is_idle = life.asked_at.is_none_or(|at| now - at > UNNAMED_FOR * 2);
                 if is_idle && life.proof.is_some_and(|(at, _)| now - at > PROOF_LASTS) {
                     self.hellos_due.push_back(life.ask(now, epoch));
@@ -221,6 +263,10 @@ impl Witness {
             if has_left || life.unanswered >= MOST_UNANSWERED {
                 self.ends.push_back(life.end(epoch, self.born_at));
                 return false;
+            }
+            if life.closing.is_none() && life.unheard_until.is_none() {
+                life.unheard_until = Some(life.alive_at);
+                self.silences.begin(epoch, &life.name, life.address, life.alive_at);
             }
             self.hellos_due.push_back(life.ask(now, epoch));
             true
@@ -293,7 +339,7 @@ impl Witness {
             let (name, scope) = (it.name.as_str(), it.scope.to_wire());
             let end =
                 End { epoch: Tag(epoch), name, scope, is_member: it.is_member, gone_by, lived, lingered, state_topics };
-            if !it.is_back && gone_by >= recall.since && !writer.try_put(&end) {
+            if !it.is_withdrawn && gone_by >= recall.since && !writer.try_put(&end) {
                 break;
             }
             until += 1;
@@ -318,18 +364,7 @@ impl Witness {
         let epoch = std::iter::from_fn(|| self.hellos_due.pop_front()).find(|it| self.lives.contains_key(it))?;
         let life = self.lives.get_mut(&epoch)?;
         (life.is_hello_due, self.hellos_in_beat) = (false, self.hellos_in_beat + 1);
-        let hello = Hello {
-            nonce: life.nonce,
-            stamp: Tag(now.as_nanos()),
-            token: Hello::ONLOOKER,
-            report: Default::default(),
-            needs: Default::default(),
-            interests: &[],
-            lanes: List::default(),
-            cursors: None,
-            awaited: None,
-        };
-        Some(Transmit::unicast(life.address, Body::Hello(hello).start(epoch, buffer).finish(), Purpose::Control))
+        Some(write_hello(now, (epoch, life.address), life.nonce, buffer))
     }
 
     /// Says whether it has been added.
@@ -360,6 +395,7 @@ impl Witness {
                 unanswered: 0,
                 is_news: beat.uptime < NEWBORN_FOR && now - self.born_at >= NEWBORN_FOR,
                 missed_beats: 0,
+                unheard_until: None,
             };
             self.lives.insert(epoch, life);
         }
@@ -389,7 +425,8 @@ impl Life {
     }
 
     fn end(&self, epoch: Epoch, born_at: Instant) -> Ended {
-        let unheard = (HEARTBEAT_INTERVAL + self.extra_interval) * 2;
+        let unheard = self.unheard_until.map_or(Duration::ZERO, |until| until - self.alive_at);
+        let unheard = unheard.max((HEARTBEAT_INTERVAL + self.extra_interval) * 2);
         let lived = self.uptime + unheard;
         let lingered = self.closing.map_or(Duration::ZERO, |(closed_at, _)| lived.saturating_sub(closed_at));
         let gone_by = self.alive_at + unheard - born_at;
@@ -402,9 +439,24 @@ impl Life {
             lived,
             lingered,
             state_topics: self.state_topics,
-            is_back: false,
+            is_withdrawn: false,
         }
     }
+}
+
+fn write_hello(now: Instant, (epoch, address): (Epoch, SocketAddrV4), nonce: Tag, buffer: &mut [u8]) -> Transmit {
+    let hello = Hello {
+        nonce,
+        stamp: Tag(now.as_nanos()),
+        token: Hello::ONLOOKER,
+        report: Default::default(),
+        needs: Default::default(),
+        interests: &[],
+        lanes: List::default(),
+        cursors: None,
+        awaited: None,
+    };
+    Transmit::unicast(address, Body::Hello(hello).start(epoch, buffer).finish(), Purpose::Control)
 }
 
 fn kept_state(name: &str, topics: u32) -> Option<KeptState<'_>> {

@@ -148,8 +148,8 @@ impl Hearsay {
         self.told.contains(&epoch)
     }
 
-    pub fn named_at(&self, epoch: Epoch) -> Instant {
-        self.named_at.get(&epoch).copied().unwrap_or_default()
+    pub fn named_at(&self, epoch: Epoch) -> Option<Instant> {
+        self.named_at.get(&epoch).copied()
     }
 
     /// A life has had its notice on a witness's word. If too many have, one may get a needless second.

@@ -13,7 +13,7 @@ mod story;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lineside_proto::{Error, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
+use lineside_proto::{Destination, Error, Group, Instant, Membership, Publisher, Settings, Subscriber, SubscriptionId};
 
 use self::network::Network;
 pub use self::network::{Datagram, Fate, Node};
@@ -55,6 +55,9 @@ pub struct Bus {
     /// When their host booted.
     pub booted_at: Duration,
     pub net: Network,
+    /// Whether publishers check the ports of silent ones, as the library's do, and the hosts of crashed ones refuse that.
+    pub checks_ports: bool,
+    crashed: Vec<Node>,
     now: Duration,
     seed: u64,
     processes: Vec<Process>,
@@ -74,6 +77,8 @@ impl Bus {
             wall_clock: Duration::from_secs(1_800_000_000),
             booted_at: Duration::ZERO,
             net: Network::new(seed),
+            checks_ports: false,
+            crashed: Vec::new(),
             now: Duration::ZERO,
             seed,
             processes: Vec::new(),
@@ -189,6 +194,7 @@ impl Bus {
     pub fn crash(&mut self, node: Node) {
         self.traffic.retain(|traffic| traffic.publisher != node);
         self.pause(node);
+        self.crashed.push(node);
     }
 
     /// Stops a process. Its socket fills and then overflows, and it publishes nothing.
@@ -410,5 +416,21 @@ impl Bus {
             self.processes[datagram.to.0].enqueue(self.now, datagram);
         }
         self.processes.iter_mut().for_each(|process| process.run(self.now, &mut self.net, &self.ledger));
+        if self.checks_ports {
+            self.check_ports();
+        }
+    }
+
+    fn check_ports(&mut self) {
+        for process in self.processes.iter_mut().filter(|it| it.is_running) {
+            let (now, from, mut buffer) = (process.clock(self.now), process.node, [0; 256]);
+            let Role::Publisher(publisher) = &mut process.role else { continue };
+            while let Some(check) = publisher.poll_port_check(now, &mut buffer) {
+                let dead = self.crashed.iter().find(|it| check.to == Destination::Peer(it.address()));
+                if let Some(dead) = dead.filter(|&&to| self.net.lets_through(from, to, &buffer[..check.len])) {
+                    publisher.hear_closed_port(now, dead.address());
+                }
+            }
+        }
     }
 }

@@ -236,6 +236,12 @@ impl Network {
         }
     }
 
+    /// Whether the filters let a datagram through at once.
+    pub(super) fn lets_through(&mut self, from: Node, to: Node, bytes: &[u8]) -> bool {
+        let datagram = Datagram { from, to, is_multicast: false, purpose: Purpose::Control, bytes: bytes.into() };
+        self.filters.iter_mut().all(|filter| matches!(filter(&datagram, &mut self.rng), Fate::Arrives))
+    }
+
     pub(super) fn next_arrival(&self) -> Option<Duration> {
         self.in_flight.keys().next().map(|(at, _)| *at)
     }

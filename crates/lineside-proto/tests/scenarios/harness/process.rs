@@ -56,7 +56,7 @@ pub struct Process {
     pub slept: Duration,
     /// The most payload that one turn has delivered.
     pub largest_turn_bytes: u64,
-    node: Node,
+    pub node: Node,
     /// Each with when it came, in the bus's time.
     socket: VecDeque<(Duration, Datagram)>,
     overflowed: u64,

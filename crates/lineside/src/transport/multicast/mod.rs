@@ -249,6 +249,10 @@ impl Transport for Multicast {
         self.follower.prefix_len()
     }
 
+    fn is_kernels(&self) -> bool {
+        true
+    }
+
     fn trial_address(&self) -> Option<SocketAddrV4> {
         self.trial_socket().map(|it| it.1)
     }

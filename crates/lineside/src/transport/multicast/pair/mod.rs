@@ -154,6 +154,10 @@ impl Transport for Pair {
         self.any_side().local_address
     }
 
+    fn is_kernels(&self) -> bool {
+        true
+    }
+
     fn lan_addresses(&self) -> Option<[SocketAddrV4; 2]> {
         Some(self.sides.each_ref().map(|side| side.as_ref().map_or(ABSENT, |it| it.local_address)))
     }
