@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** The wrapper holds the pipe's reading end, so `pub` took it for a successor and left the last lines there.
 
-**Fix.** `pub` [reads on until `sub` has ended](ctrl-c-makes-a-bookmarked-bridge-repeat-messages.md), whoever else holds the pipe.
+**Fix.** `pub` [reads on until `sub` has ended](ctrl-c-makes-a-bookmarked-bridge-repeat-messages.md), whoever else holds the pipe. With any other source, it takes what is in the pipe if the writer has gone within 100 ms.
 
-**Test.** `ctrl_c_publishes_what_sub_writes_until_it_ends_even_under_a_wrapper`.
+**Test.** `ctrl_c_publishes_what_sub_writes_until_it_ends_even_under_a_wrapper` and `pub_sends_the_last_lines_of_a_source_that_is_stopped_with_it_even_under_a_wrapper`.
 
-**Cost.** Other sources, `--rate`, and a `sub` that is not stopped too still have the fault. It is in the known issues.
+**Cost.** Ctrl-C takes 100 ms longer while the source lives. Such a source, and `--rate`, still have the fault: `source | timeout 1h pub` and `source | while :; do pub; done` look the same to `pub`, and in the second the lines must stay. It is in the known issues.

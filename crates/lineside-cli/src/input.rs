@@ -11,7 +11,7 @@ use anyhow::Result;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::interrupt::Interrupt;
-use crate::last_reader::{Remainder, let_go};
+use crate::last_reader::{Remainder, let_go, source_ends_too};
 use crate::pipe_view::PipeView;
 use crate::stopping::PATIENCE;
 
@@ -80,6 +80,10 @@ impl<'a> Input<'a> {
         Self { is_from_sub: Some(is_from_sub), ..self }
     }
 
+    pub fn is_pipe(&self) -> bool {
+        self.pipe.is_some()
+    }
+
     fn is_paced(&self) -> bool {
         self.most_ahead_bytes < usize::MAX
     }
@@ -111,7 +115,9 @@ impl<'a> Input<'a> {
     fn await_input(&mut self, wait: Duration, buffer: &mut [u8]) -> io::Result<usize> {
         if let Some(pipe) = self.pipe.as_ref().filter(|_| !self.is_ending()) {
             let Some(lines) = &mut self.lines_in_view else {
-                return pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer);
+                // A line that did not fit the pipe may be too long to publish, so no other is taken with its end.
+                let ahead = if self.line_bytes > 0 { 1 } else { self.most_ahead_bytes };
+                return pipe.await_lines(&self.file, wait, ahead, buffer);
             };
             if lines.is_empty() {
                 let bytes = pipe.await_lines(&self.file, wait, self.most_ahead_bytes, buffer)?;
@@ -133,8 +139,9 @@ impl<'a> Input<'a> {
     /// A reader that is held to a rate is given none of them, since they would go in a burst.
     fn read_last_lines(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.last_lines.is_none() {
-            let Remainder { mut lines, is_incomplete } = let_go(&mut self.file)?;
             let is_paced = self.is_paced();
+            let is_final = !is_paced && self.pipe.is_some() && source_ends_too(&self.file)?;
+            let Remainder { mut lines, is_incomplete } = let_go(&mut self.file, is_final)?;
             self.has_dropped_any = is_incomplete || (is_paced && !lines.is_empty());
             lines.retain(|_| !is_paced);
             self.last_lines = Some(Cursor::new(lines));

@@ -1,6 +1,6 @@
 //! Lines of a user's text, read the same whichever system saved it.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, ensure};
 
@@ -24,10 +24,25 @@ pub struct Line<'a> {
     pub has_newline: bool,
 }
 
+impl<R> Lines<BufReader<R>> {
+    /// Whether it has taken more from its input than it has given.
+    pub fn has_read_ahead(&self) -> bool {
+        !self.input.buffer().is_empty()
+    }
+}
+
 impl<R: BufRead> Lines<R> {
     /// A line of over `most_bytes` is given cut short, but still too long, for the caller to refuse.
     pub fn new(input: R, most_bytes: usize) -> Self {
         Self { input, most_bytes, line: Vec::new(), number: 0 }
+    }
+
+    /// Passes over the rest of a line that was given cut short, so that a later reader does not take that for a line.
+    pub fn skip_rest(&mut self, most_bytes: u64) -> Result<()> {
+        if !self.line.ends_with(b"\n") && self.line.len() > self.most_bytes {
+            self.input.by_ref().take(most_bytes).skip_until(b'\n')?;
+        }
+        Ok(())
     }
 
     #[allow(clippy::should_implement_trait, reason = "a line borrows from the reader")]

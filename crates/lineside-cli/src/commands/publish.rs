@@ -25,6 +25,9 @@ const NUMBER: &str = "{\x1b[0mn}";
 /// At a high rate, messages go in bursts this far apart. A sleep costs as much as dozens of messages.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(500);
 
+/// So many bytes of a line that is too long are passed over. Input with no newlines at all must still end the command.
+const LONGEST_SKIP: u64 = 1 << 28;
+
 /// How each line of `sub --json` begins.
 const START_OF_SUBS_LINES: &[u8] = br#"{"event":"#;
 
@@ -182,21 +185,30 @@ impl Feed<'_> {
         };
         let is_from_sub = Cell::new(false);
         let input = Input::standard(interrupt, &on_idle)?.checking(&on_idle).reading_ahead(ahead);
-        let mut input = if is_json { input.line_by_line().outlasting_sub(&is_from_sub) } else { input };
+        // Any line of JSON or of a member may be bad.
+        let input = if is_json || feed.borrow().role.is_member() { input.line_by_line() } else { input };
+        let mut input = if is_json { input.outlasting_sub(&is_from_sub) } else { input };
+        let is_pipe = input.is_pipe();
         let longest = if is_json { json_input::LONGEST_LINE } else { MAX_MESSAGE_BYTES };
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, &mut input), longest);
         while feed.borrow().sent < count {
             let asked_at = Instant::now();
             let Some(line) = lines.next().context("cannot read standard input as lines")? else { break };
-            let mut feed = feed.borrow_mut();
-            feed.note_wait(asked_at);
+            feed.borrow_mut().note_wait(asked_at);
             is_from_sub.set(is_from_sub.get() || line.bytes.starts_with(START_OF_SUBS_LINES));
-            if !is_json {
-                feed.copy_text(&line)?;
-            } else if let Err(error) = feed.copy_json(&line) {
-                // The line may have been a message, which desks will never get.
-                feed.upstream_loss.is_untold = !feed.role.is_member();
-                return Err(error.context(format!("line {}", line.number)));
+            let outcome = match is_json {
+                true => feed.borrow_mut().copy_json(&line).with_context(|| format!("line {}", line.number)),
+                false => feed.borrow_mut().copy_text(&line),
+            };
+            if outcome.is_err() {
+                if is_pipe {
+                    _ = lines.skip_rest(LONGEST_SKIP);
+                }
+                // A line of JSON may have been a message. Desks will never get that, or the lines that were taken with it.
+                let mut feed = feed.borrow_mut();
+                feed.upstream_loss.is_untold =
+                    (is_json || (is_pipe && lines.has_read_ahead())) && !feed.role.is_member();
+                return outcome;
             }
         }
         if is_json && input.has_dropped_any() {

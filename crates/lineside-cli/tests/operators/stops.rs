@@ -5,7 +5,6 @@ use std::io::{Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
-use lineside_seeds::KnownBug;
 use lineside_testnet::{Namespace, mortal};
 
 use crate::shell::{LINESIDE, eventually, feed, follow, parse_lines, run, start};
@@ -82,11 +81,36 @@ fn put_leaves_the_changes_after_a_bad_line_in_its_pipe() {
 
 #[test]
 fn pub_leaves_the_lines_after_one_that_is_too_long_in_its_pipe() {
-    let bug = KnownBug::new("pub drops the plain lines that it has read past one that it cannot publish");
-    bug.breaks("the good line was dropped", 1).in_script(|| {
-        let left = left_after_a_bad_line("pub a", "x".repeat(lineside::MAX_MESSAGE_BYTES + 100));
-        assert!(left.ends_with("N17=danger\n"), "the good line was dropped");
-    });
+    for excess in [100, 3 << 20] {
+        let left = left_after_a_bad_line("pub a", "x".repeat(lineside::MAX_MESSAGE_BYTES + excess));
+        assert!(left == "N17=danger\n", "{} bytes are left", left.len());
+    }
+}
+
+#[test]
+fn a_member_leaves_the_lines_after_a_bad_one_in_its_pipe() {
+    assert_eq!(
+        left_after_a_bad_line("pub a --name feed --member m --run 1 --alive-within 5s", "no number".into()),
+        "N17=danger\n"
+    );
+}
+
+/// The pipe's second reader stands for a wrapper such as `timeout`, which holds it and never reads.
+#[test]
+fn pub_sends_the_last_lines_of_a_source_that_is_stopped_with_it_even_under_a_wrapper() {
+    let (host, (reading, mut writing)) = (Namespace::new().unwrap(), std::io::pipe().unwrap());
+    let mut desk = start(&host, "sub a --json --rewind 60s --timeout 60s --interface lo");
+    let mut command = mortal(LINESIDE);
+    command.args("pub a --interface lo --set close_linger=5s".split(' ')).stdin(reading.try_clone().unwrap());
+    let (publisher, mut events) = (host.spawn(&mut command).unwrap(), follow(&mut desk));
+    writing.write_all(b"first\n").unwrap();
+    assert!(events.any(|it| it["payload"] == "first"));
+    let id = publisher.id();
+    host.shell(&format!("kill -STOP {id}; until grep -q stopped /proc/{id}/status; do :; done")).unwrap();
+    writing.write_all(b"last\n").unwrap();
+    drop(writing);
+    host.shell(&format!("kill -TERM {id}; kill -CONT {id}")).unwrap();
+    assert!(events.take_while(|it| it["event"] != "closed").any(|it| it["payload"] == "last"));
 }
 
 #[test]
