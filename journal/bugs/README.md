@@ -599,6 +599,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
 - [One wrong reading of the wall clock deleted an archive, an audit log or a history](a-wrong-clock-deletes-what-is-stored.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [One wrong number in a member's history hid the feed from new durable desks](a-wrong-number-in-a-history-moves-the-present.md)
@@ -1173,6 +1174,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A replay from after a death shows the dead publisher's state as live at first](replay-from-shows-dead-state-as-live.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [`replay` gave 0 for a run whose last segments were gone](replay-gives-0-without-a-runs-last-segments.md)
 - [`replay --onto` turns a gap into none, and a crash into a clean close](replay-hides-gaps.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A failover to a standby replays with the standby stale for good](replay-keeps-a-standby-stale.md)
@@ -1183,6 +1185,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A replay turns restarts into twins if the recorder was paused](replay-of-a-paused-recorder-has-twins.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [`replay --onto` showed a key as live that the recorder knew to be deleted](replay-onto-lacks-a-delete-from-a-snapshot.md)
 - [`replay --onto` left out some open notices](replay-onto-leaves-out-open-notices.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A desk with `peers` gets only 15 feeds of a replay](replay-outruns-the-ports.md)

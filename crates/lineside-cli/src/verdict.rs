@@ -21,6 +21,7 @@ pub fn describe(flaw: &Flaw, excerpt: &Excerpt) -> Option<String> {
             "was made on a host that was CUT OFF for a time, or from some publishers, so messages may be missing".into()
         }
         Flaw::CutShort => "was CUT SHORT, or its writer has hung, so the last messages may be missing".into(),
+        Flaw::LostEnd => "LACKS the last segments of that run, which may have told of messages that are missing".into(),
         Flaw::Partial => "LACKS notices or updates from an earlier hole, so more may have stood on the screen".into(),
         Flaw::Unrecorded(pattern) => format!("has ONLY SOME of the topics of `{pattern}`"),
         Flaw::AmbiguousTime => {

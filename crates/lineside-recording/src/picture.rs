@@ -25,7 +25,9 @@ struct Held {
 
 impl Picture {
     pub fn apply(&mut self, line: &StateLine) {
-        let Some(stream) = line.stream().filter(|_| !matches!(line, StateLine::Early { .. })) else {
+        let Some(stream) =
+            line.stream().filter(|_| !matches!(line, StateLine::Early { .. } | StateLine::DeletedEarlier { .. }))
+        else {
             match line.clone() {
                 StateLine::Synced { pattern, publishers } => _ = self.synced.insert(pattern, publishers),
                 StateLine::Unsynced { pattern } => _ = self.synced.remove(&pattern),
@@ -50,6 +52,7 @@ impl Picture {
             StateLine::Fresh(_) => held.stale = None,
             StateLine::Removed(stream) => _ = self.streams.remove(&stream.place()),
             StateLine::Early { .. }
+            | StateLine::DeletedEarlier { .. }
             | StateLine::Synced { .. }
             | StateLine::Unsynced { .. }
             | StateLine::MemberLost { .. }
@@ -66,14 +69,18 @@ impl Picture {
         self.streams.get(&stream.place()).into_iter().flat_map(|held| &held.values)
     }
 
-    pub(crate) fn value(&self, stream: &Stream, key: &str) -> Option<&Value> {
+    pub fn value(&self, stream: &Stream, key: &str) -> Option<&Value> {
         self.streams.get(&stream.place())?.values.get(key)
     }
 
     /// Whether another publisher of the stream's topic has this key.
     pub(crate) fn has_elsewhere(&self, stream: &Stream, key: &str) -> bool {
-        self.copies(&stream.topic)
-            .any(|(publisher, held)| *publisher != stream.publisher && held.values.contains_key(key))
+        self.value_elsewhere(stream, key).is_some()
+    }
+
+    /// The value that another publisher of the stream's topic has for this key.
+    pub fn value_elsewhere(&self, stream: &Stream, key: &str) -> Option<&Value> {
+        self.copies(&stream.topic).filter(|it| *it.0 != stream.publisher).find_map(|it| it.1.values.get(key))
     }
 
     /// Whether the live publishers of a topic have different values for a key.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use lineside_proto::topic;
 use lineside_proto::{Epoch, Message};
-use lineside_state::{Change, Lapse, Origin, Update, WatchId};
+use lineside_state::{Change, EarlierDelete, Lapse, Origin, Update, WatchId};
 use serde::{Deserialize, Serialize};
 
 /// A change that took less than this to arrive is recorded with no age. Desks order changes that are so close by arrival.
@@ -44,6 +44,13 @@ pub enum StateLine {
         seq: u64,
         #[serde(flatten)]
         value: Option<Value>,
+    },
+    /// In a recording: a snapshot has shown that this publisher deleted a key, which another publisher of the topic still has.
+    DeletedEarlier {
+        #[serde(flatten)]
+        stream: Stream,
+        key: String,
+        age_us: u64,
     },
     InStep {
         #[serde(flatten)]
@@ -198,10 +205,11 @@ impl Patterns {
 }
 
 impl StateLine {
-    pub const EVENTS: [&str; 17] = [
+    pub const EVENTS: [&str; 18] = [
         "put",
         "delete",
         "early",
+        "deleted_earlier",
         "in_step",
         "out_of_date",
         "removed",
@@ -250,6 +258,21 @@ impl StateLine {
         self
     }
 
+    /// This line, and if it completes a snapshot, the deletes on its topic that no update tells of.
+    pub fn with_earlier_deletes(
+        self,
+        deletes_on: impl FnOnce(&str) -> Vec<EarlierDelete>,
+    ) -> impl Iterator<Item = Self> {
+        let deletes = match &self {
+            Self::InStep { stream, .. } => Vec::from_iter(deletes_on(&stream.topic).into_iter().map(|it| {
+                let stream = Stream::new(&it.publisher, it.epoch, &stream.topic);
+                Self::DeletedEarlier { stream, key: it.key, age_us: it.age.as_micros() as u64 }
+            })),
+            _ => Vec::new(),
+        };
+        [self].into_iter().chain(deletes)
+    }
+
     /// About how much memory it has besides its own size.
     pub(crate) fn heap_bytes(&self) -> usize {
         let names = self.stream().map_or(256, |it| it.publisher.len() + it.epoch.len() + it.topic.len());
@@ -267,6 +290,7 @@ impl StateLine {
         if let Self::Put { stream, .. }
         | Self::Delete { stream, .. }
         | Self::Early { stream, .. }
+        | Self::DeletedEarlier { stream, .. }
         | Self::InStep { stream, .. }
         | Self::OutOfDate { stream, .. }
         | Self::Removed(stream)
@@ -283,6 +307,7 @@ impl StateLine {
             Self::Put { stream, .. }
             | Self::Delete { stream, .. }
             | Self::Early { stream, .. }
+            | Self::DeletedEarlier { stream, .. }
             | Self::InStep { stream, .. }
             | Self::OutOfDate { stream, .. }
             | Self::Removed(stream)
@@ -317,6 +342,8 @@ impl StateLine {
             Self::Delete { stream, key, .. } => {
                 return writeln!(out, "{} {} deleted", stream.topic, harmless(key.as_bytes()));
             }
+            // A watcher is told of no such thing.
+            Self::DeletedEarlier { .. } => return Ok(()),
             // `Synced` says it for all of them.
             Self::InStep { .. } => return Ok(()),
             Self::OutOfDate { stream, cause: Cause::Loss } => format!("{stream} is OUT OF DATE: changes were lost"),

@@ -171,6 +171,23 @@ fn a_backup_that_is_copied_in_late_hides_nothing_and_stops_no_recorder() {
 }
 
 #[test]
+fn a_run_that_has_lost_its_last_segment_vouches_for_no_period() {
+    for (has_later_run, is_damaged) in [(false, false), (true, false), (true, true)] {
+        let folder = TempDir::new().unwrap();
+        record(folder.path(), 100, 120, 3600, |time| time);
+        let last = segments(folder.path()).pop().unwrap();
+        if has_later_run {
+            record(folder.path(), 200, 210, 3600, |time| time);
+        }
+        let flaws = |period| play(&find(folder.path(), Some(period), None, false).unwrap()).0;
+        assert_eq!(flaws([101, 105]), "");
+        if is_damaged { std::fs::write(last, [0; 8192]) } else { std::fs::remove_file(last) }.unwrap();
+        assert_eq!(flaws([101, 105]), "LostEnd");
+        assert!(!has_later_run || flaws([201, 205]).is_empty());
+    }
+}
+
+#[test]
 fn segments_of_another_archive_are_refused() {
     let [other, folder] = [(); 2].map(|()| TempDir::new().unwrap());
     finish(begin(other.path(), "signal.>", 100, 3600), 1);

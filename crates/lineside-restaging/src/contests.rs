@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
-use lineside_recording::state_output::{PROMPT, StateLine, Stream};
+use lineside_recording::state_output::{PROMPT, StateLine, Stream, Value};
 
 use super::script::Part;
 use super::step::Step;
@@ -37,6 +37,7 @@ struct Word {
 }
 
 /// What is known of a change besides its line.
+#[derive(Clone, Copy)]
 pub struct Circumstances<'a> {
     pub part: &'a Part,
     /// The line is of its publisher's first state of the topic.
@@ -122,6 +123,29 @@ impl Contests {
             words.remove(at);
         }
         Ok(Some(step))
+    }
+
+    /// Takes in a delete that only a snapshot has shown. Desks ignore the delete of a key that is not there, so it is played
+    /// after a put, of the value that another publisher has.
+    pub fn note_earlier_delete(
+        &mut self,
+        at: Duration,
+        (stream, key, age_us): (&Stream, &str, u64),
+        how: Circumstances<'_>,
+    ) -> Result<()> {
+        let Some(words) = self.words.get(&stream.topic).and_then(|it| it.get(key)) else { return Ok(()) };
+        let age = age_us.min(u64::MAX / 4) as i64;
+        let earliest = at.as_micros() as i64 - age - error_of(age);
+        let is_known = last_words(words).any(|it| it.publisher == stream.publisher && it.date.1 >= earliest);
+        let Some(value) = last_words(words).find_map(|it| it.value.as_deref()).filter(|_| !is_known) else {
+            return Ok(());
+        };
+        let (value, place) = (Value::of(value), (stream.topic.clone(), key.to_owned()));
+        let (stream, key, age_us) = (|| stream.clone(), || key.to_owned(), Some(age_us));
+        self.note(at, &StateLine::Put { stream: stream(), key: key(), seq: None, value, age_us }, how)?;
+        self.note(at, &StateLine::Delete { stream: stream(), key: key(), seq: None, age_us }, how)?;
+        self.misordered.insert(place);
+        Ok(())
     }
 
     fn forget_old_deletes(&mut self, at: Duration) {

@@ -12,6 +12,6 @@ mod watch;
 pub use change::{Change, MAX_KEY_BYTES};
 pub use keeper::{DEFAULT_STATE_BYTES, Keeper};
 pub use watch::{
-    Basis, Changes, DEFAULT_WATCHED_BYTES, Entry, Hearing, Lapse, Lookups, Origin, Pace, Status, Update, Updates,
-    WatchId, Watches,
+    Basis, Changes, DEFAULT_WATCHED_BYTES, EarlierDelete, Entry, Hearing, Lapse, Lookups, Origin, Pace, Status, Update,
+    Updates, WatchId, Watches,
 };

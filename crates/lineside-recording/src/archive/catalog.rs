@@ -17,6 +17,9 @@ use crate::timeline::{Span, Timeline};
 /// So many of the oldest segments are held open, since the recorder may delete them at any moment.
 const HELD_OPEN: usize = 64;
 
+/// A segment that cannot be read and is no longer than this may never have had a line.
+const LONGEST_STUB_BYTES: u64 = 4096;
+
 /// A recorder that is running writes five times a second. It is taken for stopped once it has written nothing for this long.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A file's time may be by another host's clock.
@@ -139,6 +142,23 @@ impl Archive {
         self.stretches.iter().rfind(|it| it.id.0 == run).map_or(index, |it| *it.indexes.end())
     }
 
+    /// Whether the run that has this segment went on in later ones, which are gone or damaged.
+    pub(super) fn has_lost_end_of_run(&self, index: usize) -> bool {
+        let last = self.last_of_run(index);
+        let Ok(Some((segment, label))) = self.load(last) else { return false };
+        let has_had_more = match self.numbers.get(last + 1) {
+            Some(&next) if next > segment.number + 1 => true,
+            // A recorder that could not begin the next one leaves it empty, or in a crash with a part of a header.
+            Some(&next) => {
+                let size = self.files.open(&Segment::file_name(next)).and_then(|it| it.size());
+                size.is_ok_and(|it| it > LONGEST_STUB_BYTES) && !matches!(self.load(last + 1), Ok(Some(_)))
+            }
+            // 51845137 also sealed the last segment of a run that failed.
+            None => segment.is_sealed && label.header.has_notes(),
+        };
+        has_had_more && !(self.is_growing && segment.number == self.last.number) && !self.ends_run(&segment)
+    }
+
     /// One that is damaged, has been deleted or is out of its place leaves a hole.
     pub(super) fn segment(&self, index: usize) -> Result<Option<(Segment, Label)>> {
         Ok(self.load(index)?.filter(|(it, label)| id_of(it, label) == self.stretch_at(index).id))
@@ -203,7 +223,11 @@ impl Archive {
     }
 
     fn has_last_line(&self) -> bool {
-        let Ok(mut frames) = self.last.read_from(&self.files, |_| true) else { return false };
+        self.ends_run(&self.last)
+    }
+
+    fn ends_run(&self, segment: &Segment) -> bool {
+        let Ok(mut frames) = segment.read_from(&self.files, |_| true) else { return false };
         let block = std::iter::from_fn(|| frames.next_block().ok()?).last().unwrap_or_default();
         let Some(Some(Record::Line { json, .. })) = block.records().last() else { return false };
         matches!(recording::parse(json, &mut Vec::new(), |_, _| ()), Ok(Parsed::End(..)))

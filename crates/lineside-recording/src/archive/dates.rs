@@ -47,6 +47,12 @@ impl Dates {
                     keys.deleted.insert(key.clone(), Deleted { value: value.clone(), put_at, at });
                 }
             }
+            StateLine::DeletedEarlier { stream, key, age_us } if picture.value(stream, key).is_none() => {
+                if let Some(value) = picture.value_elsewhere(stream, key).cloned() {
+                    let (keys, at) = (self.0.entry(stream.place()).or_default(), date(*age_us));
+                    keys.deleted.insert(key.clone(), Deleted { value, put_at: Some(at), at });
+                }
+            }
             StateLine::Removed(stream) => _ = self.0.remove(&stream.place()),
             _ => {}
         }

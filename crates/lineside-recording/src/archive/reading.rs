@@ -37,6 +37,8 @@ struct Pass<'a, 'b> {
     has_stopped: bool,
     /// The run of the recorder, and how far that has been read.
     reached: Option<(u64, Place)>,
+    /// The last run whose end has been looked for.
+    judged_run: Option<u64>,
     /// What turns the present segment's times into the timeline's.
     shift: Time,
     standing: Standing,
@@ -86,6 +88,7 @@ impl Reader {
             lines: 0,
             has_stopped: false,
             reached: None,
+            judged_run: None,
             shift: 0,
             standing: Standing::default(),
             needs_opening: true,
@@ -153,6 +156,13 @@ impl Pass<'_, '_> {
         let (run, after) = (segment.header.epoch, self.moved(segment.header.after));
         if label.header.is_partial && after.time <= reader.until {
             self.sink.judge.iter_mut().for_each(|it| it.add(Flaw::Partial));
+        }
+        let is_in_part = after.time <= reader.until && self.moved(segment.footer.through).time >= reader.from;
+        if let Some(judge) = self.sink.judge.as_mut().filter(|_| is_in_part)
+            && self.judged_run.replace(run) != Some(run)
+            && archive.has_lost_end_of_run(index)
+        {
+            judge.add(Flaw::LostEnd);
         }
         self.begin_segment(run, after)?;
         self.sink.judge.iter_mut().filter(|_| !self.has_stopped).for_each(|it| it.note_header(&label.header));

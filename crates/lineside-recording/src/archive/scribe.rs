@@ -23,6 +23,8 @@ pub(super) enum Job {
         clock_ahead_us: i64,
     },
     Write(Block),
+    /// The run ends with no last line. Its segment is left unsealed, as in a crash, since a seal would promise another.
+    Abandon,
 }
 
 pub(super) struct Scribe {
@@ -49,6 +51,7 @@ impl Scribe {
             for job in [first].into_iter().chain(jobs.try_iter().take(MOST_WAITING)) {
                 match job {
                     Job::Write(block) => blocks.push(block),
+                    Job::Abandon => return self.write(&mut blocks),
                     Job::Begin { after, clock_ahead_us } => {
                         self.write(&mut blocks).and_then(|()| self.seal())?;
                         let is_stepped =

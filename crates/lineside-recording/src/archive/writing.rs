@@ -286,7 +286,10 @@ impl Recorder {
 /// What was recorded before an error elsewhere is kept.
 impl Drop for Recorder {
     fn drop(&mut self) {
-        _ = self.cut().and_then(|()| self.join());
+        if self.cut().is_ok() {
+            self.thread.iter().for_each(|(jobs, _)| _ = jobs.send(Job::Abandon));
+            _ = self.join();
+        }
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Flaw {
     CutOff,
     /// It has no last line, and its writer is not adding to it.
     CutShort,
+    /// The last segments of the period's run are gone, with whatever the recorder later found out about that time.
+    LostEnd,
     /// See [`Header::is_partial`].
     Partial,
     /// This pattern selects topics that were not recorded.

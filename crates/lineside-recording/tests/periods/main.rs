@@ -40,8 +40,6 @@ struct World {
     faults: Vec<(Range<Duration>, String)>,
     /// When the recorder last started.
     started: Duration,
-    /// The last segment of each run. Without it a run is as if it had crashed sooner, and never learnt what that one says.
-    last_segments: Vec<PathBuf>,
 }
 
 fn true_wall(time: Duration) -> SystemTime {
@@ -58,20 +56,9 @@ impl World {
         let mut dice = fastrand::Rng::with_seed(lineside_seeds::drawn(seed));
         let age = Duration::from_secs(dice.choice([25, 3600]).unwrap());
         let keeping = Keeping { rotate_after: Duration::from_secs(dice.u64(1..8)), age, bytes: u64::MAX, warn: drop };
-        let (recorder, clock_ahead_s, is_busy, is_suspended, faults, started, last_segments) = Default::default();
+        let (recorder, clock_ahead_s, is_busy, is_suspended, faults, started) = Default::default();
         let (bus, folder) = (Bus::new(dice), tempfile::TempDir::new().unwrap());
-        let mut world = Self {
-            bus,
-            recorder,
-            folder,
-            keeping,
-            clock_ahead_s,
-            is_busy,
-            is_suspended,
-            faults,
-            started,
-            last_segments,
-        };
+        let mut world = Self { bus, recorder, folder, keeping, clock_ahead_s, is_busy, is_suspended, faults, started };
         world.restart_recorder(Duration::ZERO);
         for _ in 0..world.bus.dice.usize(2..6) {
             let calm = world.length(500..12_000);
@@ -80,7 +67,6 @@ impl World {
         }
         world.run(2 * AFTERMATH);
         world.recorder.take().unwrap().stop(world.bus.now());
-        world.last_segments.extend(world.segments().pop());
         world
     }
 
@@ -122,7 +108,6 @@ impl World {
     fn restart_recorder(&mut self, pause: Duration) {
         let from = self.bus.time.saturating_sub(Duration::from_millis(300));
         self.recorder = None;
-        self.last_segments.extend(self.segments().pop());
         self.run(pause);
         let subscriber = self.bus.start_subscriber();
         self.recorder =
@@ -256,9 +241,8 @@ fn a_replay_with_no_flaw_has_exactly_what_was_published_and_a_sound_period_has_n
         for round in 0..REPLAYS {
             // At last a segment is deleted by hand, and any period may lack it.
             if round == REPLAYS * 3 / 4 {
-                let others =
-                    Vec::from_iter(world.segments().into_iter().filter(|it| !world.last_segments.contains(it)));
-                world.bus.dice.choice(others).into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
+                let segments = world.segments();
+                world.bus.dice.choice(segments).into_iter().for_each(|it| std::fs::remove_file(it).unwrap());
                 kept_from = None;
             }
             let from = world.length(0..end.as_millis() as u64);

@@ -150,11 +150,11 @@ impl Director {
     }
 
     pub fn narrate(&mut self, at: Duration, recorded: Recorded<'_>) -> Result<()> {
-        use StateLine::{Delete, Early, InStep, Put};
+        use StateLine::{Delete, DeletedEarlier, Early, InStep, Put};
         let is_data = matches!(
             recorded,
             Recorded::Event(Event::Message(_))
-                | Recorded::State(Put { .. } | Delete { .. } | Early { .. } | InStep { .. })
+                | Recorded::State(Put { .. } | Delete { .. } | Early { .. } | DeletedEarlier { .. } | InStep { .. })
         );
         if !is_data {
             let mut payload = Vec::new();
@@ -257,7 +257,11 @@ impl Director {
                 is_first_state: self.holders.get(publisher).is_none_or(|it| !it.contains_key(topic)),
                 is_stalled: self.roles.get(&id).is_some_and(Role::is_stalled),
             };
-            if let Some(step) = self.contests.note(cue.at, line, how)? {
+            if let StateLine::DeletedEarlier { stream, key, age_us } = line {
+                if self.picture.value(stream, key).is_none() {
+                    self.contests.note_earlier_delete(cue.at, (stream, key, *age_us), how)?;
+                }
+            } else if let Some(step) = self.contests.note(cue.at, line, how)? {
                 self.with(self.narrator, |role| role.steps.push(step));
             }
         }

@@ -277,7 +277,9 @@ impl Recorder {
             self.transcript.note_state_losses(subscriber.counters().state_losses, count > 0);
             for line in watches.updates().take(count).filter_map(|update| self.patterns.line(update)) {
                 let line = line.dated(|publisher, topic, change| watches.age_of(now, publisher, topic, change));
-                self.transcript.note_update(line).unwrap();
+                for line in line.with_earlier_deletes(|topic| watches.earlier_deletes(now, topic)) {
+                    self.transcript.note_update(line).unwrap();
+                }
             }
             watches.consume_updates(count);
         }

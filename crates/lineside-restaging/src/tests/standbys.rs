@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use lineside_seeds::KnownBug;
-
 use super::network::{Network, WATCHER, WINDOW};
 use crate::prompter::Stage;
 use crate::step::{Ending, Kind, Step};
 
 pub const TOPIC: &str = "rail.signals";
 const KEYS: [&str; 4] = ["N1", "N2", "N3", "N4"];
-const UNSTAGED_DELETE: &str = "a key is live that was not at the recorder";
 
 fn start(network: &mut Network, part: usize) {
     let declare = Step::Declare { topic: TOPIC.to_owned(), kind: Kind::State };
@@ -61,8 +58,7 @@ fn a_replay_from_any_moment_gives_a_shared_key_as_the_recorder_had_it() {
 /// Which of two disputed values is given depends on whose snapshot a desk happens to get first, so only live ones are compared.
 #[test]
 fn a_recording_that_begins_late_or_has_a_cut_gives_the_live_values_that_the_recorder_had() {
-    let bug = KnownBug::new("A replay lacks a delete that the recorder knew only from a snapshot");
-    bug.breaks(UNSTAGED_DELETE, 11).in_seeds(super::seeds(), |seed| {
+    lineside_seeds::for_each_seed(super::seeds(), |seed| {
         let (mut network, mut dice) = (Network::new(seed), fastrand::Rng::with_seed(seed));
         let (count, start_at, cut_at) = (dice.usize(2..=3), dice.usize(..20), dice.usize(..40));
         (0..count).for_each(|part| start(&mut network, part));
@@ -93,8 +89,7 @@ fn a_recording_that_begins_late_or_has_a_cut_gives_the_live_values_that_the_reco
             replayed.iter().zip(&original).filter(|(it, original)| it != original && !(had_cut && it.is_none()));
         let (wrong, story) =
             (Vec::from_iter(wrong), format!("from {from:?} at speed {speed}: {replayed:?}, not {original:?}"));
-        assert!(wrong.iter().all(|(_, original)| original.is_none()), "{story}");
-        assert!(wrong.is_empty(), "{UNSTAGED_DELETE}, {story}");
+        assert!(wrong.is_empty(), "{story}");
     });
 }
 

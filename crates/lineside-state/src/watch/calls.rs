@@ -298,7 +298,12 @@ impl Watches {
     /// again, and for a delete that decides nothing between publishers.
     pub fn age_of(&self, now: Instant, publisher: &str, topic: &str, change: crate::Change<'_>) -> Option<Duration> {
         let date = self.table.date_of(self.table.named(publisher, topic)?, change)?;
-        Some(now - (date.from + (date.until - date.from) / 2))
+        Some(now - date.middle())
+    }
+
+    /// For a recorder: the deletes on a topic that only snapshots have shown, and that may overrule another publisher's value.
+    pub fn earlier_deletes(&self, now: Instant, topic: &str) -> Vec<crate::EarlierDelete> {
+        self.table.earlier_deletes(now, topic)
     }
 
     /// Every value on the watched topics that match, in order of topic and then of publisher.

@@ -33,6 +33,10 @@ impl Span {
         Self { from: at - age - error, until: at - age + error }
     }
 
+    pub fn middle(self) -> Instant {
+        self.from + (self.until - self.from) / 2
+    }
+
     /// Whether it is the later, given that it arrived later.
     pub fn follows(self, other: Self) -> bool {
         self.from + SLACK >= other.until

@@ -172,6 +172,10 @@ impl Replica {
         self.deleted_at.get(key).copied()
     }
 
+    pub fn deletes(&self) -> impl Iterator<Item = (&str, Span)> {
+        self.deleted_at.iter().map(|(key, &date)| (key.as_str(), date))
+    }
+
     pub fn version(&self) -> Option<Version> {
         self.version
     }

@@ -155,3 +155,16 @@ pub struct Entry<'a> {
     /// feed's topic, a live member's keys are not the same as these.
     pub is_disputed: bool,
 }
+
+/// A delete that a snapshot has shown. No update tells of it, unless the desk had the key from that publisher.
+#[derive(Debug, Clone)]
+pub struct EarlierDelete {
+    /// The name of the publisher that deleted it.
+    pub publisher: String,
+    /// That publisher's epoch.
+    pub epoch: Epoch,
+    /// The key.
+    pub key: String,
+    /// How long ago that was.
+    pub age: std::time::Duration,
+}
