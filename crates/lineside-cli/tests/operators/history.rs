@@ -196,20 +196,17 @@ fn a_close_reports_the_historys_failure_even_if_the_address_has_gone() {
 
 #[test]
 fn a_folder_whose_attributes_have_changed_is_still_known_to_be_whole() {
-    let bug = lineside_seeds::KnownBug::new("A chmod or chown of a history's folder is told as a loss");
-    bug.breaks("a false notice", 1).in_script(|| {
-        let yard = Yard::new("");
-        let mut first = yard.publisher(0, "");
-        yard.publish(&mut first, 0, 1..=10);
-        yard.expect_whole(1..=5);
-        close(first);
-        assert!(Command::new("chmod").args(["u+w", &yard.path("host0/box")]).status().unwrap().success());
-        let mut second = yard.publisher(0, "");
-        yard.publish(&mut second, 0, 11..=20);
-        let (_, numbers, losses) = yard.resume(15);
-        assert_eq!(numbers, Vec::from_iter(6..=20));
-        assert!(losses.is_empty(), "a false notice: {losses:?}");
-    });
+    let yard = Yard::new("");
+    let mut first = yard.publisher(0, "");
+    yard.publish(&mut first, 0, 1..=10);
+    yard.expect_whole(1..=5);
+    close(first);
+    assert!(Command::new("chmod").args(["u+w", &yard.path("host0/box")]).status().unwrap().success());
+    let mut second = yard.publisher(0, "");
+    yard.publish(&mut second, 0, 11..=20);
+    let (_, numbers, losses) = yard.resume(15);
+    assert_eq!(numbers, Vec::from_iter(6..=20));
+    assert!(losses.is_empty(), "a false notice: {losses:?}");
 }
 
 #[test]

@@ -49,6 +49,22 @@ fn lives(writer: &Writer) -> Vec<LifeSummary> {
 }
 
 #[test]
+fn a_stamp_outlasts_a_change_of_mode_but_not_a_restore_in_place() {
+    let [folder, backup] = [(); 2].map(|()| TempDir::new().unwrap());
+    let shell = |script: &str| {
+        let mut command = std::process::Command::new("sh");
+        assert!(command.args(["-ec", script, "sh"]).args([folder.path(), backup.path()]).status().unwrap().success());
+        Folder::open(folder.path()).unwrap().stamp().unwrap()
+    };
+    run_and_close(folder.path(), 1);
+    let first = shell(r#"cp -a "$1/." "$2"; sleep 0.05"#);
+    let keeps_birth_times = folder.path().metadata().unwrap().created().is_ok();
+    assert_eq!(shell(r#"chmod -R g+r "$1""#) == first, keeps_birth_times);
+    run_and_close(folder.path(), 2);
+    assert_ne!(shell(r#"rm "$1"/*; cp -a "$2/." "$1""#), first);
+}
+
+#[test]
 fn a_folder_of_another_bus_is_refused_and_left_as_it_is() {
     let folder = TempDir::new().unwrap();
     run_and_close(folder.path(), 1);

@@ -188,7 +188,7 @@ impl Writer {
         self.expire(self.store.time_at(uptime));
         self.store.disk.sync()?;
         let life = lock(&self.store.shelf).own_life();
-        self.seal(Ending { at: life.through, is_final: life.is_final, stamp: self.store.disk.stamp()? })
+        self.seal(Ending { at: life.through, is_final: life.is_final, stamp: self.store.disk.last_stamp()? })
     }
 
     fn seal(&mut self, ending: Ending) -> io::Result<()> {
