@@ -348,7 +348,9 @@ impl StateLine {
             Self::InStep { .. } => return Ok(()),
             Self::OutOfDate { stream, cause: Cause::Loss } => format!("{stream} is OUT OF DATE: changes were lost"),
             Self::OutOfDate { stream, cause: Cause::Retired } => format!("{stream} is retired"),
-            Self::OutOfDate { stream, .. } => format!("{stream} is OUT OF DATE: its publisher has ended"),
+            Self::OutOfDate { stream, .. } => {
+                format!("{stream} is OUT OF DATE: its publisher has ended, or is out of reach")
+            }
             Self::Removed(stream) => format!("{stream} is no more"),
             Self::Stale(stream) => format!("{stream} is STALE"),
             Self::Fresh(stream) => format!("{stream} is fresh"),

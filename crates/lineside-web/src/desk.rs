@@ -75,7 +75,8 @@ impl Desk {
         }
         let events = self.messages.as_mut().map(Messages::take).unwrap_or_default();
         let at_ms = self.hub.now_ms();
-        let standing = standing(&self.watcher, &self.watches, self.messages.as_ref());
+        let are_messages_current = self.messages.as_ref().is_none_or(|it| it.are_current(&self.expected));
+        let standing = standing(&self.watcher, &self.watches, are_messages_current);
         if let Some(lookups) = self.watcher.lookups() {
             self.hub.send(at_ms, standing, &events, |picture| picture.settle(&mut self.doubts, &lookups));
         }
@@ -83,7 +84,7 @@ impl Desk {
     }
 }
 
-fn standing(watcher: &Watcher, watches: &[WatchId], messages: Option<&Messages>) -> Standing {
+fn standing(watcher: &Watcher, watches: &[WatchId], are_messages_current: bool) -> Standing {
     let statuses = Vec::from_iter(watches.iter().filter_map(|&it| watcher.status(it)));
     let is_hearing = watcher.hearing().1.deafness.is_none();
     let mut waiting_for = Vec::from_iter(statuses.iter().flat_map(|it| it.waiting_for.clone()));
@@ -91,7 +92,7 @@ fn standing(watcher: &Watcher, watches: &[WatchId], messages: Option<&Messages>)
     waiting_for.dedup();
     Standing {
         is_complete: statuses.iter().all(|it| it.is_complete),
-        is_fresh: is_hearing && statuses.iter().all(|it| it.is_fresh) && messages.is_none_or(Messages::are_current),
+        is_fresh: is_hearing && statuses.iter().all(|it| it.is_fresh) && are_messages_current,
         waiting_for,
     }
 }
@@ -122,7 +123,7 @@ impl Messages {
         std::mem::take(&mut self.events)
     }
 
-    fn are_current(&self) -> bool {
-        self.subscriber.lag().is_none_or(|lag| lag < self.behind_after)
+    fn are_current(&self, expected: &[String]) -> bool {
+        self.subscriber.lag_expecting(expected).is_none_or(|lag| lag < self.behind_after)
     }
 }

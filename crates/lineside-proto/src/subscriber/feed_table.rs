@@ -97,6 +97,9 @@ impl Subscriber {
         self.has_rivals |= changeover::settle(now, &mut proven, &mut self.desk);
         for namesakes in proven.chunk_by_mut(|a, b| a.name_hash == b.name_hash) {
             impostors::settle(now, namesakes, &mut self.desk);
+            if namesakes.len() > 1 && namesakes.iter().any(|it| it.directory().wanted_count() > 0) {
+                namesakes.iter_mut().for_each(|it| it.life.has_wanted_namesake = true);
+            }
         }
         self.monitor.note_news();
         // Only to set the timers of the feeds that changed.

@@ -167,8 +167,13 @@ impl Subscriber {
 
     /// The worst of the subscribed topics that match, or `None` if no publisher has one, or may have.
     pub fn freshness(&self, now: Instant, pattern: &str) -> Option<Freshness> {
+        self.freshness_among(now, pattern, &|_| true)
+    }
+
+    /// The same, with only those plain publishers that `count`.
+    fn freshness_among(&self, now: Instant, pattern: &str, counts: &dyn Fn(&RemoteEpoch) -> bool) -> Option<Freshness> {
         let is_wanted = topic::has_wildcard(pattern) || self.desk.subscriptions.join_point(pattern).is_some();
-        let lags = self.feeds.iter().flatten().filter(|it| !it.survey.is_merged).flat_map(|feed| {
+        let lags = self.feeds.iter().flatten().filter(|it| !it.survey.is_merged && counts(it)).flat_map(|feed| {
             let unnamed = feed.lag_of_unnamed(now, |lag| self.monitor.is_near(lag), &self.desk.subscriptions);
             let unnamed = unnamed.max(feed.lapse_of_unnamed(now, &self.desk.subscriptions));
             [
@@ -195,8 +200,21 @@ impl Subscriber {
     /// The age of the oldest message that may be owed. Unlike [`freshness`](Self::freshness), it counts topics and
     /// publishers that are not known yet, however short the doubt has been.
     pub fn lag(&self, now: Instant) -> Option<Duration> {
+        self.lag_expecting(now, &[])
+    }
+
+    /// The same for a program that takes state only from the `expected` publishers, if there are any. Another that has
+    /// nothing but state does not count.
+    pub fn lag_expecting(&self, now: Instant, expected: &[String]) -> Option<Duration> {
+        let counts = |it: &RemoteEpoch| {
+            let has_only_state = || it.directory().wants_only_state() && !it.may_lack_wanted_names();
+            expected.is_empty() || it.is_member() || expected.iter().any(|name| *name == it.name) || !has_only_state()
+        };
         let subscriptions = &self.desk.subscriptions;
-        let unnamed = self.needed_feeds().filter_map(|feed| feed.lag_of_unnamed(now, |_| true, subscriptions));
+        let unnamed = self
+            .needed_feeds()
+            .filter(|it| counts(it))
+            .filter_map(|feed| feed.lag_of_unnamed(now, |_| true, subscriptions));
         let undiscovered =
             subscriptions.owed_for(now).filter(|_| self.is_discovering() || self.missing_since().is_some());
         let unheard = self.cut_off_since(now).zip(subscriptions.owed_for(now)).map(|(at, owed)| owed.min(now - at));
@@ -211,7 +229,7 @@ impl Subscriber {
             .chain(unheard)
             .chain(self.lag_of_rewinds(now))
             .chain(self.desk.merger.lags(now).map(|it| it.1).max())
-            .chain(self.freshness(now, ">").map(|it| it.lag))
+            .chain(self.freshness_among(now, ">", &counts).map(|it| it.lag))
             .chain(self.age_of_unread(now))
             .max()
     }
@@ -240,7 +258,9 @@ impl Subscriber {
         let lags = witnesses.flat_map(|RemoteEpoch { life, contact, .. }| {
             let rewinds = subscriptions.spans().filter(|(join, ended_at)| !join.rewind.is_zero() && ended_at.is_none());
             rewinds
-                .filter(|(it, _)| life.ends_read.has_unread_between(it.uptime(contact), contact.uptime_at(it.since)))
+                .filter(|(it, _)| {
+                    life.ends_read.has_unread_between(it.uptime_at_witness(contact), contact.uptime_at(it.since))
+                })
                 .map(|(join, _)| (now - join.since).saturating_add(join.rewind))
         });
         lags.max()

@@ -89,7 +89,8 @@ impl Subscriber {
         // An end may be told again with a later date, which concerns the subscriptions that were made after its notice.
         let is_known =
             is_known && self.hearsay.named_at(epoch).is_none_or(|at| feed.contact.uptime_at(at) >= last.gone_by);
-        let was_owed = || self.desk.subscriptions.spans().any(|(join, _)| join.uptime(&feed.contact) <= last.gone_by);
+        let was_owed =
+            || self.desk.subscriptions.spans().any(|(join, _)| join.uptime_at_witness(&feed.contact) <= last.gone_by);
         let is_settled = is_known || (feed.life.ends_read.is_unread(last) && !was_owed());
         if feed.life.ends_read.hear(now, last, is_settled, feed.contact.long_stagger()) {
             self.hearsay.note_end(epoch);
@@ -111,11 +112,15 @@ impl Subscriber {
                 continue;
             }
             self.hearsay.note_end(epoch);
-            if end.is_member && self.desk.merger.judges_feed_of(end.name) {
-                continue;
-            }
             let (witness, subscriptions) = (self.feeds[slot].as_ref(), &self.desk.subscriptions);
             let was_owed = |since| witness.is_some_and(|it| it.was_owed(&end, since, subscriptions));
+            if end.is_member && self.desk.merger.judges_feed_of(end.name) {
+                if let Some(witness) = witness.filter(|_| was_owed(Instant::default())) {
+                    let born_by = witness.contact.time_of(end.gone_by.saturating_sub(end.lived));
+                    self.desk.note_ended_member(now, end.name, born_by);
+                }
+                continue;
+            }
             if let Some(witness) = witness
                 && (self.has_unheard_state(epoch, end.state_topics) && was_owed(Instant::default()))
             {
@@ -197,7 +202,9 @@ impl Subscriber {
     /// Whether it is news to a watcher that a life ended with so many topics of state.
     fn has_unheard_state(&self, epoch: Epoch, state_topics: u32) -> bool {
         let heard = || match self.slots.get(&epoch).and_then(|&slot| self.feeds[slot].as_ref()) {
-            Some(feed) if feed.contact.token().is_some() => feed.discovery.state_topics,
+            // One that was heard to close has been heard to the end, whatever it had before the desk began.
+            Some(feed) if feed.contact.token().is_some() && feed.liveness.has_closed() => u32::MAX,
+            Some(feed) if feed.contact.token().is_some() => feed.discovery.most_state_topics,
             _ => self.forgotten.get(epoch).map_or(0, |_| u32::MAX),
         };
         self.desk.has_watcher && state_topics > heard() && !self.desk.unnamed_state.has(epoch)

@@ -94,6 +94,30 @@ fn a_successor_whose_source_is_still_gone_makes_no_topic_current() {
 }
 
 #[test]
+fn a_successor_whose_source_goes_before_it_has_a_topic_casts_doubt_where_its_predecessor_was_wanted() {
+    for end in [Bus::close, Bus::crash] {
+        let mut bus = Bus::closing_briefly();
+        let [near, far] = ["signal.>", "train.>"].map(|it| bus.start_subscriber(it));
+        let old = start_and_lapse(&mut bus, "feed", &["signal.north"]);
+        end(&mut bus, old);
+        let new = bus.start_publisher("feed");
+        bus.publisher(new).0.pledge(ms(5000)).unwrap();
+        let (publisher, now) = bus.publisher(new);
+        publisher.note_alive(now);
+        bus.run(ms(2000));
+        assert!(!bus.screen(near).is_behind(">"));
+        let (publisher, now) = bus.publisher(new);
+        publisher.note_source_gone(now).unwrap();
+        bus.run(ms(14_000));
+        assert_eq!([near, far].map(|it| bus.screen(it).is_behind(">")), [true, false]);
+        let (publisher, now) = bus.publisher(new);
+        publisher.note_alive(now);
+        bus.run(ms(100));
+        assert!(!bus.screen(near).is_behind(">"));
+    }
+}
+
+#[test]
 fn a_publisher_whose_source_is_gone_casts_doubt_on_its_scope() {
     let mut bus = Bus::new();
     let [near, far] = ["signal.>", "train.>"].map(|it| bus.start_subscriber(it));

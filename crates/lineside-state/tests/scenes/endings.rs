@@ -473,3 +473,23 @@ fn watch_after_a_close_with_a_backlog(is_before_successor: bool) {
     let (desk, watch) = early.unwrap_or_else(|| begin(&mut bus));
     bus.assert_shows(desk, watch, successor, "a.x");
 }
+
+#[test]
+fn a_dead_publisher_of_state_adds_no_lag_for_a_program_that_does_not_expect_it() {
+    let mut bus = Bus::new(1);
+    let (north, rig, desk) = (bus.start_feed("north"), bus.start_feed("rig"), bus.start_desk(Pace::Every));
+    for (feed, topic) in [(north, "signal.north"), (rig, "signal.test")] {
+        bus.put(feed, topic, "key", "value");
+        bus.complete(feed);
+    }
+    bus.watch(desk, "signal.>", &[]);
+    bus.run(2000);
+    bus.kill(rig);
+    bus.run(15_000);
+    let (now, subscriber) = (bus.now(), &bus.desk(desk).subscriber);
+    let is_behind = |expected: &[&str]| {
+        let expected = Vec::from_iter(expected.iter().map(|&it| it.to_owned()));
+        subscriber.lag_expecting(now, &expected) >= Some(subscriber.behind_after())
+    };
+    assert_eq!([&[][..], &["north", "rig"], &["north"]].map(is_behind), [true, true, false]);
+}

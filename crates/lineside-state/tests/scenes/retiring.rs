@@ -285,3 +285,28 @@ fn a_topic_does_not_come_back_when_a_lagging_member_declares_it_after_another_ha
         assert_eq!(live_keys(&mut bus, desk), ["third"], "at step {step}");
     }
 }
+
+#[test]
+fn a_publisher_that_retires_its_only_topic_and_closes_leaves_watches_complete() {
+    for starts_late in [false, true] {
+        let mut bus = Bus::new(1);
+        let (south, north) = (bus.start_feed("south"), bus.start_feed("north"));
+        for (feed, topic) in [(south, "s.south"), (north, "s.north")] {
+            bus.put(feed, topic, "key", "value");
+            bus.complete(feed);
+        }
+        let start_watch = |bus: &mut Bus| {
+            let desk = bus.start_desk(Pace::Every);
+            (desk, bus.watch(desk, "s.>", &[]))
+        };
+        let early = (!starts_late).then(|| start_watch(&mut bus));
+        bus.run(1000);
+        retire(&mut bus, north, "s.north");
+        bus.run(1000);
+        let (desk, watch) = early.unwrap_or_else(|| start_watch(&mut bus));
+        bus.run(1000);
+        bus.close(north);
+        bus.run(15_000);
+        assert!(bus.status(desk, watch).is_complete, "{:?}", bus.status(desk, watch));
+    }
+}

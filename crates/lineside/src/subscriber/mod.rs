@@ -231,8 +231,14 @@ impl Subscriber {
     /// For a command that is stopping: the age of the oldest message that may be owed, whether or not its topic is known.
     #[doc(hidden)]
     pub fn lag(&self) -> Option<Duration> {
+        self.lag_expecting(&[])
+    }
+
+    /// The same, without the publishers that have nothing but state and are not among the `expected`, if there are any.
+    #[doc(hidden)]
+    pub fn lag_expecting(&self, expected: &[String]) -> Option<Duration> {
         // A publisher may have begun since the last read.
-        self.look(|now, protocol| protocol.lag(now).unwrap_or(now - protocol.read_until()))
+        self.look(|now, protocol| protocol.lag_expecting(now, expected).unwrap_or(now - protocol.read_until()))
     }
 
     /// For a command that must tell a quiet bus from a cut.

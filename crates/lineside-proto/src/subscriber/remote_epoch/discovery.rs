@@ -19,6 +19,8 @@ pub(in crate::subscriber) struct Discovery {
 
     pub state: Option<StateSummary>,
     pub state_topics: u32,
+    /// That falls when one is retired. Witnesses tell of the most that they have heard of.
+    pub most_state_topics: u32,
     /// How many other publishers of state it hears, if the desk looks for all of those.
     pub keepers: u16,
     /// How many other publishers it counts on its own host.
@@ -42,6 +44,7 @@ impl Discovery {
             locator,
             state: None,
             state_topics: 0,
+            most_state_topics: 0,
             keepers: 0,
             others_on_host: 0,
             keeps_history: false,

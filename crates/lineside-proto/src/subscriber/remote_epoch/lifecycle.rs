@@ -24,6 +24,8 @@ pub(in crate::subscriber) struct Lifecycle {
     pub answered_at: Instant,
     pub(super) unnamed_overdue: UnnamedOverdue,
     pub(super) subscribed_at: Instant,
+    /// An epoch of its name has had a wanted topic.
+    pub has_wanted_namesake: bool,
     /// The same, of the subscriptions that could be owed something of it.
     pub(super) joined_at: Instant,
     /// When a rewind first reached it after its close.
@@ -63,6 +65,7 @@ impl Lifecycle {
             answered_at: now,
             unnamed_overdue: UnnamedOverdue::default(),
             subscribed_at: Instant::default(),
+            has_wanted_namesake: false,
             joined_at: Instant::default(),
             put_off_since: None,
             may_follow_freeze: None,

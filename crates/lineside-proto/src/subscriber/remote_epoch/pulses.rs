@@ -137,6 +137,7 @@ impl RemoteEpoch {
         let has_more = beat.topics > self.discovery.lookup.declared;
         if has_more {
             (self.discovery.lookup.declared, self.discovery.state_topics) = (beat.topics, beat.state_topics());
+            self.discovery.most_state_topics = self.discovery.most_state_topics.max(beat.state_topics());
         }
         has_more
     }

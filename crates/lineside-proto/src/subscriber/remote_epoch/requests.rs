@@ -50,7 +50,7 @@ impl RemoteEpoch {
         if let Some((first, token)) = self.life.ends_read.poll(now).zip(self.contact.token())
             && desk.ration.try_spend(now, Urgency::Needed)
         {
-            let starts = desk.subscriptions.spans().map(|(join, _)| join.uptime(&self.contact));
+            let starts = desk.subscriptions.spans().map(|(join, _)| join.uptime_at_witness(&self.contact));
             let since = starts.fold(self.contact.uptime_at(self.life.found_at), Duration::min);
             let recall = Body::Recall(Recall { token, first, since: since.saturating_sub(SIGHTED_FOR) });
             return Some(Transmit::unicast(

@@ -20,7 +20,8 @@ impl RemoteEpoch {
         let [born_at, closed_at] = [end.lived, end.lingered].map(|time| end.gone_by.saturating_sub(time));
         let scope = Scope::from_wire(end.scope);
         subscriptions.spans_in(&scope).filter(|(join, _)| join.since >= after).any(|(join, ended_at)| {
-            join.uptime(&self.contact) <= closed_at && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
+            join.uptime_at_witness(&self.contact) <= closed_at
+                && ended_at.is_none_or(|at| self.contact.uptime_at(at) >= born_at)
         })
     }
 
@@ -56,7 +57,7 @@ impl RemoteEpoch {
             self.streams.name_forgotten_for(join, &self.contact, &mut desk.sink());
         }
         if !join.rewind.is_zero() {
-            self.life.ends_read.note_rewind(join.uptime(&self.contact));
+            self.life.ends_read.note_rewind(join.uptime_at_witness(&self.contact));
         }
         self.follow_up_calls(now, desk);
     }

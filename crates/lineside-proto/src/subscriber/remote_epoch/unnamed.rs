@@ -91,10 +91,12 @@ impl RemoteEpoch {
     }
 
     /// The lag of the topics that it would have declared, had its application kept its pledge. A lapse can last for ever,
-    /// so this counts only within a scope that it has stated.
+    /// so this counts only within a scope that it has stated, or while it has yet to take over its predecessor's topics.
     pub fn lapse_of_unnamed(&self, now: Instant, subscriptions: &Subscriptions) -> Option<Duration> {
         let is_settled = self.is_over() || self.notices.has_told_of_unnamed;
-        let may_matter = !is_settled && self.admission.concern.scope.is_stated() && self.directory().may_grow();
+        let is_heir = || self.life.has_wanted_namesake && self.directory().wanted_count() == 0;
+        let is_awaited = self.admission.concern.scope.is_stated() || is_heir();
+        let may_matter = !is_settled && is_awaited && self.directory().may_grow();
         self.survey.lapse(now).filter(|_| may_matter && self.may_have_unnamed(now, now, subscriptions))
     }
 

@@ -162,6 +162,15 @@ impl Merger {
         feed_of(member).and_then(|name| self.feed_named(name)).is_some_and(Feed::is_judged)
     }
 
+    /// A member that has ended may have been in an earlier run, if it is older than all that are known here.
+    pub fn note_ended_member(&mut self, name: &str, born_by: Instant, out: &mut Output<'_>) {
+        let is_its_feed = |it: &&mut Feed| Some(it.name()) == feed_of(name);
+        if let Some(feed) = self.feeds_mut().find(is_its_feed).filter(|it| desk_time(born_by) < it.voice.began_at) {
+            feed.voice.had_earlier_member = true;
+            feed.teller(out).1.tell_of_unobserved_run();
+        }
+    }
+
     /// Whether, besides that, another member keeps the feed current.
     pub fn stands_in_for(&self, publisher: &str) -> bool {
         let is_fellow = |it: &Member| it.name != publisher && feed_of(&it.name) == feed_of(publisher);

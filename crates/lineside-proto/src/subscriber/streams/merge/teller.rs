@@ -91,6 +91,7 @@ impl Teller<'_, '_> {
             Event::Loss { subject, after, through, cause } => self.tell_of_loss(subject, after, Some(through), cause),
             Event::OpenLoss { subject, after, cause } => self.tell_of_loss(subject, after, None, cause),
             Event::NewRun(run) => {
+                self.voice.leave_run(self.out.now);
                 self.voice.enter(run, self.out.inbox);
                 self.voice.is_run_open = true;
                 self.voice.topics.iter_mut().flatten().for_each(|it| it.entered_at = Some(Position::start_of(run)));
@@ -102,7 +103,7 @@ impl Teller<'_, '_> {
                 if self.voice.is_announced {
                     self.push_event(QueuedEvent::Closed);
                 }
-                self.voice.is_run_open = false;
+                self.voice.leave_run(self.out.now);
             }
             Event::Disagreement { member, topic, position } => {
                 self.voice.disputes.add((member, topic, position.number))
@@ -205,9 +206,11 @@ impl Teller<'_, '_> {
                 None => return,
             },
             lineside_merge::Cause::Unobserved => {
-                let unseen =
-                    subscription.map_or(Duration::ZERO, |it| self.voice.began_at.saturating_sub(owed_from(it.join)));
-                return self.tell_of_blackout(unseen);
+                let from = subscription.map_or(Duration::MAX, |it| owed_from(it.join));
+                self.tell_of_blackout(self.voice.began_at.saturating_sub(from));
+                self.tell_of_runs_left(|left, at| at > from && through.is_some_and(|it| left < it.run));
+                self.voice.unobserved_run = through.map(|it| it.run.saturating_sub(1));
+                return self.tell_of_unobserved_run();
             }
         };
         // A notice is in its epoch's numbers. So what it has of any other run is told as a life that was missed.
@@ -215,6 +218,7 @@ impl Teller<'_, '_> {
             let first_missed =
                 if after.number == Position::END || after.run == run { after.run + 1 } else { after.run };
             self.tell_of_missed_run(first_missed.min(through.run));
+            self.tell_of_runs_left(|left, _| left > first_missed && left != run && Position::start_of(left) < through);
             if !(after.run..=through.run).contains(&run) {
                 return;
             }
@@ -301,6 +305,20 @@ impl Teller<'_, '_> {
         self.out
             .inbox
             .push(self.voice.slot, QueuedEvent::Loss { topic, scope: Scope::Stream, first, last, cause, since });
+    }
+
+    /// `is_reached` is given each run that the desk has left, and when.
+    fn tell_of_runs_left(&mut self, is_reached: impl Fn(u64, Duration) -> bool) {
+        let reached = Vec::from_iter(self.voice.runs_left.iter().filter(|it| is_reached(it.0, it.1)).map(|it| it.0));
+        reached.into_iter().for_each(|it| self.tell_of_missed_run(it));
+    }
+
+    /// Runs need not begin at 1, so only a witness's word shows that there was one before the first that is known.
+    pub fn tell_of_unobserved_run(&mut self) {
+        if let Some(run) = self.voice.unobserved_run.take_if(|_| self.voice.had_earlier_member) {
+            self.voice.had_earlier_member = false;
+            self.tell_of_missed_run(run);
+        }
     }
 
     fn tell_of_missed_run(&mut self, run: u64) {

@@ -3,7 +3,7 @@
 //! A run is an epoch, and each has an author of its own. A topic is a stream, and keeps its number from run to run.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
@@ -21,6 +21,9 @@ use crate::{Cause, Epoch, Instant, Loss, Source, StreamId, SubscriberCounters, T
 
 /// Stands for `>` in every feed. The numbers of real topics begin after it.
 pub(super) const UNNAMED: TopicId = TopicId(0);
+
+/// A rewind over more runs than this names the first, and so many of the last.
+const MAX_RUNS_LEFT: usize = 64;
 
 /// Where a feed's events go.
 pub struct Output<'a> {
@@ -65,6 +68,12 @@ pub struct Voice {
     pub(super) standing: Standing,
     /// The [`desk_time`] before which the feed had no member, or had finished its run.
     pub(super) began_at: Duration,
+    /// The run before the one at whose start a subscription had to begin, since no member was old enough to say more.
+    pub(super) unobserved_run: Option<u64>,
+    /// A witness has told of a member from before that time.
+    pub(super) had_earlier_member: bool,
+    /// The latest runs that it has left, each with the [`desk_time`] at which it did.
+    pub(super) runs_left: VecDeque<(u64, Duration)>,
     /// Whether the merge is between the `NewRun` and the `Closed` of this epoch.
     pub(super) is_run_open: bool,
     /// The authors of earlier runs, each with the number after its last event.
@@ -174,6 +183,9 @@ impl Voice {
             told_unnamed: Vec::new(),
             standing: Standing::default(),
             began_at: Duration::MAX,
+            unobserved_run: None,
+            had_earlier_member: false,
+            runs_left: VecDeque::new(),
             is_run_open: false,
             earlier_runs: Vec::new(),
         };
@@ -256,6 +268,13 @@ impl Voice {
         }
         (self.names.epoch, self.is_announced) = (Epoch(run), false);
         self.forget_notices();
+    }
+
+    pub(super) fn leave_run(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_run_open) {
+            self.runs_left.drain(..self.runs_left.len().saturating_sub(MAX_RUNS_LEFT - 1));
+            self.runs_left.push_back((self.run(), desk_time(now)));
+        }
     }
 
     /// A subscription has started. Its topics are as old as it is, whichever others have come and gone while it waited.
