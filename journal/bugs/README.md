@@ -16,6 +16,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A feed that closes and begins again within a desk's cut stays stale there](a-clean-restart-in-a-cut-freezes-a-feeds-state.md)
 - [A feed of 60,000 topics freezes a desk](a-feed-of-sixty-thousand-topics-freezes-a-desk.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A frozen virtual machine is handed a request after its deadline](a-frozen-machine-is-handed-a-request-late.md)
@@ -224,6 +225,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [One desk can use up what is set aside for unicast](one-host-can-outvote-the-desks.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A silent gap beside a stand-in](silent-gap-beside-a-stand-in.md)
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 
@@ -260,6 +262,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A changed wire kept its format number](a-changed-wire-kept-its-number.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A close could abandon a history's tail, and a finished run was not saved](a-close-abandons-a-historys-tail.md)
@@ -270,6 +273,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A closed member keeps its feed live](a-closed-member-keeps-its-feed-live.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
 - [A server that is collected loses the replies that it owes](a-collected-server-loses-its-replies.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
@@ -312,6 +316,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A durable desk gives up what a member has, or is about to publish](a-durable-desk-gives-up-what-a-member-is-about-to-publish.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A durable desk ignores what publishers with histories say of other epochs](a-durable-desk-ignores-witnesses-with-histories.md)
 - [A durable desk is told that it lost what it had](a-durable-desk-is-told-that-it-lost-what-it-had.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A durable desk calls a topic current too soon, or behind for good](a-durable-desk-misjudges-freshness.md)
@@ -397,6 +402,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A life that only the recorder's watcher met ends wrongly](a-life-that-only-the-recorders-watcher-met.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A list that is mended as a publisher closes hides what it refused](a-list-that-is-mended-at-a-close-hides-a-refusal.md)
 - [A feed that moves to a listed host stays behind for good](a-listed-life-never-replaces-a-refused-one.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [With a desk on its own host, a publisher whose interface is down closes well](a-local-desk-hides-a-dead-interface.md)
@@ -511,6 +517,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A rewind of a feed's reused name is silent](a-rewind-of-a-feeds-reused-name-is-silent.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A rewind over ended runs of a feed names only one, or none](a-rewind-over-two-runs-names-only-one.md)
 - [A rewind passes over a feed's closed run](a-rewind-passes-over-a-feeds-closed-run.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A rewind passes over the earlier train of a feed's name](a-rewind-passes-over-a-feeds-earlier-train.md)
@@ -626,6 +633,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [An idle `put` runs on where no desk can reach it](an-idle-put-is-cut-off-for-good.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [An old epoch of a restored folder comes after a newer one](an-old-epoch-of-a-restored-folder-comes-late.md)
 - [An old run's cut passes for complete once a new recorder has gone on in its folder](an-old-runs-cut-passes-for-complete.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [After a cut, a lookup gives one publisher's old value as live](an-old-shared-value-is-live-after-a-cut.md)
@@ -636,6 +644,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A rewind that gets no answer names messages from long before its start](an-unanswered-rewind-names-the-whole-window.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A dead publisher that `--expect` leaves out keeps the page grey](an-unexpected-publisher-greys-the-page.md)
 - [Ending one watch put off `Stale` in another](an-unwatch-puts-off-stale.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [Another origin's page can load the scripts of `--page` over a LAN](another-origin-loads-scripts-over-a-lan.md)
@@ -736,6 +745,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [`Current` comes ahead of a rewind's notice, or of a successor's backlog](current-comes-ahead-of-what-it-covers.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A durable desk calls a topic current before it has had its first message](current-for-a-name-that-is-used-again.md)
 - [A feed of members with over 2,700 names gets `Current` late](current-is-late-for-a-feed-of-many-names.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [With thousands of topics late, `Behind` is early and `Current` seconds late](current-is-late-with-many-topics.md)
@@ -1402,6 +1412,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [`watch` and `ls` gave 0 with something left out](watch-and-ls-give-0-with-something-left-out.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [`watch` blames the publisher when the desk's own cable is pulled](watch-blames-the-publisher-for-its-own-cut.md)
 - [`watch` gives 0 after whole topics or epochs are lost](watch-gives-0-after-whole-topics-or-epochs-are-lost.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [`watch` gives 0 when it is stopped while behind](watch-gives-0-when-stopped-while-behind.md)

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** By reading: the message races the heartbeat that renews the lease. The rule that a member which is not level has not shown a message to be young is kept, since without it a backlog passed for new.
 
-**Fix.** None has been tried.
+**Fix.** None. To hold the message until the next heartbeat would pass the backlog of a member that wakes, publishes it and calls `alive`, which sends the same packets. A source that gives a sign of life within `alive_within` does not have the problem.
 
 **Test.** None. It has no expected failure yet.
 

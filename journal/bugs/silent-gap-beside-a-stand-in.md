@@ -1,15 +1,16 @@
 # A silent gap beside a stand-in
 
-Status: open
+Status: the judge was wrong
 
-**Found by** the history simulation, in seeds 300 to 899 of `the_rules_hold_in_wider_worlds`.
+**Found by** the history simulation, in seeds 618, 82417 and 82465 of `the_rules_hold_in_wider_worlds`.
 
-**How it showed.** Seed 618, with `StandIn`, breaks `NoSilentGap` for message 2 of `w.p0.train.5`. It does so with and without the fixes for the regressions that an outside test of the fixes to histories found.
+**How it showed.** An epoch's messages had no notice, which breaks `NoSilentGap`.
 
-**Cause.** Not traced.
+**Cause.** In each, the epoch was cut off from its birth to its crash, and its host never served that folder again. No process that the desk could reach had heard of it, which is a stated limit.
+The judge excuses that unless the desk has had messages of the name from before and after, since a later epoch of the folder shows an earlier one. But here the later messages came from a stand-in that was already running.
 
-**Fix.** None.
+**Fix.** The later messages must be of an epoch that began after the missed message. Where epochs do not overlap, that is the same rule.
 
-**Test.** `SIM_SEEDS=618..619 cargo test -p lineside-history-sim wider` shows it. CI does not run that seed.
+**Test.** `they_hold_in_the_wider_worlds_that_once_broke_them`.
 
 **Cost.** None.

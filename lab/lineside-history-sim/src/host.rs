@@ -247,6 +247,11 @@ impl Process {
         }
     }
 
+    /// Whether it has gone past an event of its feed, and has not published that since it last wrote.
+    pub fn has_passed(&self, index: usize, event: &Published) -> bool {
+        self.run == event.epoch && self.position >= event.seq && self.unconfirmed.iter().all(|it| it.1 != index)
+    }
+
     pub fn is_level_with(&self, log: &SourceLog) -> bool {
         self.position == log.len() as u64
     }

@@ -300,11 +300,21 @@ impl Judge {
         Ok(())
     }
 
-    /// Whether the desk had had something from this publisher's history before the event was published, and has since.
+    /// Whether the desk had had something from this publisher's history before the event was published, and has since from
+    /// an epoch that began later. One that was running already, beside the event's own, has no trace of it.
     pub fn knew_before(&self, it: &Published, truth: &[Published]) -> bool {
         let had = || self.delivered.iter().map(|&index| &truth[index]).filter(|had| had.author == it.author);
+        let beside = truth.iter().filter(|other| other.author == it.author && other.at < it.at).map(|it| it.epoch);
+        let beside = BTreeSet::from_iter(beside.filter(|&epoch| epoch != it.epoch));
         it.is_in_a_history
-            && [true, false].iter().all(|&side| had().any(|had| had.is_in_a_history && (had.at < it.at) == side))
+            && had().any(|had| had.is_in_a_history && had.at < it.at)
+            && had().any(|had| had.is_in_a_history && had.at >= it.at && !beside.contains(&had.epoch))
+    }
+
+    /// When the desk first gave up an event by its number.
+    pub(crate) fn given_up_at(&self, it: &Published) -> Option<Instant> {
+        let has_number = |notice: &&Notice| notice.last.is_some_and(|last| (notice.first..=last).contains(&it.seq));
+        self.notices.iter().filter(|notice| it.is_of(&notice.life)).find(has_number).map(|it| it.at)
     }
 
     /// For a world with no fault.

@@ -14,4 +14,4 @@ mod world;
 pub use disk::SimulatedDisk;
 pub use judge::{Breach, Judge, Published, Rule};
 pub use oddities::Oddity;
-pub use world::{Spoil, Tally, run, run_wider, run_with_stopping_clock};
+pub use world::{Spoil, Tally, run, run_wider, run_with_slow_first_epoch, run_with_stopping_clock};

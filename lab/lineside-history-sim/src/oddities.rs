@@ -181,9 +181,9 @@ impl World {
         }
     }
 
-    fn restart(&mut self, index: usize) {
+    pub(crate) fn restart(&mut self, index: usize) {
         let confirmed = self.hosts[index].open().map(|it| it.close(self.now)).unwrap_or_default();
-        self.confirmed.extend(confirmed.into_iter().map(|it| (it, index as u8)));
+        self.just_confirmed.extend(confirmed.into_iter().map(|it| (it, index as u8)));
     }
 
     fn give_list(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lineside_history::Bookmark;
@@ -89,8 +90,12 @@ pub(crate) struct World {
     pub logs: Vec<SourceLog>,
     pub trains: u32,
     pub truth: Vec<Published>,
-    /// Each event that a host has said is on its disk.
-    pub confirmed: BTreeSet<(usize, u8)>,
+    /// Each event that a host has said is on its disk, and when it first did.
+    pub confirmed: BTreeMap<(usize, u8), Instant>,
+    /// Those of the present tick.
+    pub just_confirmed: Vec<(usize, u8)>,
+    /// The events that a running member had jumped over when the desk gave them up. A later process may replay them.
+    pub jumped_over: BTreeSet<(usize, u8)>,
     pub in_flight: Vec<(SocketAddrV4, Destination, Vec<u8>)>,
     pub network: Network,
     pub desk: Option<Desk>,
@@ -143,6 +148,32 @@ pub fn run_wider(seed: u64, oddities: &[Oddity]) -> Result<Tally, Breach> {
     live_through(world)
 }
 
+/// A world with no chance faults, and two plain publishers. The wall clock of one is an hour slow throughout its first epoch,
+/// which runs while the desk is off, before that has ever read its folder.
+pub fn run_with_slow_first_epoch(seed: u64) -> Result<Tally, Breach> {
+    let has_two_plain = |it: &World| it.hosts.iter().filter(|host| !host.is_member).count() == 2;
+    let mut world = (seed * 1000..).map(|it| World::new(it * 4, None)).find(has_two_plain).expect("some world has");
+    world.hosts.truncate(2);
+    let at = |seconds| BEGINNING + Duration::from_secs(seconds);
+    (world.weather, world.desk_starts_at, world.hosts[1].starts_at) = (Weather::Rough, at(1), at(0));
+    (world.hosts[0].starts_at, world.hosts[0].skew, world.hosts[0].is_excused) = (at(5), -3600, true);
+    world.settings.window = Duration::from_secs(2);
+    while world.now < at(30) {
+        world.now += TICK;
+        if world.now == at(4) {
+            (world.desk, world.desk_starts_at) = (None, at(20));
+        } else if world.now == at(8) {
+            world.hosts[0].skew = 0;
+            world.restart(0);
+        }
+        world.take_turns()?;
+    }
+    let is_lost = |it: &Published| it.at < at(8) && it.author == world.hosts[0].author;
+    let truth =
+        Vec::from_iter(world.truth.iter().map(|it| Published { is_owed: it.is_owed && is_lost(it), ..it.clone() }));
+    world.judge.conclude(&truth, |_| false, |_| false).map(|()| Tally::default())
+}
+
 fn live_through(mut world: World) -> Result<Tally, Breach> {
     while world.now < BEGINNING + FAULTS_FOR + SETTLES_FOR + DRAINS_FOR {
         world.now += TICK;
@@ -150,10 +181,7 @@ fn live_through(mut world: World) -> Result<Tally, Breach> {
             world.strike();
         }
         world.run_oddities();
-        world.run_hosts()?;
-        world.carry();
-        world.reports.note_hosts(&mut world.hosts);
-        world.run_desk()?;
+        world.take_turns()?;
     }
     world.conclude()
 }
@@ -211,7 +239,9 @@ impl World {
             logs: vec![Vec::new()],
             trains: 0,
             truth: Vec::new(),
-            confirmed: BTreeSet::new(),
+            confirmed: BTreeMap::new(),
+            just_confirmed: Vec::new(),
+            jumped_over: BTreeSet::new(),
             in_flight: Vec::new(),
             network: Network::default(),
             desk: None,
@@ -238,6 +268,14 @@ impl World {
             resumes: 0,
             dice,
         }
+    }
+
+    fn take_turns(&mut self) -> Result<(), Breach> {
+        self.run_hosts()?;
+        self.just_confirmed.drain(..).for_each(|it| _ = self.confirmed.entry(it).or_insert(self.now));
+        self.carry();
+        self.reports.note_hosts(&mut self.hosts);
+        self.run_desk()
     }
 
     pub(crate) fn trace(&self, what: impl FnOnce() -> String) {
@@ -273,7 +311,7 @@ impl World {
             }
             3 if host.paused_until <= now => {
                 let confirmed = host.open().map(|it| it.close(now)).unwrap_or_default();
-                self.confirmed.extend(confirmed.into_iter().map(|it| (it, index as u8)));
+                self.just_confirmed.extend(confirmed.into_iter().map(|it| (it, index as u8)));
                 host.starts_at = if self.weather == Weather::Calm { now.max(host.starts_at) } else { late };
             }
             4 if host.is_member && dice.random_ratio(1, 3) => self.begin_run(),
@@ -343,7 +381,7 @@ impl World {
             match host.open() {
                 Some(process) if may_finish => {
                     process.protocol.finish(now).unwrap();
-                    self.confirmed.extend(process.close(now).into_iter().map(|it| (it, index)));
+                    self.just_confirmed.extend(process.close(now).into_iter().map(|it| (it, index)));
                 }
                 _ => host.processes.clear(),
             }
@@ -402,14 +440,14 @@ impl World {
                     process.follow(now, log, &mut self.truth, misses && is_publishing, lag);
                     if process.run < run && process.is_level_with(log) {
                         process.protocol.finish(now).unwrap();
-                        self.confirmed.extend(process.close(now).into_iter().map(|it| (it, index as u8)));
+                        self.just_confirmed.extend(process.close(now).into_iter().map(|it| (it, index as u8)));
                     }
                 } else if is_publishing && dice.random_ratio(1, 3) {
                     process.publish(now, &author, &mut self.truth, dice);
                 }
                 process.store.iter().for_each(|it| _ = it.pack());
                 if may_write && dice.random_ratio(1, 10) {
-                    self.confirmed.extend(process.write(now).into_iter().map(|it| (it, index as u8)));
+                    self.just_confirmed.extend(process.write(now).into_iter().map(|it| (it, index as u8)));
                 }
             }
             if host.disk.bytes() as u64 > host.keep_bytes * 5 / 4 + 16_000 {
@@ -583,6 +621,9 @@ impl World {
             notice => format!("{notice:?}"),
         });
         self.reports.count(event);
+        if let Event::Loss(Loss { source, first, last: Some(last), .. }) = event {
+            self.note_given_up(source.epoch.0, first.0..=last.0);
+        }
         let is_settling = self.now > BEGINNING + FAULTS_FOR;
         match (self.spoil, event) {
             // Any subscriber is told that a stray has gone, since it might have had a topic that is open to anyone.
@@ -620,6 +661,18 @@ impl World {
         }
     }
 
+    fn note_given_up(&mut self, run: u64, numbers: RangeInclusive<u64>) {
+        let is_named = |it: &Published| it.author == FEED && it.epoch == run && numbers.contains(&it.seq);
+        for (index, event) in self.truth.iter().enumerate().filter(|it| is_named(it.1)) {
+            for host in self.hosts.iter().filter(|it| it.is_member && !self.confirmed.contains_key(&(index, it.index)))
+            {
+                let has_passed = |it: &Process| it.has_passed(index, event);
+                let has_jumped = !host.processes.is_empty() && host.processes.iter().all(has_passed);
+                self.jumped_over.extend(has_jumped.then_some((index, host.index)));
+            }
+        }
+    }
+
     fn conclude(&self) -> Result<Tally, Breach> {
         let must_come = |index: usize| {
             // A hole in a feed waits only briefly for a member that the desk has never heard, and one with no history may lead
@@ -630,11 +683,14 @@ impl World {
                 self.weather == Weather::Calm
                     || (all_keep && self.members_known.get(&host.index).is_some_and(|&it| it <= index))
             };
-            let is_owed_by = |host: &Host| !host.is_excused && (!host.is_member || is_known(host));
+            let has_jumped = |host: &Host| self.jumped_over.contains(&(index, host.index));
+            let is_owed_by = |host: &Host| !host.is_excused && (!host.is_member || is_known(host)) && !has_jumped(host);
             // In a crash loop, a member may first save a number long after the others have jumped over it.
-            let is_replayed = self.has(Oddity::CrashLoop) && self.truth[index].last_published_at > self.truth[index].at;
-            !is_replayed
-                && self.hosts.iter().any(|host| is_owed_by(host) && self.confirmed.contains(&(index, host.index)))
+            let given_up_at = || self.judge.given_up_at(&self.truth[index]).filter(|_| self.has(Oddity::CrashLoop));
+            let was_in_time = |&saved_at: &Instant| given_up_at().is_none_or(|at| saved_at < at);
+            self.hosts
+                .iter()
+                .any(|host| is_owed_by(host) && self.confirmed.get(&(index, host.index)).is_some_and(was_in_time))
         };
         // The live subscriber's own promises say when a life that nobody has on disk is named.
         let has_left_no_trace = |it: &Published| {

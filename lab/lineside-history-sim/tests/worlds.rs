@@ -2,7 +2,9 @@
 
 use std::sync::Mutex;
 
-use lineside_history_sim::{Oddity, Rule, Spoil, Tally, run, run_wider, run_with_stopping_clock};
+use lineside_history_sim::{
+    Oddity, Rule, Spoil, Tally, run, run_wider, run_with_slow_first_epoch, run_with_stopping_clock,
+};
 use lineside_seeds::for_each_seed;
 
 /// `SIM_SEEDS=0..10000` runs others.
@@ -36,11 +38,23 @@ fn they_hold_too_if_the_desks_wall_clock_stops_while_it_reboots() {
 /// Each world has one oddity, or two, or all. Four seeds in a row have the four kinds of weather.
 #[test]
 fn the_rules_hold_in_wider_worlds() {
-    for_each_seed(seeds(), |seed| {
-        let pick = |digit: u64| Oddity::ALL[(seed / digit) as usize % Oddity::ALL.len()];
-        let oddities = if seed / 4 % 11 == 10 { Oddity::ALL.to_vec() } else { vec![pick(4), pick(44)] };
-        run_wider(seed, &oddities).unwrap_or_else(|it| panic!("{it:?} with {oddities:?}"));
-    });
+    for_each_seed(seeds(), check_wider);
+}
+
+fn check_wider(seed: u64) {
+    let pick = |digit: u64| Oddity::ALL[(seed / digit) as usize % Oddity::ALL.len()];
+    let oddities = if seed / 4 % 11 == 10 { Oddity::ALL.to_vec() } else { vec![pick(4), pick(44)] };
+    run_wider(seed, &oddities).unwrap_or_else(|it| panic!("{it:?} with {oddities:?}"));
+}
+
+#[test]
+fn they_hold_in_the_wider_worlds_that_once_broke_them() {
+    for_each_seed([618, 82417, 82465, 82765, 201772, 202196, 202536, 202589, 202670, 202732], check_wider);
+}
+
+#[test]
+fn an_epoch_whose_clock_was_slow_throughout_is_named_on_a_witnesss_word() {
+    for_each_seed(0..10, |seed| _ = run_with_slow_first_epoch(seed).unwrap_or_else(|it| panic!("{it:?}")));
 }
 
 #[test]

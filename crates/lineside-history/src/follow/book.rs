@@ -172,6 +172,9 @@ pub(super) struct Life {
     /// Whether refusals that found no room have had their notice.
     #[serde(skip)]
     pub has_told_of_refusals: bool,
+    /// Whether the list of publishers has made the live subscriber pass over any of its topics, in this run of the desk.
+    #[serde(skip)]
+    pub has_offended: bool,
     /// For the publisher's receipt: whether this run of the desk has had any of its messages.
     #[serde(skip)]
     pub has_taken: bool,

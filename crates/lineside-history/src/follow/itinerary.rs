@@ -58,7 +58,8 @@ impl Plan {
             return Overtaken::No;
         }
         let had_gone = self.known(lives[0].epoch).is_some_and(|it| it.heard_at + GRACE < latest.at);
-        if had_gone || was_set_back(lives) {
+        // Its own birth counts too, which may have been put off until after the life before it.
+        if had_gone || was_set_back(&host.greeting.lives[so_far.len().saturating_sub(2)..]) {
             Overtaken::Wholly
         } else {
             Overtaken::Until(latest.at + self.set_back_by(lives, host))
@@ -182,6 +183,16 @@ pub(super) fn legs_of_plain(plan: &Plan, hosts: &[Host]) -> VecDeque<Leg> {
     }
     legs.make_contiguous().sort_by_key(|it| it.turn);
     legs
+}
+
+/// In a plain publisher's folder that the desk has never read: the lives whose last times are well before the origin.
+pub(super) fn long_over<'a>(plan: &'a Plan, host: &'a Host) -> impl Iterator<Item = u64> + 'a {
+    // A witness may tell of one for no better reason than that it still lingered then.
+    let margin = plan.peers[host.witness.peer].window + GRACE;
+    let long_ago = plan.origin_at(&host.witness).saturating_sub(margin.as_nanos() as Time);
+    let is_unread = !plan.is_feed && plan.latest_birth.is_none();
+    let lives = host.greeting.lives.iter().filter(move |it| is_unread && it.through.time < long_ago);
+    lives.map(|it| it.epoch).filter(|&it| plan.known(it).is_none() && !plan.is_over(it) && !host.lives_in(it))
 }
 
 /// Whether the first of these lives seems younger than it is. A birth is put just after the folder's last time if the clock

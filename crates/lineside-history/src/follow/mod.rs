@@ -124,6 +124,9 @@ pub struct Follower {
     strays: VecDeque<Parcel>,
     has_asked_of_strays: bool,
     live_stale: Stale,
+    /// Topics that the live subscriber has called current while it lacked names, and of which the application has had nothing.
+    /// It may only have found an earlier topic of that name to be retired, so they stay behind with `>`.
+    unproven: FxHashSet<String>,
     out: Outbox,
     current: Parcel,
     opened_at: Instant,
@@ -163,6 +166,7 @@ impl Follower {
             inbox,
             strays,
             live_stale,
+            unproven: FxHashSet::default(),
             out,
             current,
             opened_at,
@@ -199,6 +203,7 @@ impl Follower {
             if self.live_stale.add(it.topic, it.lag, &mut self.out) {
                 self.out.events.rotate_right(1);
             }
+            self.unproven.remove(it.topic);
             // It undoes a `Current` that has yet to be looked at.
             let is_undone = |parcel: &Parcel| matches!(parcel.event(now), Event::Current(old) if old.topic == it.topic);
             self.inbox.retain(|it| !is_undone(it));
@@ -297,6 +302,9 @@ impl Follower {
     /// `lag` is the age of the oldest message that the live subscriber may still owe.
     pub fn tend(&mut self, now: Instant, lag: Duration, around: &mut dyn Surroundings) {
         (self.out.now, self.is_live_behind) = (now, lag >= self.out.behind_after);
+        let mut settled = Vec::from_iter(self.unproven.iter().filter(|it| !self.is_unproven(it)).cloned());
+        settled.sort_unstable();
+        settled.iter().for_each(|topic| self.take_current(topic, around));
         let keepers = self.peers.iter().filter(|it| it.can_be_visited());
         for (name, is_feed) in Vec::from_iter(keepers.map(|it| (it.author().to_owned(), it.run.is_some()))) {
             self.track_named(&name, is_feed);
@@ -330,7 +338,9 @@ impl Follower {
         while let Some(stray) = self.strays.pop_front_if(|it| is_settled || is_crowded || now - it.at >= LONGEST_STRAY)
         {
             let epoch = source_of(&stray.shell).map_or(0, |it| it.epoch.0);
-            let has_read = |it: &Track| it.seen.contains(&epoch) || it.life(epoch).is_some_and(|it| it.is_over);
+            // A witness's monotonic clock counts for more than the wall clock by which a folder dates a life.
+            let is_seen = |it: &Track| it.seen.contains(&epoch) && !it.long_over.contains(&epoch);
+            let has_read = |it: &Track| is_seen(it) || it.life(epoch).is_some_and(|it| it.is_over);
             if !self.tracks.iter().any(has_read) {
                 self.out.events.push_back(stray);
             }
@@ -430,6 +440,11 @@ impl Follower {
 
     /// The live subscriber leaves a topic's past to its publisher's history, so the topic stays behind until that has been read.
     fn take_current(&mut self, topic: &str, around: &dyn Surroundings) {
+        if self.is_unproven(topic) {
+            self.unproven.insert(topic.to_owned());
+            return;
+        }
+        self.unproven.remove(topic);
         let mut histories = around.histories_with(topic);
         // The live subscriber has forgotten the topic, so it may be in any history.
         if histories.is_empty() && !around.is_published(topic) {
@@ -445,6 +460,11 @@ impl Follower {
             }
         }
         self.live_stale.remove(topic, &mut self.out);
+    }
+
+    fn is_unproven(&self, topic: &str) -> bool {
+        let mut lives = self.tracks.iter().flat_map(|it| &it.author.lives);
+        topic != Loss::UNNAMED && self.live_stale.has(Loss::UNNAMED) && !lives.any(|it| it.cursors.contains_key(topic))
     }
 
     #[inline]

@@ -118,6 +118,10 @@ impl Stale {
         self.topics.is_empty()
     }
 
+    pub fn has(&self, topic: &str) -> bool {
+        self.topics.contains(topic)
+    }
+
     /// Says whether the application has to be told.
     #[inline]
     pub fn add(&mut self, topic: &str, lag: Duration, out: &mut Outbox) -> bool {

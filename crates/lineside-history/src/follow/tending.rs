@@ -183,6 +183,7 @@ impl Track {
     fn note_heard(&mut self, own: &[&Peer]) {
         for life in self.author.lives.iter_mut().filter(|it| !it.is_over) {
             let heard = || own.iter().filter(|it| it.is_heard);
+            life.has_offended |= heard().any(|it| it.epoch == life.epoch && it.offends);
             life.born_by = heard().find(|it| it.epoch == life.epoch).map_or(life.born_by, |it| it.born_by);
             match heard().filter(|it| it.life() == life.epoch).map(|it| it.heard_at).max() {
                 Some(at) => (life.heard_at, life.is_succeeded) = (at, false),

@@ -56,6 +56,8 @@ pub(super) struct Track {
     pub unheard_at: Instant,
     /// The lives that were in its histories at the last visit. Those that the book lacks are owed nothing.
     pub seen: FxHashSet<u64>,
+    /// Those that their folders' times put well before the subscription began. Their wall clocks may have been slow.
+    pub long_over: FxHashSet<u64>,
     /// It is in the bookmark, and has not been heard since.
     pub is_awaited: bool,
     /// Notices that have been queued, and are to be noted in the book once they have been handed over.
@@ -108,6 +110,7 @@ impl Track {
             looked_for_heirs_at: now,
             unheard_at: now,
             seen: FxHashSet::default(),
+            long_over: FxHashSet::default(),
             is_awaited,
             doubts_told: Vec::new(),
             given_up: Vec::new(),
@@ -256,7 +259,8 @@ impl Track {
             self.bridge_rewind(epoch, item.seq.saturating_sub(1), context.out.now);
             return None;
         }
-        let is_offender = |it: &Peer| it.offends && it.epoch == epoch && it.can_be_visited() && !has_skipped;
+        let has_offended = |it: &Peer| it.offends || self.life(epoch).is_some_and(|life| life.has_offended);
+        let is_offender = |it: &Peer| it.epoch == epoch && has_offended(it) && it.can_be_visited() && !has_skipped;
         match event {
             _ if is_over => {}
             Event::Loss(loss) if matches!(loss.cause, Cause::Refused | Cause::Overtaken) => {}
@@ -311,7 +315,8 @@ impl Track {
         }
         let Some(step) = &mut visit.step else { return false };
         match *step {
-            Found::Met { ref epochs, has_latest } => {
+            Found::Met { ref epochs, ref long_over, has_latest } => {
+                self.long_over.extend(long_over);
                 (visit.met, visit.step) = (epochs.iter().copied().collect(), None);
                 if has_latest {
                     self.doubt_the_absent(context);

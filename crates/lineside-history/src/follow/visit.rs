@@ -13,7 +13,7 @@ use lineside_proto::Instant;
 
 use super::Peer;
 use super::book::Latest;
-use super::itinerary::{Leg, Overtaken, Start, legs_of_feed, legs_of_plain};
+use super::itinerary::{Leg, Overtaken, Start, legs_of_feed, legs_of_plain, long_over};
 use crate::format::{Block, Time};
 use crate::wire::{Connection, Greeting, LifeSummary, Reply, Request, TopicSummary};
 
@@ -84,6 +84,8 @@ pub(super) enum Found {
     /// The first step. It has every life in the histories, and every process that wrote in them.
     Met {
         epochs: Vec<u64>,
+        /// The lives that it passes over because, by their own times, they ended well before the origin.
+        long_over: Vec<u64>,
         /// Whether it has met the name's latest life, so that any known life which it lacks is an earlier one.
         has_latest: bool,
     },
@@ -270,7 +272,9 @@ impl Visit {
                 false => !life.is_final,
             };
             let has_latest = greetings.clone().filter_map(|it| it.lives.last()).any(is_latest);
-            return Ok(Found::Met { epochs: epochs.copied().collect(), has_latest });
+            let is_passed_over = |epoch: &u64| self.legs.iter().flatten().all(|it| it.epoch != *epoch);
+            let long_over = self.hosts.iter().flat_map(|it| long_over(&self.plan, it)).filter(is_passed_over).collect();
+            return Ok(Found::Met { epochs: epochs.copied().collect(), long_over, has_latest });
         }
         if let Some(reading) = self.reading.take() {
             return self.read(reading);
