@@ -312,6 +312,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A durable desk delivers an old epoch after a newer one](a-durable-desk-delivers-an-old-epoch-after-a-newer.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A durable desk does not wait for a member that has just closed](a-durable-desk-does-not-wait-for-a-closing-member.md)
 - [A durable desk drops or skips a feed's run beside an odd one](a-durable-desk-drops-a-run-that-it-once-passed-over.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A durable desk gives up what a member has, or is about to publish](a-durable-desk-gives-up-what-a-member-is-about-to-publish.md)
@@ -511,6 +512,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A LAN that comes back overtakes what waits unread from the other](a-returning-lan-overtakes-the-other.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A reused name is retired twice, once a bookmark has had to drop cursors](a-reused-name-is-retired-twice-after-a-full-bookmark.md)
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
@@ -550,6 +552,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [One slow desk keeps state from healthy ones](a-slow-desk-keeps-every-later-snapshot.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A slow durable desk gives a `Loss` for an epoch that it is about to read](a-slow-durable-desk-names-an-epoch-that-it-will-read.md)
 - [A slow reader panics as its queue expires](a-slow-reader-panics-as-its-queue-expires.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A slow screen drew an old topic as live, and was told of a silence that had ended](a-slow-screen-reads-notices-that-are-out-of-date.md)

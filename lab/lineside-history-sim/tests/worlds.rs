@@ -49,7 +49,10 @@ fn check_wider(seed: u64) {
 
 #[test]
 fn they_hold_in_the_wider_worlds_that_once_broke_them() {
-    for_each_seed([618, 82417, 82465, 82765, 201772, 202196, 202536, 202589, 202670, 202732], check_wider);
+    for_each_seed(
+        [618, 82417, 82465, 82765, 201772, 202196, 202536, 202589, 202670, 202732, 301549, 301748],
+        check_wider,
+    );
 }
 
 #[test]

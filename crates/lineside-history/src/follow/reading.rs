@@ -171,8 +171,10 @@ impl Reader<'_> {
         while let Some(TopicSummary { topic, position, is_retired }) = topics.last() {
             let (id, seq, life) = (topic.id, topic.last_seq, &*self.teller.life);
             let is_new = life.cursors.get(&topic.name).is_none_or(|it| it.is_before(false, id, seq, *is_retired));
-            // If its cursor may have been dropped, the open notice must stand for it.
-            let may_be_forgotten = life.has_forgotten && *is_retired && !life.cursors.contains_key(&topic.name);
+            // If its cursor may have been dropped, the open notice must stand for it. An earlier topic of its name, which is
+            // listed too, may have put another in its place.
+            let is_shown = life.cursors.get(&topic.name).is_some_and(|it| it.retired.is_none());
+            let may_be_forgotten = life.has_forgotten && *is_retired && !is_shown;
             let was_in_a_hole = life.hole_after.is_some_and(|it| it < *position) && !may_be_forgotten;
             let verdict = if is_new { self.judge(topic, witness) } else { Verdict::Unwanted };
             if verdict == Verdict::Refused && was_in_a_hole {

@@ -399,7 +399,9 @@ impl Track {
         }
         let before = std::mem::take(absences);
         members.retain(|name| {
-            let is_heard = own.iter().any(|it| it.is_heard && it.name == *name);
+            // One that has closed is away already, if the feed goes on. Its next process may have what that one lacks.
+            let is_there = |it: &&Peer| it.is_running() || (it.is_heard && !own.iter().any(|it| it.is_running()));
+            let is_heard = own.iter().any(|it| it.name == *name && is_there(it));
             let absence = (!is_heard).then(|| before.get(name).map_or(passed, |it| it.saturating_add(passed)));
             absences.extend(absence.filter(|&it| it < LONGEST_ABSENCE).map(|it| (name.clone(), it)));
             absence < Some(LONGEST_ABSENCE)
@@ -475,7 +477,13 @@ impl Track {
             let is_heard = context.peers.iter().any(|it| it.is_of(&self.author) && it.life() == epoch && it.is_heard);
             let keeps_history = self.life(epoch).is_some_and(|it| it.keeps_history);
             let may_yet_be_read = match &self.visit {
-                Some(visit) => visit.met.is_empty() || visit.met.contains(&epoch),
+                // One that is younger than all who were asked waits for the next visit.
+                Some(visit) => {
+                    let is_younger = |life: &Life| visit.peers.iter().all(|it| it.born_by < life.born_by);
+                    visit.met.is_empty()
+                        || visit.met.contains(&epoch)
+                        || (keeps_history && self.life(epoch).is_some_and(is_younger))
+                }
                 None => keeps_history && self.is_due,
             };
             if !is_heard && !may_yet_be_read {
