@@ -9,6 +9,7 @@ mod crowds;
 mod delivery;
 mod digests;
 mod discovery;
+mod early_repairs;
 mod economy;
 mod epochs;
 mod fetching;

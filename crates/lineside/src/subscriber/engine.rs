@@ -1,6 +1,7 @@
 //! The protocol with its sockets. Whichever thread holds it takes the turns.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddrV4;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Rea
 
 use super::allowance::Allowance;
 use super::precedence::Precedence;
-use super::spool::Spool;
+use super::spool::{Handler, Spool};
 use crate::config::DEFAULT_HELD_BYTES;
 use crate::counter_page::{CounterPage, Owner};
 use crate::error::Doing;
@@ -351,6 +352,28 @@ impl<'a> Turn<'a> {
     }
 }
 
+/// The protocol, and what a turn notes of the datagrams that it is handed.
+struct Intake<'a> {
+    protocol: &'a mut proto::Subscriber,
+    first_came_at: &'a mut Instant,
+    followers: &'a mut usize,
+}
+
+impl Handler for Intake<'_> {
+    #[inline]
+    fn handle(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) -> bool {
+        *self.first_came_at = (*self.first_came_at).min(read.at - read.waited);
+        *self.followers += usize::from(read.place == Place::Follower);
+        self.protocol.handle_read_datagram(read, from, bytes);
+        self.protocol.has_room()
+    }
+
+    #[inline]
+    fn handle_out_of_turn(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) -> bool {
+        self.protocol.handle_out_of_turn(read, from, bytes)
+    }
+}
+
 impl Sockets for Turn<'_> {
     type Error = io::Error;
 
@@ -360,15 +383,10 @@ impl Sockets for Turn<'_> {
 
     fn receive(&mut self, protocol: &mut proto::Subscriber) -> io::Result<Received> {
         let (under_other_keys, overflow_drops) = (self.link.under_other_keys(), self.link.transport.overflow_drops());
-        let mut handle = |read: &Read<'_>, from, bytes: &[u8]| {
-            self.first_came_at = self.first_came_at.min(read.at - read.waited);
-            self.followers += usize::from(read.place == Place::Follower);
-            protocol.handle_read_datagram(read, from, bytes);
-            protocol.has_room()
-        };
+        let intake = &mut Intake { protocol, first_came_at: &mut self.first_came_at, followers: &mut self.followers };
         self.received = match self.gives_way {
-            true => self.spool.read_ahead(self.link, &mut handle).map(|_| BATCH)?,
-            false => self.spool.receive(self.link, handle)?,
+            true => self.spool.read_ahead(self.link, intake).map(|_| BATCH)?,
+            false => self.spool.receive(self.link, intake)?,
         };
         if self.link.under_other_keys() > under_other_keys {
             protocol.note_other_key();

@@ -2,13 +2,14 @@
 //!
 //! Reading a datagram costs far less than handling it, and either costs far less than having it sent again. So a
 //! subscriber whose sockets are filling empties them first. A burst, or a spell without a core, then costs it time but
-//! no packets, and it asks nothing more of its publishers.
+//! no packets, and it asks nothing more of its publishers. But what a stop has left in the sockets stays there while the
+//! subscriber is gaining on it, since a copy would only delay the oldest.
 
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
-use lineside_proto::wire::{self, Body, Packet};
 use lineside_proto::{Instant, Place, Read, Spooling};
 
 use crate::link::Link;
@@ -20,6 +21,20 @@ const CHUNK_BYTES: usize = 64 << 10;
 
 /// Emptied chunks that are kept for reuse, so that a subscriber that is only a little behind does not allocate.
 const MOST_SPARE_CHUNKS: usize = 8;
+
+/// Sockets have shown that they can hold a backlog if it is this old. It is not growing if it stays within the second of
+/// the shortest that it has been.
+const LONG_BACKLOG: Duration = Duration::from_millis(10);
+const STEADY_WITHIN: Duration = Duration::from_millis(5);
+
+/// What datagrams are handed to.
+pub(super) trait Handler {
+    /// Takes one in its turn, and says whether there is room for more.
+    fn handle(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) -> bool;
+
+    /// Takes one that should not wait behind those that came before it, and says whether this was one.
+    fn handle_out_of_turn(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) -> bool;
+}
 
 #[derive(Clone, Copy)]
 struct Entry {
@@ -41,6 +56,8 @@ pub(super) struct Spool {
     /// The most that one read can add: a batch from each of two sockets on each of two LANs.
     read_bytes: usize,
     limit_bytes: usize,
+    /// While a backlog is read straight from the sockets: the least that any batch of it has waited.
+    least_wait: Option<Duration>,
 }
 
 impl Spool {
@@ -63,21 +80,27 @@ impl Spool {
         self.chunks.len() * CHUNK_BYTES + self.entries.len() * size_of::<Entry>()
     }
 
-    /// Hands the oldest datagrams to `handle`, as [`Link::read_through_queue`] does, and keeps any others that are
-    /// in the sockets. Returns less than [`BATCH`] only if nothing is left, either there or here.
-    pub(super) fn receive(
-        &mut self,
-        link: &mut Link,
-        mut handle: impl FnMut(&Read<'_>, SocketAddrV4, &[u8]) -> bool,
-    ) -> io::Result<usize> {
+    /// Hands the oldest datagrams over, as [`Link::read_through_queue`] does, and keeps any others that the sockets
+    /// might drop. Returns less than [`BATCH`] only if nothing is left, either there or here.
+    pub(super) fn receive(&mut self, link: &mut Link, handler: &mut impl Handler) -> io::Result<usize> {
         if self.is_empty() {
-            let count = link.read_through_queue(&mut handle)?;
-            if count >= BATCH && !link.transport.has_room_to_spare() {
-                self.read_ahead(link, &mut handle)?;
+            let mut wait = Duration::ZERO;
+            let count = link.read_through_queue(|read, from, bytes| {
+                wait = wait.max(read.waited);
+                handler.handle(read, from, bytes)
+            })?;
+            let least_wait = self.least_wait.take().map_or(wait, |least| least.min(wait));
+            if count >= BATCH {
+                self.least_wait = Some(least_wait);
+                let is_gaining = (LONG_BACKLOG..least_wait + STEADY_WITHIN).contains(&wait);
+                if !is_gaining && !link.transport.has_room_to_spare() {
+                    self.read_ahead(link, handler)?;
+                }
             }
             return Ok(count);
         }
-        let (are_sockets_empty, now) = (self.read_ahead(link, &mut handle)?, clock::now());
+        self.least_wait = None;
+        let (are_sockets_empty, now) = (self.read_ahead(link, handler)?, clock::now());
         let count = self.entries.len().min(BATCH);
         for Entry { came_at, from, place, len } in self.entries.drain(..count) {
             if self.start + len > self.chunks[0].len() {
@@ -86,7 +109,8 @@ impl Spool {
             }
             // What has waited has left the cache, and a processor cannot guess where records begin.
             sys::prepare_to_write(&self.chunks[0][self.start + len..], len);
-            handle(&Read { place, ..Read::plain(now, now - came_at) }, from, &self.chunks[0][self.start..][..len]);
+            let read = Read { place, ..Read::plain(now, now - came_at) };
+            handler.handle(&read, from, &self.chunks[0][self.start..][..len]);
             self.start += len;
         }
         if self.is_empty() {
@@ -97,19 +121,16 @@ impl Spool {
         Ok(if are_sockets_empty && self.is_empty() { count.min(BATCH - 1) } else { BATCH })
     }
 
-    /// Hands over only the answers among what it reads. Says whether it emptied the sockets.
-    pub(super) fn read_ahead(
-        &mut self,
-        link: &mut Link,
-        handle: &mut impl FnMut(&Read<'_>, SocketAddrV4, &[u8]) -> bool,
-    ) -> io::Result<bool> {
+    /// Hands over only the answers and repairs among what it reads. Says whether it emptied the sockets.
+    pub(super) fn read_ahead(&mut self, link: &mut Link, handler: &mut impl Handler) -> io::Result<bool> {
         for _ in 0..Spooling::MOST_BATCHES {
             if !self.has_room(clock::now()) {
                 break;
             }
-            let count = link.read(|read, from, bytes| match is_answer(bytes) {
-                true => _ = handle(read, from, bytes),
-                false => self.push(read, from, bytes),
+            let count = link.read(|read, from, bytes| {
+                if !handler.handle_out_of_turn(read, from, bytes) {
+                    self.push(read, from, bytes);
+                }
             })?;
             if count < BATCH {
                 return Ok(true);
@@ -139,19 +160,6 @@ fn recycle(chunk: Option<Vec<u8>>, spare: &mut Vec<Vec<u8>>) {
     }
 }
 
-/// Whether the datagram answers a request of this subscriber's. It is handled as soon as it is read, just as it does not wait
-/// behind live data in the sockets. Otherwise its request would be repeated, and its round trip would seem long.
-fn is_answer(datagram: &[u8]) -> bool {
-    if wire::is_live_data(datagram) {
-        return false;
-    }
-    match Packet::parse(datagram).map(|packet| packet.body) {
-        Ok(Body::Resend(data)) => data.is_private,
-        Ok(Body::Replay(_) | Body::Welcome(_) | Body::Located(_) | Body::SnapshotOffer(_) | Body::Filler(_)) => true,
-        _ => false,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs::File;
@@ -160,8 +168,8 @@ mod tests {
     use std::time::Duration;
 
     use lineside_proto::lans::Role;
-    use lineside_proto::wire::{Data, LaneHeader, List, Replay, Trail};
-    use lineside_proto::{Epoch, Group};
+    use lineside_proto::wire::{Body, Data, LaneHeader, List, Replay, Trail};
+    use lineside_proto::{Epoch, Group, Settings, Subscriber};
 
     use super::*;
     use crate::Config;
@@ -169,12 +177,12 @@ mod tests {
 
     const PUBLISHER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(192, 0, 2, 1), 1000);
 
-    /// Holds whatever the test sends it, and says that each datagram has waited so long.
-    struct Socket(mpsc::Receiver<Vec<u8>>, Duration, File);
+    /// Holds whatever the test sends it, each datagram with how long it will have waited.
+    struct Socket(mpsc::Receiver<(Vec<u8>, Duration)>, File);
 
     impl AsFd for Socket {
         fn as_fd(&self) -> BorrowedFd<'_> {
-            self.2.as_fd()
+            self.1.as_fd()
         }
     }
 
@@ -184,7 +192,7 @@ mod tests {
         }
 
         fn receive_timed(&mut self, deliver: &mut dyn FnMut(SocketAddrV4, &[u8], Duration)) -> io::Result<usize> {
-            Ok(self.0.try_iter().take(BATCH).inspect(|bytes| deliver(PUBLISHER, bytes, self.1)).count())
+            Ok(self.0.try_iter().take(BATCH).inspect(|(bytes, waited)| deliver(PUBLISHER, bytes, *waited)).count())
         }
 
         fn local_address(&self) -> SocketAddrV4 {
@@ -206,26 +214,39 @@ mod tests {
         spool: Spool,
         link: Link,
         handled: Vec<Vec<u8>>,
+        protocol: Subscriber,
+    }
+
+    impl Handler for (&mut Vec<Vec<u8>>, &mut Subscriber) {
+        fn handle(&mut self, _: &Read<'_>, _: SocketAddrV4, bytes: &[u8]) -> bool {
+            self.0.push(bytes.to_vec());
+            true
+        }
+
+        fn handle_out_of_turn(&mut self, read: &Read<'_>, from: SocketAddrV4, bytes: &[u8]) -> bool {
+            self.1.handle_out_of_turn(read, from, bytes) && self.handle(read, from, bytes)
+        }
     }
 
     impl Desk {
         fn with_waiting(datagrams: &[Vec<u8>], waited: Duration, held_bytes: usize) -> Self {
+            Self::with_waits(datagrams, std::iter::repeat(waited), held_bytes)
+        }
+
+        fn with_waits(datagrams: &[Vec<u8>], waits: impl Iterator<Item = Duration>, held_bytes: usize) -> Self {
             let (sender, receiver) = mpsc::channel();
-            datagrams.iter().for_each(|it| sender.send(it.clone()).unwrap());
-            let (socket, config) = (Socket(receiver, waited, File::open("/dev/null").unwrap()), Config::default());
+            datagrams.iter().cloned().zip(waits).for_each(|it| sender.send(it).unwrap());
+            let (socket, config) = (Socket(receiver, File::open("/dev/null").unwrap()), Config::default());
             let (link, _) = Link::new(&config, Role::Subscriber, Box::new(socket)).unwrap();
             let mut spool = Spool::new(config.max_datagram);
             spool.share(held_bytes, held_bytes);
-            Self { spool, link, handled: Vec::new() }
+            let protocol = Subscriber::new(Settings::default(), [1; 32], clock::now()).unwrap();
+            Self { spool, link, handled: Vec::new(), protocol }
         }
 
         /// Says whether nothing is left.
         fn take_turn(&mut self) -> bool {
-            let handle = |_: &Read<'_>, _, bytes: &[u8]| {
-                self.handled.push(bytes.to_vec());
-                true
-            };
-            self.spool.receive(&mut self.link, handle).unwrap() < BATCH
+            self.spool.receive(&mut self.link, &mut (&mut self.handled, &mut self.protocol)).unwrap() < BATCH
         }
 
         fn spooled(&self) -> usize {
@@ -262,14 +283,27 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_subscriber_that_is_seconds_behind_reads_only_one_batch_ahead() {
+    /// The most that is spooled of a backlog whose first datagram has waited so long, and each next one so much longer.
+    fn most_spooled(first_wait: Duration, growth_micros: i64) -> usize {
         let datagrams = numbered(10_000);
-        let mut desk = Desk::with_waiting(&datagrams, Spooling::LONGEST_WAIT, 1 << 30);
+        let waits = (0..).map(|n| Duration::from_micros((first_wait.as_micros() as i64 + n * growth_micros) as u64));
+        let (mut desk, mut most) = (Desk::with_waits(&datagrams, waits, 1 << 30), 0);
         while !desk.take_turn() {
-            assert!(desk.spooled() <= BATCH);
+            most = most.max(desk.spooled());
         }
         assert_eq!(desk.handled, datagrams);
+        most
+    }
+
+    #[test]
+    fn what_a_stop_has_left_is_not_copied_unless_the_subscriber_is_losing_ground() {
+        assert_eq!(most_spooled(Duration::from_millis(190), -10), 0);
+        assert!(most_spooled(Duration::from_millis(100), 10) > 10 * BATCH);
+    }
+
+    #[test]
+    fn a_subscriber_that_is_seconds_behind_reads_only_one_batch_ahead() {
+        assert_eq!([0, 100].map(|growth| most_spooled(Spooling::LONGEST_WAIT, growth)), [0, BATCH]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Hands an epoch's live packets to its lanes and streams.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use super::parts::RemoteEpoch;
@@ -7,7 +8,7 @@ use crate::Instant;
 use crate::subscriber::catch_up::Channel;
 use crate::subscriber::desk::Desk;
 use crate::subscriber::presence::Standing;
-use crate::wire::{Body, LaneHeader, List, Reader, Record};
+use crate::wire::{Body, LaneHeader, List, Parity, Reader, Record};
 
 impl RemoteEpoch {
     /// Otherwise what is known of its rates and its path may be out of date.
@@ -75,6 +76,28 @@ impl RemoteEpoch {
         if !had_trails && self.live.has_unfollowed_trails() {
             desk.unfollowed_trails.push(self.streams.slot);
         }
+    }
+
+    /// Whether this packet of a lane or shadow is known to be missing.
+    pub fn lacks(&mut self, header: &LaneHeader, desk: &Desk) -> bool {
+        self.live.lane(header.group, desk).is_some_and(|lane| lane.is_missing(header.number))
+    }
+
+    /// Uses parity that has overtaken other packets, if it mixes none of those, and says whether it did. Its header says
+    /// nothing of the path or of other lanes, since it is out of its turn.
+    pub fn hear_parity_early(
+        &mut self,
+        now: Instant,
+        from: SocketAddrV4,
+        parity: &Parity<'_>,
+        desk: &mut Desk,
+    ) -> bool {
+        let is_heeded = !self.is_unheeded(from) && !self.is_over() && !self.liveness.is_silent();
+        let Some(recovered) = is_heeded.then(|| self.live.hear_parity_early(parity, desk)).flatten() else {
+            return false;
+        };
+        self.receive_recovered(now, recovered, desk);
+        true
     }
 
     #[inline(always)]

@@ -7,7 +7,7 @@ use super::recovery::Recovery;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
-use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lane, Lanes, LossMeter, Symptoms, Vote, Workbench};
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
@@ -15,7 +15,7 @@ use crate::tuning::{
     CAUTIOUS_BACKOFF, CHEAPEST_ROUND, CURED_WITHIN, LARGE_AUDIENCE, LONGEST_OUTAGE, SMALL_BUS, STANDING_QUEUE,
     STARVED_SPEED,
 };
-use crate::wire::{Body, Data, Heartbeat, LaneHeader, LingerStep, Width};
+use crate::wire::{Body, Data, Heartbeat, LaneHeader, LingerStep, Parity, Width};
 use crate::{Group, Instant, Place};
 
 /// A packet that is later than this, and a round trip, may have waited for a router's processor.
@@ -211,6 +211,20 @@ impl LiveReception {
         controller.loss.count(0);
         self.loss.count(false);
         self.heavy_loss.count(0);
+    }
+
+    pub(super) fn lane(&mut self, group: Group, desk: &Desk) -> Option<&mut Lane> {
+        if desk.groups.is_shadow(group) { &mut self.shadows } else { &mut self.lanes }.get_mut(group)
+    }
+
+    /// If its lane awaits it, returns the records of each packet that it rebuilds.
+    pub(super) fn hear_parity_early(&mut self, parity: &Parity<'_>, desk: &mut Desk) -> Option<Vec<Vec<u8>>> {
+        let backoff = self.backoff;
+        let lane = self.lane(parity.lane.group, desk).filter(|lane| lane.awaits(parity))?;
+        let Desk { ring, rng, counters, .. } = desk;
+        let bench = &mut Workbench { backoff, ring, rng, counters, is_outage: false };
+        lane.hear_parity(parity, bench);
+        Some(std::iter::from_fn(|| lane.take_recovered(bench)).collect())
     }
 
     pub(super) fn has_unfollowed_trails(&self) -> bool {
