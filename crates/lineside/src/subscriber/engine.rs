@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use lineside_proto::lans::Role;
-use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Read, Received, Sockets};
+use lineside_proto::{self as proto, Instant, Membership, PathNotices, Place, Purpose, Read, Received, Sockets};
 
 use super::allowance::Allowance;
 use super::precedence::Precedence;
@@ -50,6 +50,8 @@ pub(crate) struct Engine {
     precedence: Precedence,
     /// The last turn left the application to catch up, and only spooled what came.
     gives_way: bool,
+    /// The last turn sent a NAK.
+    has_asked: bool,
     hears_other_format: bool,
     path_notices: PathNotices,
     bus: String,
@@ -102,6 +104,7 @@ impl Engine {
             is_drained: true,
             precedence: Precedence::default(),
             gives_way: false,
+            has_asked: false,
             hears_other_format: false,
             path_notices: PathNotices::new([0, 1].map(|lan| config.interfaces.get(lan).map_or("", String::as_str))),
             bus: config.bus.clone(),
@@ -187,12 +190,8 @@ impl Engine {
             let nap = self.load.nap(now).min(patience);
             waiter.before_wait(now, patience);
             // A wait on sockets that are always readable lets no signal in, so all but the first follow a look for one.
-            let is_interrupted = (now > start || !nap.is_zero()) && signals.come_within(nap);
-            let outcome = if is_interrupted {
-                Err(ErrorKind::Interrupted.into())
-            } else {
-                self.link.transport.wait(patience - nap)
-            };
+            let napped = if now > start || !nap.is_zero() { self.take_nap(nap, &signals) } else { Ok(()) };
+            let outcome = napped.and_then(|()| self.link.transport.wait(patience - nap));
             let woke_at = clock::now();
             waiter.after_wait(woke_at - now);
             match outcome {
@@ -213,6 +212,16 @@ impl Engine {
                 return Ok(now);
             }
         }
+    }
+
+    /// A repair comes sooner than a nap would end, and messages are waiting for it. So it ends the nap, unless that is for
+    /// the sake of other processes.
+    fn take_nap(&mut self, nap: Duration, signals: &HeldSignals) -> io::Result<()> {
+        let awaits_repair = self.has_asked && !nap.is_zero() && !self.load.is_crowded() && !signals.have_come();
+        if awaits_repair && self.link.transport.wait_for_unicast(nap)? {
+            return Ok(());
+        }
+        if signals.come_within(nap) { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
     }
 
     pub(super) fn left_out_peers(&self) -> Vec<String> {
@@ -243,7 +252,7 @@ impl Engine {
         let mut turn = Turn::new(&mut self.link, &mut self.spool, began_at, looked_at);
         turn.gives_way = self.gives_way;
         self.protocol.take_turn(&mut turn).doing("receive")?;
-        self.first_came_at = turn.first_came_at;
+        (self.first_came_at, self.has_asked) = (turn.first_came_at, turn.has_asked);
         self.load.note_followers(turn.followers);
         let (now, received) = turn.finish();
         (self.read_at, self.is_drained) = (now, received < BATCH);
@@ -317,6 +326,7 @@ struct Turn<'a> {
     /// How many of those came in a train behind another.
     followers: usize,
     first_came_at: Instant,
+    has_asked: bool,
     has_changed_groups: bool,
     failure: Option<io::Error>,
 }
@@ -332,6 +342,7 @@ impl<'a> Turn<'a> {
             received: 0,
             followers: 0,
             first_came_at: Instant::NEVER,
+            has_asked: false,
             has_changed_groups: false,
             failure: None,
         }
@@ -401,7 +412,9 @@ impl Sockets for Turn<'_> {
         if self.link.is_full() {
             self.link.send();
         }
-        self.link.queue(|slot| protocol.poll_transmit(self.now, slot)).is_some()
+        let purpose = self.link.queue(|slot| protocol.poll_transmit(self.now, slot));
+        self.has_asked |= purpose == Some(Purpose::Nak);
+        purpose.is_some()
     }
 
     fn change(&mut self, membership: Membership) {
@@ -415,5 +428,29 @@ impl Sockets for Turn<'_> {
 
     fn shares_memberships(&self) -> bool {
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lineside_testnet::{Namespace, PATIENCE};
+
+    use super::*;
+
+    #[test]
+    fn unicast_ends_a_nap_only_after_a_nak() {
+        Namespace::new().unwrap().run(|| {
+            let config = Config { interface: Some("lo".into()), ..Config::default() };
+            let mut engine = Engine::new(&config, crate::transport::open_for_subscriber(&config).unwrap()).unwrap();
+            let publisher = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            publisher.send_to(b"repair", engine.link.transport.local_address()).unwrap();
+            let mut is_cut_short = |has_asked, nap| {
+                engine.has_asked = has_asked;
+                let began_at = clock::now();
+                engine.take_nap(nap, &HeldSignals::for_wait(nap)).unwrap();
+                clock::now() - began_at < nap
+            };
+            assert_eq!([is_cut_short(false, Duration::from_millis(20)), is_cut_short(true, PATIENCE)], [false, true]);
+        });
     }
 }

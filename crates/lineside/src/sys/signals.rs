@@ -40,6 +40,11 @@ impl HeldSignals {
         Self { is_outermost, _of_one_thread: PhantomData }
     }
 
+    /// Whether a handler has run since signals were first held.
+    pub(crate) fn have_come(&self) -> bool {
+        HELD.get().is_some_and(|(_, has_run)| has_run)
+    }
+
     /// Sleeps for up to so long, and says whether a handler has run since signals were first held.
     pub(crate) fn come_within(&self, time: Duration) -> bool {
         match HELD.get() {

@@ -364,6 +364,10 @@ impl Transport for Multicast {
         self.wait_readable(timeout)
     }
 
+    fn wait_for_unicast(&mut self, timeout: Duration) -> io::Result<bool> {
+        sys::wait_readable([self.peers.as_fd()], timeout).map(|_| true)
+    }
+
     fn tend(&mut self) {
         self.follow_interface();
         let control = self.addresses.address(Group::CONTROL);

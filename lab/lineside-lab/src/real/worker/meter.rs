@@ -148,6 +148,10 @@ impl Transport for Metered {
         self.transport.wait(timeout)
     }
 
+    fn wait_for_unicast(&mut self, timeout: Duration) -> io::Result<bool> {
+        self.transport.wait_for_unicast(timeout)
+    }
+
     fn wake_for_groups(&mut self, wakes: bool) {
         self.transport.wake_for_groups(wakes);
     }

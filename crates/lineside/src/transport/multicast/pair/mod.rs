@@ -310,6 +310,11 @@ impl Transport for Pair {
         Ok(())
     }
 
+    fn wait_for_unicast(&mut self, timeout: Duration) -> io::Result<bool> {
+        let [Some(first), Some(second)] = &self.sides else { return Ok(false) };
+        sys::wait_readable([first.peers.as_fd(), second.peers.as_fd()], timeout).map(|_| true)
+    }
+
     /// The process keeps its identity, so even a publisher may follow an interface to a new address.
     fn tend(&mut self) {
         for side in self.present() {
