@@ -124,7 +124,7 @@ impl Merger {
         self.now = clock::now();
         let (mut datagrams, mut has_looked) = (0, false);
         while datagrams < BATCH {
-            let (index, &stamp) = self.stamps.iter().enumerate().min_by_key(|it| it.1).expect("there is a source");
+            let (index, stamp) = self.oldest();
             if stamp <= self.confirmed {
                 let source = &mut self.sources[index];
                 let slot = source.in_hand.next().expect("it has a stamp");
@@ -141,6 +141,13 @@ impl Merger {
         }
         self.end_batch(false);
         Ok(datagrams)
+    }
+
+    /// The source whose turn it is, and its stamp. Which that is cannot be predicted, so this has no branches.
+    #[inline]
+    fn oldest(&self) -> (usize, u64) {
+        let stamps = self.stamps.iter().copied().enumerate();
+        stamps.fold((0, NOTHING), |oldest, it| std::hint::select_unpredictable(it.1 < oldest.1, it, oldest))
     }
 
     /// Asks the kernel which sockets have something, and reads those that have nothing in hand.
