@@ -77,6 +77,7 @@ impl Subscriber {
         bytes: &'a [u8],
         room: &'a mut Vec<Decoded>,
     ) -> Option<(Sorted<'a>, DecodedRecords<'a>)> {
+        if crate::trial(2) { lineside_prefetch::item(bytes, 0, bytes.len()); }
         let begun = LiveData::begin(bytes)?;
         let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
         let feed = self.feeds[slot].as_ref()?;
@@ -230,7 +231,7 @@ impl Subscriber {
 
     /// No more will be handed in from the last datagram's buffer.
     pub(crate) fn let_go_of_read_buffer(&mut self) {
-        self.desk.inbox.set_source(None);
+        self.desk.inbox.let_go_of_sources();
     }
 
     /// Every datagram that arrived before `at` has been taken in. Say so after each read that empties the sockets:

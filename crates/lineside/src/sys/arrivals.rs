@@ -75,8 +75,6 @@ pub(crate) struct Arrivals<'a, T> {
 struct LastRead {
     buffer: usize,
     at: Instant,
-    /// The wall clock's reading then.
-    wall: Duration,
     slots: [Slot; SLOTS],
 }
 
@@ -84,6 +82,7 @@ struct LastRead {
 struct Slot {
     /// When it came, in nanoseconds by the wall clock.
     stamp: u64,
+    waited: Duration,
     /// Present if it is a train.
     datagram_bytes: Option<usize>,
 }
@@ -177,10 +176,11 @@ impl Inbox {
             Err(error) => return Err(error.into()),
         };
         let (wall, at) = self.wall_clock.read();
-        (self.last_read.buffer, self.last_read.wall, self.last_read.at) = (index, wall, at);
+        (self.last_read.buffer, self.last_read.at) = (index, at);
         for (slot, message) in self.last_read.slots.iter_mut().zip(&self.headers.messages).take(count) {
             let (came_at, datagram_bytes) = read_control(&message.msg_hdr);
-            *slot = Slot { stamp: came_at.unwrap_or(wall).as_nanos() as u64, datagram_bytes };
+            let came_at = came_at.unwrap_or(wall);
+            *slot = Slot { stamp: came_at.as_nanos() as u64, waited: self.wall_clock.wait(came_at, wall), datagram_bytes };
         }
         let this = &*self;
         let trains = (0..count).map(move |slot| this.train(slot));
@@ -198,7 +198,7 @@ impl Inbox {
     }
 
     /// A slot of the last read, with its wait as of `now`, and what it lies in if that may be kept.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn arrival(&self, slot: usize, now: Instant) -> (Train<'_>, Option<&SharedBuffer>) {
         let train = self.train(slot);
         (Train { waited: train.waited + (now - self.last_read.at), ..train }, self.buffer_to_keep())
@@ -209,18 +209,18 @@ impl Inbox {
         (self.last_read.buffer < self.most_kept).then(|| &self.buffers[self.last_read.buffer])
     }
 
-    #[inline]
+    #[inline(always)]
     fn train(&self, slot: usize) -> Train<'_> {
         let (message, from) = (&self.headers.messages[slot], &self.headers.addresses[slot]);
         let bytes = &self.buffers[self.last_read.buffer][slot * self.slot_bytes..][..message.msg_len as usize];
-        let Slot { stamp, datagram_bytes } = self.last_read.slots[slot];
+        let Slot { waited, datagram_bytes, .. } = self.last_read.slots[slot];
         let datagram_bytes = datagram_bytes.unwrap_or(bytes.len());
         Train {
             from: SocketAddrV4::new(
                 Ipv4Addr::from_bits(u32::from_be(from.sin_addr.s_addr)),
                 u16::from_be(from.sin_port),
             ),
-            waited: self.wall_clock.wait(Duration::from_nanos(stamp), self.last_read.wall),
+            waited,
             bytes,
             datagram_bytes,
             is_too_long: message.msg_hdr.msg_flags & (libc::MSG_TRUNC | libc::MSG_CTRUNC) != 0

@@ -43,6 +43,7 @@ impl WallClock {
         self.set_by = self.set_by.min(wall);
     }
 
+    #[inline]
     pub(super) fn wait(&self, came_at: Duration, wall: Duration) -> Duration {
         match self.set_back {
             // Only a stamp from the future is certainly from before the step.

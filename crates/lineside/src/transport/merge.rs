@@ -165,7 +165,7 @@ impl Merger {
         (0..self.sources.len()).try_for_each(|index| self.refill(index))
     }
 
-    #[inline]
+    #[inline(always)]
     fn refill(&mut self, index: usize) -> io::Result<()> {
         let source = &mut self.sources[index];
         if source.in_hand.is_empty() && source.may_have_more {
@@ -252,7 +252,7 @@ impl Source {
     fn new(socket: SharedSocket, longest_datagram: usize) -> Self {
         Self {
             socket,
-            inbox: Inbox::keeping(MOST_KEPT, longest_datagram),
+            inbox: Inbox::keeping(if lineside_proto::trial(1) { 0 } else { MOST_KEPT }, longest_datagram),
             in_hand: 0..0,
             may_have_more: false,
             was_emptied: false,
@@ -278,6 +278,7 @@ impl Source {
     }
 
     /// Returns the time, if it brought anything.
+    #[inline(never)]
     fn read(&mut self, wants_trains: bool) -> io::Result<Option<Instant>> {
         if wants_trains && !std::mem::replace(&mut self.is_coalesced, true) {
             self.inbox.make_room_for_trains();

@@ -131,6 +131,7 @@ pub struct Chunk {
     /// The rest lie where they were read or put together, and have so many bytes in all.
     pub shared: Vec<SharedBuffer>,
     pub shared_bytes: usize,
+    pub last_shared: usize,
     /// How many of the entries are notices for rewinds.
     pub overtaken: usize,
     /// How many are [`Withdrawn`](QueuedEvent::Withdrawn).
@@ -159,11 +160,20 @@ impl Chunk {
         if start >= buffer.len() {
             return None;
         }
-        if !self.shared.last().is_some_and(|last| Arc::ptr_eq(last, buffer)) {
-            self.shared.push(Arc::clone(buffer));
+        if !self.shared.get(self.last_shared).is_some_and(|last| Arc::ptr_eq(last, buffer)) {
+            self.find_or_keep(buffer);
         }
         self.shared_bytes += bytes.len();
-        Some(Payload { buffer: self.shared.len() as u32, start: start as u32, len: bytes.len() as u32 })
+        Some(Payload { buffer: self.last_shared as u32 + 1, start: start as u32, len: bytes.len() as u32 })
+    }
+
+    #[inline(never)]
+    fn find_or_keep(&mut self, buffer: &SharedBuffer) {
+        let mut latest = self.shared.iter().enumerate().rev().take(32);
+        self.last_shared = latest.find(|it| Arc::ptr_eq(it.1, buffer)).map_or(self.shared.len(), |it| it.0);
+        if self.last_shared == self.shared.len() {
+            self.shared.push(Arc::clone(buffer));
+        }
     }
 
     #[inline(always)]

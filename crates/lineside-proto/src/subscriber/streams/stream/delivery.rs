@@ -196,9 +196,9 @@ impl Stream {
             self.next.piece = lacking;
         } else {
             let message = assembly.take_message();
-            let read_buffer = outlet.inbox.source.replace(message.clone());
+            let read_buffer = outlet.inbox.begin_own_source(&message);
             let is_told = self.bounds.admit(piece.topic, piece.stamp) && outlet.message(self.id, piece, &message);
-            outlet.inbox.source = read_buffer;
+            outlet.inbox.end_own_source(read_buffer);
             self.note_passed(piece, is_told);
             self.abandon_assembly(outlet.hold);
             self.next.seq += 1;
