@@ -77,8 +77,9 @@ impl Subscriber {
         bytes: &'a [u8],
         room: &'a mut Vec<Decoded>,
     ) -> Option<(Sorted<'a>, DecodedRecords<'a>)> {
-        if crate::trial(2) { lineside_prefetch::item(bytes, 0, bytes.len()); }
         let begun = LiveData::begin(bytes)?;
+        // Each record says where the next begins, so they would otherwise be fetched one after another.
+        lineside_prefetch::item(bytes, 0, bytes.len());
         let (epoch, slot) = (begun.epoch, *self.slots.get(&begun.epoch)?);
         let feed = self.feeds[slot].as_ref()?;
         feed.live.prefetch(begun.group);

@@ -180,7 +180,8 @@ impl Inbox {
         for (slot, message) in self.last_read.slots.iter_mut().zip(&self.headers.messages).take(count) {
             let (came_at, datagram_bytes) = read_control(&message.msg_hdr);
             let came_at = came_at.unwrap_or(wall);
-            *slot = Slot { stamp: came_at.as_nanos() as u64, waited: self.wall_clock.wait(came_at, wall), datagram_bytes };
+            *slot =
+                Slot { stamp: came_at.as_nanos() as u64, waited: self.wall_clock.wait(came_at, wall), datagram_bytes };
         }
         let this = &*self;
         let trains = (0..count).map(move |slot| this.train(slot));

@@ -252,7 +252,7 @@ impl Source {
     fn new(socket: SharedSocket, longest_datagram: usize) -> Self {
         Self {
             socket,
-            inbox: Inbox::keeping(if lineside_proto::trial(1) { 0 } else { MOST_KEPT }, longest_datagram),
+            inbox: Inbox::keeping(MOST_KEPT, longest_datagram),
             in_hand: 0..0,
             may_have_more: false,
             was_emptied: false,

@@ -93,7 +93,7 @@ impl Demand {
             self.busy_at = now;
         }
         let can_spread = (FEWEST_GROUPS..=affordable.min(MOST_NEEDED) * GROUPS_PER_SOCKET).contains(&groups);
-        let most = (if lineside_proto::trial(4) { 4 } else if lineside_proto::trial(8) { 1 } else { MOST_WANTED }).min(affordable).min(groups);
+        let most = MOST_WANTED.min(affordable).min(groups);
         let wanted = ((rate / rate_for_one * UNEVENNESS).ceil() as usize).next_power_of_two().min(most);
         let sockets = match self.sockets {
             _ if now - self.busy_at >= CALM_FOR => 1,

@@ -116,6 +116,9 @@ pub struct Wait {
     pub limit: Option<Duration>,
 }
 
+/// A desk may read so many sockets in turn, each into a buffer of its own.
+const LATEST_SHARED: usize = 32;
+
 /// The step between the numbers of events, which leaves room for promoted ones before each.
 pub const STEP: u64 = 1 << 12;
 
@@ -131,6 +134,7 @@ pub struct Chunk {
     /// The rest lie where they were read or put together, and have so many bytes in all.
     pub shared: Vec<SharedBuffer>,
     pub shared_bytes: usize,
+    /// The index of the one that the last payload lay in.
     pub last_shared: usize,
     /// How many of the entries are notices for rewinds.
     pub overtaken: usize,
@@ -169,7 +173,7 @@ impl Chunk {
 
     #[inline(never)]
     fn find_or_keep(&mut self, buffer: &SharedBuffer) {
-        let mut latest = self.shared.iter().enumerate().rev().take(32);
+        let mut latest = self.shared.iter().enumerate().rev().take(LATEST_SHARED);
         self.last_shared = latest.find(|it| Arc::ptr_eq(it.1, buffer)).map_or(self.shared.len(), |it| it.0);
         if self.last_shared == self.shared.len() {
             self.shared.push(Arc::clone(buffer));

@@ -37,7 +37,7 @@ impl Multicast {
         if from_peers > 0 || (from_groups > 0 && !self.is_publishers) {
             self.follower.note_use();
         }
-        if self.coalescing.is_due() && !lineside_proto::trial(16) { if lineside_proto::trial(32) { eprintln!("GRO"); }
+        if self.coalescing.is_due() {
             self.inbox.make_room_for_trains();
             let outcome = setsockopt(&*self.from_groups, sockopt::UdpGroSegment, &true);
             self.coalescing = if outcome.is_ok() { Coalescing::On } else { Coalescing::Never };
@@ -129,7 +129,6 @@ impl Multicast {
         }
         let groups = self.joiner.held() as usize;
         if let Some(sockets) = self.demand.as_mut().and_then(|it| it.review(clock::now(), groups)) {
-            if lineside_proto::trial(32) { eprintln!("sockets {sockets}"); }
             // One socket still receives everything.
             _ = self.spread_over(sockets);
         }
