@@ -173,6 +173,7 @@ fn act_as_desk(naks_per_second: u32, config: &Config, keys: &Keyring, start: Ins
                 is_scout: false,
                 is_clear: false,
                 answer_time: Duration::ZERO,
+                is_stalled: false,
                 missing,
             };
             let mut writer = Body::Nak(nak).start(packet.epoch, &mut buffer);

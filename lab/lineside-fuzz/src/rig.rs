@@ -192,6 +192,7 @@ impl Rig {
                 is_scout: false,
                 is_clear: false,
                 answer_time: Duration::ZERO,
+                is_stalled: false,
                 missing: List::default(),
             };
             let mut request = [0; 64];

@@ -178,3 +178,35 @@ fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
         assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 1200.0)), "{}: {healthy:?}: {report}", rules::FREEZE);
     });
 }
+
+/// The relay carries twice the feed on average, and its queue holds 300 ms of it. Desks fetched whatever a stall had kept
+/// waiting, so their chance losses were sent uncoded. That took half a feed or more, and left them 6 to 9 s late.
+#[test]
+fn a_crowd_behind_a_starved_relay_is_mended_by_its_lanes() {
+    for seed in 2..=4 {
+        let text = format!(
+            r#"
+            seed = {seed}
+            duration_s = 14
+            network = {{ delay_us = 300 }}
+            feed = [{{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 1000 }}]
+            desks = [{{ name = "dispatch", count = 400, racks = [1, 10], topics = 4 }}]
+            fault = [
+                {{ kind = "link", on = "desks", loss = 0.01 }},
+                {{ kind = "link", on = "racks", pick = [0, 0], dir = "both", gbit = 0.00875, buffer_kib = 80 }},
+                {{ kind = "link", on = "racks", pick = [0, 0], dir = "both", steal = 0.2, steal_ms = 15, at_s = 2 }},
+                {{ kind = "link", on = "racks", pick = [0, 0], dir = "both", steal = 0.35, steal_ms = 120, at_s = 2 }},
+            ]
+            "#
+        );
+        let plan = Arc::new(Plan::new(&Workload::parse(&text).unwrap(), Scale::default()));
+        let outcome = simulate(&plan, &Conditions::default().options(), |_| {}).unwrap();
+        let (report, costs) = (outcome.report(&plan), outcome.costs);
+        // The stalls go on to the end, so some messages are always late when the feed stops. All must come.
+        rules::assert_passed(&report);
+        let all = &report.narrow.as_ref().unwrap().all;
+        assert!(all.healthy_lost == 0 && all.p99_ms.is_some_and(|ms| ms < 3500.0), "{report}");
+        let [data, catch_up] = [Purpose::Data, Purpose::CatchUp].map(|it| costs.publishers.outgoing.of(it).bytes);
+        assert!(catch_up < data / 3, "{costs}");
+    }
+}

@@ -333,6 +333,7 @@ impl Publisher {
             linger_step: self.lanes.linger_step(),
             is_merged: self.map.is_merged,
             is_stalling: self.catch_up.lateness.is_stalling(now),
+            has_stalled_crowd: self.lanes.has_stalled_crowd(now),
             sent_late_by: Some(self.window.lateness(now)).filter(|it| !it.is_zero()),
             foreigner: self.other_formats.first(),
             born_on: (self.settings.is_keyed || self.is_dated(now)).then(|| self.settings.wall_time(self.born_at)),

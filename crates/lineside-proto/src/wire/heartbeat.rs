@@ -115,6 +115,8 @@ layout! {
         45 => pub quotes: List<'a, Quote>,
         /// It has lately had to wait for a core, so its packets may leave well after the time that they state.
         50 => pub is_stalling: bool,
+        /// Many of its subscribers say that their paths keep stalling, and its lanes will mend all that those lose.
+        51 => pub has_stalled_crowd: bool,
         /// Present with `skips_beats`, while most of its subscribers are short of CPU: it may leave out the next two beats.
         55 => pub skips_two_beats: bool,
     }

@@ -142,6 +142,7 @@ mod tests {
                 is_scout: true,
                 is_clear: true,
                 answer_time: Duration::ZERO,
+                is_stalled: false,
                 missing: List::fill(buffer, [number]),
             };
             if number % every == 0 {

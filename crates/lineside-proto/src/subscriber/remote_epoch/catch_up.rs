@@ -200,8 +200,8 @@ impl RemoteEpoch {
         }
         let answer_time = (LANES_FIRST + (self.contact.round_trip() + self.live.backoff.delay) * 4).min(STEP * 2);
         // Where any packet may be held up, a second try is better than a wait for the first.
-        let patience =
-            answer_time + self.live.lanes.longest_backoff().filter(|_| !self.live.backoff.reorders).unwrap_or_default();
+        let for_lanes = self.live.lanes.longest_backoff(now, &self.live.backoff);
+        let patience = answer_time + if self.live.backoff.reorders { Duration::ZERO } else { for_lanes };
         // A repair that was multicast may be waiting behind other datagrams, but only for a gap that its lane still awaits.
         let patience =
             patience + desk.unread.wait().min(self.live.lanes.longest_wait(now)) + self.contact.pace.spacing();
@@ -211,6 +211,7 @@ impl RemoteEpoch {
             now,
             &self.streams,
             if desk.controller.runs_in_fits() { Duration::ZERO } else { patience },
+            self.live.backoff.time_for_stalls(),
         );
         // A desk that gets no copies will lack what has been published since the heartbeat, too.
         let lanes_heard = || self.live.lanes.iter().map(|lane| lane.newest_sent_at()).max().unwrap_or_default();

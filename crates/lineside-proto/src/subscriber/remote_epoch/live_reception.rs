@@ -7,7 +7,7 @@ use super::recovery::Recovery;
 use crate::settings::HEARTBEAT_INTERVAL;
 use crate::subscriber::catch_up::{CatchUp, Channel};
 use crate::subscriber::desk::Desk;
-use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lane, Lanes, LossMeter, Symptoms, Vote, Workbench};
+use crate::subscriber::live::{Backoff, Calm, HeavyLoss, Lane, Lanes, LossMeter, Stalls, Symptoms, Vote, Workbench};
 use crate::subscriber::mapping::{Groups, SilentLanes};
 use crate::subscriber::presence::Contact;
 use crate::time::ms;
@@ -70,6 +70,9 @@ pub(in crate::subscriber) struct LiveReception {
     silent_until: Duration,
     pub(super) loss: LossMeter,
     heavy_loss: HeavyLoss,
+    stalls: Stalls,
+    /// From the last heartbeat.
+    pub(super) has_stalled_crowd: bool,
 }
 
 impl LiveReception {
@@ -98,6 +101,8 @@ impl LiveReception {
             silent_until: Duration::ZERO,
             loss: LossMeter::default(),
             heavy_loss: HeavyLoss::default(),
+            stalls: Stalls::default(),
+            has_stalled_crowd: false,
         }
     }
 
@@ -194,10 +199,15 @@ impl LiveReception {
         catch_up: &mut CatchUp,
         desk: &mut Desk,
     ) {
+        let wait = catch_up.hear(now - desk.idle_wait, sent_at, channel);
+        desk.width.note_wait(wait);
         if !matches!(channel, Channel::Unicast) {
             self.multicast_echo = self.multicast_echo.max(sent_at);
+            self.backoff.heard_until = self.backoff.heard_until.max(now - desk.idle_wait - wait);
+            let stall = self.stalls.hear(desk.came_at, sent_at);
+            self.backoff.is_stalled = !stall.is_zero();
+            self.backoff.stall = if self.has_stalled_crowd { stall } else { Duration::ZERO };
         }
-        desk.width.note_wait(catch_up.hear(now - desk.idle_wait, sent_at, channel));
     }
 
     /// A packet has come in its turn and in a train, whose head has shown all that there is to know of the path.
@@ -292,7 +302,8 @@ impl LiveReception {
             }
         }
         let was_away = lane.newest_sent_at() < catch_up.returned_at;
-        let was_long_away = was_away && header.sent_at > lane.newest_sent_at() + LONGEST_OUTAGE * 2;
+        let was_long_away =
+            was_away && header.sent_at > lane.newest_sent_at() + LONGEST_OUTAGE * 2 + self.backoff.stall;
         // An outage leaves a gap in every lane, and is still one event.
         let is_fresh = missed_elsewhere > 0 || lane.newest_sent_at() >= self.last_gap_at;
         let spans_silence = lane.newest_sent_at() < self.silent_until;
@@ -358,7 +369,7 @@ impl LiveReception {
             if matches!(body, Body::Data(data) if !data.patience.is_zero()) {
                 self.heavy_loss.note_parity_ahead(now);
             }
-            if self.heavy_loss.must_back_off(now) {
+            if self.heavy_loss.must_back_off(now) || self.backoff.is_in_stalled_crowd() {
                 self.backoff.caution = CAUTIOUS_BACKOFF;
             }
         }

@@ -87,6 +87,7 @@ impl RemoteEpoch {
         if !self.is_over() {
             self.live.lanes.linger = beat.linger.min(ms(100));
             self.live.is_merged = beat.is_merged;
+            self.live.has_stalled_crowd = beat.has_stalled_crowd;
             self.live.hear_linger_step(now, beat.linger_step);
             self.live.is_making_up = beat.unsent_for > GENTLE_WAIT;
             self.live.came_late = self.contact.uptime_at(desk.came_at) > beat.uptime + ms(100);
