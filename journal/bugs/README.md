@@ -278,6 +278,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
+- [A crowd behind a starved relay falls a window behind](a-crowd-behind-a-starved-relay.md)
 - [A crowd on a half-full link stays late for seconds after a short cut](a-crowd-stays-late-after-its-cut.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A desk in a crowd whose hold is full never catches up](a-crowd-with-full-holds-never-gains.md)
