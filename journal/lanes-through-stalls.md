@@ -33,7 +33,7 @@ To code the catch-up groups would need each desk to keep the messages around its
 | Small scene, six seeds (not all the same ones) | 2.6, 6.5, 9.4, 9.2, 8.4, 8.5; up to 2,169 | 0.9, 1.0, 0.8, 2.2, 1.5, 1.8; none |
 | 400 desks and four feeds | 3.5, 8.0, 9.7; up to 9,548 | 1.1, 0.4, 1.2; none (the last trial) |
 | 1,000 desks and four feeds | Not run | 1.2, 0.7; none (the last trial) |
-| Real: 64 desks, the longest freeze | About 10 s; up to 330 | 1.7 s; none (one run) |
+| Real: 64 desks, the longest freeze | About 10 s; up to 330 | 1.7, 1.4, 1.4 s; none |
 
 In the small scene, catch-up fell from 0.3 to 1.2 of the data's bytes to 0.04, NAKs from 90,000 to 22,000, and fetches from 28,000 to 4,000.
 
@@ -62,6 +62,7 @@ The other parts were each added when a trace showed the need, so their figures a
   With the change to multicast and a fixed 2 s, that took the p99 from 1.9 to 1.2 s, and ended the last collapses.
 - **Some repeats pass the request limit.** Hellos that a stall delays or drops bring a limit of one request in 2 s, which is meant to be made up for by parity that goes unasked. The worst desk of one seed went from 4.3 to 2.0 s.
 - **Symbols keep within fixed blocks.** An old loss was mixed with later runs, and could not be solved before them. The worst desks of two seeds went from 4.0 and 5.8 s to 3.3 and 3.8, and that of a third from 4.6 to 5.4. So this is the least sure of the parts.
+- **An idle lane repairs outside its share.** A feed that stopped earned nothing more, and desks waited 2 to 4 s before they fetched. An existing test showed it: its p99.9 went from 2.2 to 1.1 s with this.
 
 ## Rivals
 
@@ -75,6 +76,8 @@ The other parts were each added when a trace showed the need, so their figures a
 ## Costs
 
 - While it lasts, and for up to 10 s after the last stall, a chance loss waits for a backoff of up to 50 ms. Repairs are multicast, so listeners whose paths are clear get up to half as much again as the data.
+- **Where links have room and lanes are thin, fetches were quicker.** In that test, 400 desks lose 2%, and their racks' paths keep gaining 120 ms of delay, with no overflow. The median went from 40 to 75 ms, and the p99.9 from 0.6 to 1.1 s (one seed).
+  The lanes' share is probably what limits it. A larger one was not tried.
 - Such a desk keeps 2 s of all the packets that it receives, up to the same 64 MiB. Every publisher keeps its packets' places for 3 s, in place of 2.
 - A gap that the lane cannot mend is fetched after 2 to 4 s, in place of 0.15.
 - It adds two small mechanisms and deletes none.
